@@ -1,6 +1,8 @@
 # U1: a rollback of a safekeeper with no witness
 
-Open. What is left cannot be detected, as said below. `tests/bugs/admitted/rollback_with_no_witness.sh` shows it.
+Mended by [the rule for a disk that may have gone back](87-a-disk-that-may-have-gone-back.md), and `tests/bugs/admitted/rollback_with_no_witness.sh` passes.
+What follows is the earlier attempt, with witnesses, most of which are gone. Its proof that nothing can detect the case was wrong in one step: the machine's memory
+tells a crash of the process from a rollback, so only a reboot must wait for every safekeeper.
 
 **What was done.** An election now also hears the bucket (L2), the query nodes and the gateways, and waits for a pageserver (C3).
 Tests: `bucket/old_disks`, `a_query_node_is_a_witness_when_all_else_has_gone_back` and `a_gateway_is_a_witness_when_all_else_has_gone_back`.

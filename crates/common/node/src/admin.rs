@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::extract::Request;
-use axum::http::{Method, StatusCode, header};
+pub use axum::http::Method;
+use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -28,10 +29,6 @@ use crate::vitals::{self, Disk, Timeline, Vitals};
 
 /// Where a gateway tells a primary, again and again, that it reaches it.
 pub const GATEWAY_CALLS: &str = "/gateway-calls";
-
-/// Where a pageserver is asked to bring [`Status::bucket`] up to date. It answers once it has.
-/// The query is a number of milliseconds: a look that began no longer ago will do.
-pub const LOOK_AT_BUCKET: &str = "/look-at-bucket";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -75,9 +72,6 @@ pub struct Status {
     /// From a pageserver, once it has looked: the furthest position of anything in the bucket.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bucket: Option<Lsn>,
-    /// From a gateway: the furthest that any primary has told it that the log is committed.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub acknowledged: Option<Lsn>,
     /// From a pageserver: the bucket is of another history than the log, and must not be added to.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_forked: bool,
@@ -116,7 +110,7 @@ impl Status {
 
     /// How far the node can witness that the log was committed, should the safekeepers forget.
     pub fn seen(&self) -> Option<Lsn> {
-        self.consumed.max(self.bucket).max(self.acknowledged)
+        self.consumed.max(self.bucket)
     }
 
     pub fn is_serving(&self) -> bool {
@@ -265,18 +259,6 @@ pub async fn call_as_gateway(cluster: &ClusterConfig, primary: &Member, timeout:
     if status_of(cluster, primary, timeout).await.is_ok() {
         request(cluster, primary, Method::POST, GATEWAY_CALLS).timeout(timeout).send().await.ok();
     }
-}
-
-/// Whether it has made a look that began in the last `age_max`.
-pub async fn ask_to_look_at_bucket(
-    cluster: &ClusterConfig,
-    pageserver: &Member,
-    age_max: Duration,
-    wait: Duration,
-) -> bool {
-    let path = format!("{LOOK_AT_BUCKET}?{}", age_max.as_millis());
-    let answer = request(cluster, pageserver, Method::POST, &path).timeout(wait).send();
-    answer.await.is_ok_and(|it| it.status().is_success())
 }
 
 /// Asks a member for its status.

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use node::clock::BootTime;
 use node::{ClusterConfig, Status};
 use parking_lot::Mutex;
-use quorum::{Gossip, MemberId, Report, Roster, Seat, Standing};
+use quorum::{Attendance, Gossip, MemberId, Report, Roster, Seat, Standing};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -89,6 +89,17 @@ impl Census {
         })
     }
 
+    /// All that the safekeepers have passed on.
+    pub fn known(&self) -> Gossip {
+        let mut known = Gossip { roster: self.roster.clone(), ..Gossip::default() };
+        self.reports.values().for_each(|report| known.merge(&report.known));
+        known
+    }
+
+    pub fn attendance(&self) -> Attendance {
+        Attendance::of(&self.known(), |voter| self.reports.get(&voter).map(Report::recall))
+    }
+
     pub fn is_confirmed(&self) -> bool {
         self.majority_has(|_| true)
     }
@@ -103,7 +114,7 @@ impl Census {
     /// A member's status, as far as the quorum's protocol tells it.
     pub fn status_of(&self, seat: &Seat) -> Status {
         let Some(report) = self.reports.get(&seat.id) else { return Status::default() };
-        let is_up = report.standing == Standing::Voting && report.has_caught_up;
+        let is_up = report.standing == Standing::Voting && report.is_sure;
         Status {
             state: if is_up { node::State::Up } else { node::State::CatchingUp },
             term: Some(report.promised),

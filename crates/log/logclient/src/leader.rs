@@ -8,7 +8,6 @@ use base::{LogEnd, Lsn, Term};
 use bytes::Bytes;
 use node::NodeConfig;
 use node::clock::BootTime;
-use parking_lot::Mutex;
 use pgformat::wal::Encoder;
 use quorum::Time;
 use tokio::sync::{broadcast, watch};
@@ -50,11 +49,9 @@ pub async fn campaign_with(config: &NodeConfig, witnesses: Witnesses) -> Result<
     let cluster = &config.cluster;
     let directory = Directory::of(cluster);
     loop {
-        let candidate = Mutex::new(Role::candidate(timing(cluster)));
-        let hearing = Hearing::new(cluster, &witnesses);
-        hearing.open(&candidate).await;
         let mut tasks = JoinSet::new();
-        let proposer = Proposer::start(&directory, candidate.into_inner(), &mut tasks);
+        let proposer = Proposer::start(&directory, Role::candidate(timing(cluster)), &mut tasks);
+        let hearing = Hearing::new(cluster, &witnesses, &proposer.role);
         let mut progress = proposer.progress.subscribe();
 
         // The no-op is this term's first record, and commits all that is before it.
@@ -70,7 +67,7 @@ pub async fn campaign_with(config: &NodeConfig, witnesses: Witnesses) -> Result<
             }
             tokio::select! {
                 _ = progress.changed() => {}
-                () = hearing.go_on(&proposer.role) => {}
+                () = hearing.go_on() => {}
             }
         };
         hearing.announce(None);

@@ -12,6 +12,7 @@ mod proposer;
 pub mod protocol;
 mod reader;
 pub mod signpost;
+pub mod testimony;
 mod witnesses;
 
 pub use change::Change;
@@ -22,4 +23,4 @@ pub use link::Link;
 pub use messenger::Messenger;
 pub use quorum::{Note, Time};
 pub use reader::{ArchiveReporter, Chunk, LogReader, Trimmed};
-pub use witnesses::{Witnesses, rollback_found};
+pub use witnesses::{Witnesses, rollback_found, waiting_for};

@@ -50,8 +50,11 @@ pub enum Role {
 }
 
 impl Role {
+    /// It is held back until it has heard its witnesses.
     pub fn candidate(timing: Timing) -> Role {
-        Role::Candidate(Box::new(Candidate::new(timing, LIMITS, rand::random())))
+        let mut candidate = Candidate::new(timing, LIMITS, rand::random());
+        candidate.hold_back(true);
+        Role::Candidate(Box::new(candidate))
     }
 }
 

@@ -4,23 +4,15 @@
 //! the log, calls [`Acceptor::synced`], and carries out the effects of that. So one sync and one
 //! acknowledgement serve all the appends that arrived together.
 
-use std::collections::BTreeSet;
-
 use base::{LogEnd, Lsn, Term};
 use bytes::Bytes;
 
-use crate::rejoin::{Canvass, Rejoin};
+use crate::rejoin::{Rejoin, Step};
 use crate::rules::Rule;
 use crate::{
-    Ack, Address, Append, Effect, Fetch, Fetched, Gossip, Incarnation, Lead, Mark, MemberId, Offer,
-    Poll, Recovered, Reply, Report, Request, Saved, Standing, TermHistory, Time, Timing,
+    Ack, Address, Append, Effect, Fetch, Fetched, Gossip, Imprint, Lead, Mark, MemberId, Offer,
+    Poll, Recall, Recovered, Reply, Report, Request, Saved, Standing, TermHistory, Time, Timing,
 };
-
-enum Phase {
-    Starting { unheard: BTreeSet<MemberId>, until: Time },
-    Rejoining(Rejoin),
-    Member,
-}
 
 /// What has been heard from the leader of the followed term.
 struct Session {
@@ -29,8 +21,6 @@ struct Session {
     lease_from: Option<Time>,
     gap_at: Option<Time>,
     kept_from: Lsn,
-    /// Where its log ended when its first append arrived.
-    first_end: Option<Lsn>,
     ack_is_due: bool,
 }
 
@@ -40,9 +30,10 @@ pub struct Acceptor {
     run: u64,
     saved: Saved,
     known: Gossip,
-    phase: Phase,
+    /// None while it is sure of its disk.
+    rejoin: Option<Rejoin>,
+    imprint: Option<Imprint>,
     damaged: bool,
-    has_caught_up: bool,
     flushed: LogEnd,
     received: Lsn,
     /// It may be beyond this member's log.
@@ -59,12 +50,12 @@ pub struct Acceptor {
 impl Acceptor {
     /// `run` must differ from that of each earlier start of this member, so draw it at random.
     pub fn new(timing: Timing, me: MemberId, run: u64, disk: Recovered, now: Time) -> Acceptor {
-        let phase = if disk.saved.rejoining {
-            Phase::Rejoining(Rejoin::new())
-        } else {
-            let unheard =
-                disk.saved.known.roster.members().filter(|member| *member != me).collect();
-            Phase::Starting { unheard, until: now + timing.lease }
+        let found = Imprint::of(&disk.saved, disk.flushed.end);
+        let recall = match disk.imprint {
+            _ if disk.saved.rejoining => Recall::Lost,
+            Some(imprint) if imprint.vouches_for(found) => Recall::Sure,
+            None if !Rule::RebootRaisesDoubt.holds() => Recall::Sure,
+            _ => Recall::InDoubt,
         };
         // Leases are not on disk, so one may have been granted just before the crash. The extra
         // heartbeats let a leader that is alive claim this member before a rival can.
@@ -75,9 +66,9 @@ impl Acceptor {
             run,
             known: disk.saved.known.clone(),
             saved: disk.saved,
-            phase,
+            rejoin: (recall != Recall::Sure).then(|| Rejoin::new(me, recall)),
+            imprint: disk.imprint,
             damaged: false,
-            has_caught_up: false,
             flushed: disk.flushed,
             received: disk.flushed.end,
             leader_commit: disk.commit,
@@ -88,18 +79,34 @@ impl Acceptor {
             fetch_deadline: None,
             effects: Vec::new(),
         };
+        if let Some(imprint) = disk.imprint.filter(|_| recall == Recall::InDoubt) {
+            acceptor.effects.push(Effect::Warn(format!(
+                "this disk has been rolled back: this machine saw it at {imprint:?}, and it is at \
+                 {found:?}; it is in doubt until it has caught up"
+            )));
+        }
+        acceptor.remember();
         acceptor.try_next_donor();
         acceptor.learn(&Gossip { marks: disk.marks, ..Gossip::default() });
         acceptor
     }
 
     pub fn standing(&self) -> Standing {
-        match self.phase {
-            Phase::Starting { .. } => Standing::Starting,
-            Phase::Rejoining(_) => Standing::Rejoining,
-            Phase::Member if self.damaged => Standing::Damaged,
-            Phase::Member => Standing::Voting,
+        match &self.rejoin {
+            Some(rejoin) if rejoin.recall == Recall::Lost => Standing::Rejoining,
+            Some(rejoin) if !rejoin.has_registered() => Standing::Starting,
+            _ if self.damaged => Standing::Damaged,
+            _ => Standing::Voting,
         }
+    }
+
+    pub fn recall(&self) -> Recall {
+        self.rejoin.as_ref().map_or(Recall::Sure, |rejoin| rejoin.recall)
+    }
+
+    /// The peers that it has yet to hear only because it, or others, are in doubt.
+    pub fn awaited(&self) -> Vec<MemberId> {
+        self.rejoin.as_ref().map(|it| it.attendance(&self.known).awaited()).unwrap_or_default()
     }
 
     pub fn promised(&self) -> Term {
@@ -176,38 +183,9 @@ impl Acceptor {
     /// A peer's answer to an [`Effect::Poll`].
     pub fn polled(&mut self, peer: MemberId, report: Report) {
         self.learn(&report.known);
-        if report.token != self.run {
-            return;
-        }
-        let knows_me = report.known.marks.of(self.me).incarnation == self.saved.incarnation;
-        match &mut self.phase {
-            Phase::Starting { unheard, .. } => {
-                unheard.remove(&peer);
-            }
-            Phase::Rejoining(Rejoin::Surveying(canvass)) => {
-                canvass.add(peer, report);
-                if canvass.promised(&self.known).is_some() {
-                    let last = self.known.marks.of(self.me).incarnation;
-                    self.saved.incarnation = Incarnation(last.0.saturating_add(1));
-                    self.phase = Phase::Rejoining(Rejoin::Registering(Canvass::default()));
-                    self.save();
-                }
-            }
-            Phase::Rejoining(Rejoin::Registering(canvass)) if knows_me => {
-                canvass.add(peer, report);
-                if let Some(promised) = canvass.promised(&self.known) {
-                    if Rule::RejoinerLearnsPromises.holds() {
-                        self.saved.promised = self.saved.promised.max(promised);
-                    }
-                    let canvass = std::mem::take(canvass);
-                    self.phase = Phase::Rejoining(Rejoin::CatchingUp { canvass, goal: None });
-                    self.save();
-                }
-            }
-            Phase::Rejoining(Rejoin::CatchingUp { canvass, .. }) if knows_me => {
-                canvass.add(peer, report);
-            }
-            Phase::Rejoining(_) | Phase::Member => {}
+        if let Some(rejoin) = self.rejoin.as_mut().filter(|_| report.token == self.run) {
+            rejoin.note_report(peer, report, self.saved.incarnation);
+            self.advance_canvass();
         }
     }
 
@@ -241,9 +219,9 @@ impl Acceptor {
         let has_grown = flushed != self.flushed;
         (self.flushed, self.received) = (flushed, received);
         self.note_own_mark();
-        let first_end = self.session.as_ref().and_then(|session| session.first_end);
-        self.has_caught_up |= first_end.is_some_and(|end| flushed.end >= end);
-        self.advance_phase(now);
+        self.advance_canvass();
+        self.finish_rejoining();
+        self.remember();
         self.acknowledge(has_grown);
         self.catch_up(now);
         if now >= self.next_poll {
@@ -260,11 +238,9 @@ impl Acceptor {
     fn own_mark(&self) -> Option<Mark> {
         let Saved { incarnation, promised, .. } = self.saved;
         let roster = self.saved.known.roster.edition();
-        match self.phase {
-            Phase::Rejoining(Rejoin::Surveying(_)) => None,
-            Phase::Rejoining(Rejoin::Registering(_)) => {
-                Some(Mark { incarnation, ..Mark::default() })
-            }
+        match self.rejoin.as_ref().map(|rejoin| (rejoin.recall, rejoin.step)) {
+            Some((Recall::Lost, Step::Surveying)) => None,
+            Some((_, Step::Registering)) => Some(Mark { incarnation, ..Mark::default() }),
             _ if promised > self.followed() => {
                 Some(Mark { incarnation, promised, flushed: Lsn(0), roster })
             }
@@ -296,33 +272,55 @@ impl Acceptor {
                  it will not vote or count until it has caught up"
             )));
             self.known.marks.raise(self.me, witnessed);
-            self.phase = Phase::Rejoining(Rejoin::new());
+            self.rejoin = Some(Rejoin::new(self.me, Recall::Lost));
+            self.remember();
             self.session = None;
             self.saved.rejoining = true;
             self.save();
         }
     }
 
-    fn advance_phase(&mut self, now: Time) {
-        match &self.phase {
-            Phase::Starting { unheard, until } if unheard.is_empty() || now >= *until => {
-                self.phase = Phase::Member;
+    fn advance_canvass(&mut self) {
+        let Some(rejoin) = &mut self.rejoin else { return };
+        match rejoin.step {
+            Step::Surveying if rejoin.promised(&self.known).is_some() => {
+                self.saved.incarnation = self.known.marks.of(self.me).incarnation.next();
+                rejoin.begin_registering();
             }
-            Phase::Rejoining(rejoin)
-                if rejoin.has_caught_up(&self.known, self.followed(), self.flushed.end)
-                    || matches!(rejoin, Rejoin::CatchingUp { .. })
-                        && !Rule::RejoinerCatchesUp.holds() =>
-            {
-                self.phase = Phase::Member;
-                self.saved.rejoining = false;
-                self.save();
+            Step::Registering => {
+                let Some(term) = rejoin.first_promise(&self.known, self.saved.promised) else {
+                    return;
+                };
+                if Rule::RejoinerLearnsPromises.holds() {
+                    self.saved.promised = term;
+                }
+                rejoin.step = Step::CatchingUp { goal: None };
             }
-            _ => {}
+            Step::Surveying | Step::CatchingUp { .. } => return,
+        }
+        self.save();
+    }
+
+    fn finish_rejoining(&mut self) {
+        let (followed, flushed) = (self.followed(), self.flushed.end);
+        let done = self.rejoin.take_if(|it| it.has_caught_up(&self.known, followed, flushed));
+        if done.is_some() && std::mem::take(&mut self.saved.rejoining) {
+            self.save();
         }
     }
 
+    /// Comes after each write and before what is said of it, and before a cut.
+    fn remember(&mut self) {
+        let is_sure = self.rejoin.is_none() || !Rule::DoubtOutlivesRestart.holds();
+        let imprint = is_sure.then(|| Imprint::of(&self.saved, self.flushed.end));
+        if std::mem::replace(&mut self.imprint, imprint) != imprint {
+            self.effects.push(Effect::Remember(imprint));
+        }
+    }
+
+    /// One that cannot vote still promises, so that an election which hears all may go on without its log.
     fn would_vote(&self, now: Time) -> bool {
-        self.standing() == Standing::Voting && now >= self.no_vote_until
+        self.standing() != Standing::Starting && now >= self.no_vote_until
     }
 
     fn report(&self, now: Time, token: u64) -> Report {
@@ -330,7 +328,7 @@ impl Acceptor {
             token,
             standing: self.standing(),
             would_vote: self.would_vote(now),
-            has_caught_up: self.has_caught_up,
+            is_sure: self.rejoin.is_none(),
             promised: self.saved.promised,
             flushed: self.flushed,
             last_term: self.history().tip(self.flushed.end).term,
@@ -352,7 +350,10 @@ impl Acceptor {
         // Time for the winner to show up, so that a rival does not start another election at once.
         self.no_vote_until = now + self.timing.lease / 4;
         let (report, history) = (self.report(now, 0), self.history().clone());
-        self.reply(candidate, Reply::Voted { report, history });
+        match report.standing {
+            Standing::Voting => self.reply(candidate, Reply::Voted { report, history }),
+            _ => self.reply(candidate, Reply::Abstained(report)),
+        }
     }
 
     fn promise(&mut self, term: Term) {
@@ -363,7 +364,7 @@ impl Acceptor {
     /// Whether to listen to this leader. If not, it is told why.
     fn admits(&mut self, leader: Address, lead: Lead) -> bool {
         self.face_witness(lead.witnessed);
-        if !matches!(self.phase, Phase::Member | Phase::Rejoining(Rejoin::CatchingUp { .. })) {
+        if !self.counts() && self.rejoin.as_ref().is_some_and(|it| !it.has_registered()) {
             self.reply(leader, Reply::NotFollowing);
             return false;
         }
@@ -389,7 +390,8 @@ impl Acceptor {
         if shared.end < self.commit() {
             return self.effects.push(Effect::Warn(format!(
                 "the leader of term {term} lacks the committed log from {} to {}, and is not \
-                 followed: a disk was rolled back while no witness could be reached",
+                 followed: most disks were rolled back, or an operator went on without this one; \
+                 to give that log up, empty this safekeeper's directory",
                 shared.end,
                 self.commit()
             )));
@@ -401,8 +403,9 @@ impl Acceptor {
             self.save();
         }
         if Rule::DivergentLogIsCut.holds() {
-            self.effects.push(Effect::Truncate(shared));
             (self.flushed, self.received) = (shared, shared.end);
+            self.remember();
+            self.effects.push(Effect::Truncate(shared));
         }
         self.saved.history = history;
         self.fetch_deadline = None;
@@ -422,7 +425,6 @@ impl Acceptor {
             lease_from: None,
             gap_at: None,
             kept_from: Lsn::ZERO,
-            first_end: None,
             ack_is_due: true,
         });
         if lead.sent >= session.heard {
@@ -440,11 +442,10 @@ impl Acceptor {
 
     fn append(&mut self, append: Append) {
         self.leader_commit = self.leader_commit.max(append.commit);
-        if let Phase::Rejoining(rejoin) = &mut self.phase {
+        if let Some(rejoin) = &mut self.rejoin {
             rejoin.note_append(&append, self.saved.incarnation);
         }
         if let Some(session) = &mut self.session {
-            session.first_end.get_or_insert(append.end);
             session.kept_from = session.kept_from.max(append.kept_from);
             if append.start > self.received {
                 session.gap_at = session.gap_at.max(Some(append.lead.sent));
@@ -467,8 +468,16 @@ impl Acceptor {
         }
     }
 
+    fn counts(&self) -> bool {
+        match self.recall() {
+            Recall::Sure => !self.damaged,
+            Recall::InDoubt => !Rule::DoubtfulMemberIsNotCounted.holds(),
+            Recall::Lost => false,
+        }
+    }
+
     fn acknowledge(&mut self, has_news: bool) {
-        let (counts, mark) = (self.standing() == Standing::Voting, self.known.marks.of(self.me));
+        let (counts, mark) = (self.counts(), self.known.marks.of(self.me));
         if let Some(session) = &mut self.session
             && (std::mem::take(&mut session.ack_is_due) || has_news)
         {
@@ -503,6 +512,7 @@ impl Acceptor {
         self.note_own_mark();
         self.saved.known.marks = self.known.marks.clone();
         self.effects.push(Effect::Save(self.saved.clone()));
+        self.remember();
     }
 
     fn reply(&mut self, to: Address, reply: Reply) {

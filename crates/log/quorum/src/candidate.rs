@@ -7,35 +7,33 @@ use base::{Lsn, Term};
 
 use crate::rules::Rule;
 use crate::{
-    Gossip, Leader, Limits, MemberId, Poll, Reply, Report, Request, TermHistory, Time, Timing, Tip,
+    Attendance, Gossip, Leader, Limits, Marks, MemberId, Poll, Recall, Reply, Report, Request,
+    Standing, TermHistory, Time, Timing, Tip,
 };
 
 struct Ballot {
     term: Term,
     opened: Time,
     unasked: BTreeSet<MemberId>,
-    votes: BTreeMap<MemberId, (Report, TermHistory)>,
+    /// One that abstains gives no history.
+    votes: BTreeMap<MemberId, (Report, Option<TermHistory>)>,
 }
 
-/// Which witnesses of the log have told how far they saw it, besides the safekeepers themselves.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Heard {
-    /// No ballot is opened. A term that began on an old disk would outrank the log that it lacks.
-    Nobody,
-    /// Enough if a leader has vouched for a majority of the voters since they started.
-    Reader,
-    /// That cannot have been rolled back with the nodes.
-    ReaderAndArchive,
-}
-
-/// Why a candidate opens no ballot, though a majority would vote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Why a candidate opens no ballot, though a majority answers.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Obstacle {
-    NoReader,
-    NoArchive,
+    /// No majority is beyond doubt, so these voters must be heard too.
+    Unheard(Vec<MemberId>),
+    /// All are heard, but most may have gone back together, and only the archive can tell.
+    Unchecked(Inquiry),
     /// A witness has seen the log up to here, and none of the voters has it.
     MissingLog(Lsn),
+    HeldBack,
 }
+
+/// A question for the archive. Its answer holds until another member comes into doubt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Inquiry(Marks);
 
 /// It polls for ever, and opens a ballot whenever a majority would vote. So a ballot that is split
 /// or lost needs no timeout: its voters become willing again.
@@ -53,7 +51,9 @@ pub struct Candidate {
     ballot: Option<Ballot>,
     /// The most that any reader is known to have consumed.
     consumed: Tip,
-    heard: Heard,
+    /// The incarnations that were known when the archive was last asked.
+    checked: Option<Marks>,
+    is_held_back: bool,
 }
 
 impl Candidate {
@@ -70,7 +70,8 @@ impl Candidate {
             willing_since: None,
             ballot: None,
             consumed: Tip::default(),
-            heard: Heard::ReaderAndArchive,
+            checked: None,
+            is_held_back: false,
         }
     }
 
@@ -79,9 +80,18 @@ impl Candidate {
         self.consumed = Tip { term: self.consumed.term.max(term), end: self.consumed.end.max(end) };
     }
 
-    /// Until this is called, it waits for no witness.
-    pub fn set_heard(&mut self, heard: Heard) {
-        self.heard = heard;
+    /// The archive has been read since `inquiry` was given, and the candidate told how far it reaches.
+    pub fn note_checked(&mut self, inquiry: Inquiry) {
+        self.checked = Some(inquiry.0);
+    }
+
+    /// For one that could do nothing with a term just now.
+    pub fn hold_back(&mut self, is_held_back: bool) {
+        self.is_held_back = is_held_back;
+    }
+
+    pub fn known(&self) -> &Gossip {
+        &self.known
     }
 
     /// What to send to `member` now. Ask several times in each heartbeat, and after each reply.
@@ -109,43 +119,69 @@ impl Candidate {
                 }
                 None
             }
-            Reply::Voted { report, history } => {
-                self.known.merge(&report.known);
-                let ballot = self.ballot.as_mut().filter(|it| it.term == report.promised)?;
-                ballot.votes.insert(member, (report, history));
-                self.count_votes(now)
-            }
+            Reply::Voted { report, history } => self.take_vote(now, member, report, Some(history)),
+            Reply::Abstained(report) => self.take_vote(now, member, report, None),
             Reply::Ack(_) | Reply::Superseded(_) | Reply::NotFollowing | Reply::Note(_) => None,
         }
     }
 
     pub fn obstacle(&self, now: Time) -> Option<Obstacle> {
-        let best = self.best_of_willing(now)?;
-        let vouched_for = self.willing(now).filter(|report| report.has_caught_up).count();
-        match self.heard {
-            _ if !self.may_adopt(best) => Some(Obstacle::MissingLog(self.consumed.end)),
-            Heard::Nobody => Some(Obstacle::NoReader),
-            Heard::Reader if vouched_for < self.known.roster.majority() => {
-                Some(Obstacle::NoArchive)
-            }
-            Heard::Reader | Heard::ReaderAndArchive => None,
+        let Some(best) = self.best_of_willing(now) else {
+            let awaited = self.attendance(|voter| self.fresh_report(now, voter)).awaited();
+            return (!awaited.is_empty()).then_some(Obstacle::Unheard(awaited));
+        };
+        if !self.may_adopt(best) {
+            Some(Obstacle::MissingLog(self.consumed.end))
+        } else if self.is_held_back {
+            Some(Obstacle::HeldBack)
+        } else if !self.is_checked(&self.attendance(|voter| self.willing(now, voter))) {
+            Some(Obstacle::Unchecked(Inquiry(self.known.marks.clone())))
+        } else {
+            None
         }
     }
 
-    fn willing(&self, now: Time) -> impl Iterator<Item = &Report> + Clone {
-        let reports = self.known.roster.voters().filter_map(|voter| self.reports.get(&voter));
-        reports.filter(move |report| {
-            let asked = Time(report.token);
-            let is_fresh = asked + self.timing.lease > now
-                && self.ballot.as_ref().is_none_or(|ballot| asked > ballot.opened);
-            is_fresh && report.would_vote
+    fn fresh_report(&self, now: Time, voter: MemberId) -> Option<&Report> {
+        self.reports.get(&voter).filter(|report| Time(report.token) + self.timing.lease > now)
+    }
+
+    /// The report of a voter that would vote, or abstain.
+    fn willing(&self, now: Time, voter: MemberId) -> Option<&Report> {
+        self.fresh_report(now, voter).filter(|report| {
+            report.would_vote
+                && self.ballot.as_ref().is_none_or(|ballot| Time(report.token) > ballot.opened)
         })
     }
 
     fn best_of_willing(&self, now: Time) -> Option<Tip> {
-        let (roster, willing) = (&self.known.roster, self.willing(now));
-        let needed = if Rule::PollBeforeVote.holds() { roster.majority() } else { 1 };
-        willing.clone().map(Report::tip).max().filter(|_| willing.count() >= needed)
+        let willing = |voter| self.willing(now, voter);
+        let is_enough = suffices(&self.attendance(willing)) || !Rule::PollBeforeVote.holds();
+        self.best_log(willing).filter(|_| is_enough)
+    }
+
+    fn best_log<'a>(&self, heard: impl Fn(MemberId) -> Option<&'a Report>) -> Option<Tip> {
+        let reports = self.known.roster.voters().filter_map(heard);
+        reports.filter(|report| report.standing == Standing::Voting).map(Report::tip).max()
+    }
+
+    fn attendance<'a>(&self, heard: impl Fn(MemberId) -> Option<&'a Report>) -> Attendance {
+        let best = self.best_log(&heard);
+        Attendance::of(&self.known, |voter| match heard(voter)? {
+            // Its log cannot be adopted. What only it has may be what another has lost.
+            report if report.standing == Standing::Damaged => {
+                let is_spared = Some(report.tip()) <= best;
+                (is_spared || !Rule::DamagedLogIsNotPassedOver.holds()).then_some(Recall::Lost)
+            }
+            report => Some(report.recall()),
+        })
+    }
+
+    /// A member that comes into doubt takes a new incarnation before it votes.
+    fn is_checked(&self, attendance: &Attendance) -> bool {
+        let is_current = |checked| !self.known.marks.has_incarnation_unknown_to(checked);
+        !attendance.rests_on_doubt()
+            || self.checked.as_ref().is_some_and(is_current)
+            || !Rule::DoubtfulElectionAsksArchive.holds()
     }
 
     fn may_adopt(&self, log: Tip) -> bool {
@@ -169,18 +205,34 @@ impl Candidate {
         }
     }
 
+    fn take_vote(
+        &mut self,
+        now: Time,
+        member: MemberId,
+        report: Report,
+        history: Option<TermHistory>,
+    ) -> Option<Leader> {
+        self.known.merge(&report.known);
+        let ballot = self.ballot.as_mut().filter(|it| it.term == report.promised)?;
+        ballot.votes.insert(member, (report, history));
+        self.count_votes(now)
+    }
+
     fn count_votes(&mut self, now: Time) -> Option<Leader> {
         let (ballot, known) = (self.ballot.as_ref()?, &self.known);
-        let votes = known.roster.voters().filter_map(|voter| {
+        let vote = |voter| {
             let vote @ (report, _) = ballot.votes.get(&voter)?;
             // A member that has lost its memory since it voted will not keep the promise.
             let is_forgotten = known.has_forgotten(voter, &report.known)
                 && Rule::ForgottenVotesAreDiscarded.holds();
             (known.has_roster_of(&report.known) && !is_forgotten).then_some(vote)
-        });
-        if votes.clone().count() < known.roster.majority() {
+        };
+        let attendance = self.attendance(|voter| vote(voter).map(|(report, _)| report));
+        if !suffices(&attendance) || !self.is_checked(&attendance) {
             return None;
         }
+        let votes = known.roster.voters().filter_map(vote);
+        let votes = votes.filter_map(|(report, history)| Some((report, history.as_ref()?)));
         let (best, history) = votes.max_by_key(|(report, _)| {
             (Rule::TermOutranksLength.holds().then_some(report.last_term), report.flushed.end)
         })?;
@@ -189,5 +241,12 @@ impl Candidate {
             let history = history.shortened(self.limits.terms_kept, best.commit.end);
             Leader::new(self.timing, self.limits, history, best.flushed, known.clone(), now)
         })
+    }
+}
+
+fn suffices(attendance: &Attendance) -> bool {
+    match Rule::DoubtfulElectionHearsAll.holds() {
+        true => attendance.is_conclusive(),
+        false => attendance.has_majority(),
     }
 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Fetch, Gossip, Incarnation, Marks, MemberId, Poll, Reply, Roster, TermHistory,
+    Address, Fetch, Gossip, Imprint, Incarnation, Marks, MemberId, Poll, Reply, Roster, TermHistory,
 };
 
 /// What must be on disk before anything that depends on it is said.
@@ -45,12 +45,16 @@ pub struct Recovered {
     /// These two are written without waiting, so they may be older than what was known.
     pub commit: Lsn,
     pub marks: Marks,
+    /// From the machine's memory, and not from the disk. None after a reboot.
+    pub imprint: Option<Imprint>,
 }
 
 /// Each effect but an append must be durable before the next one is carried out.
 #[derive(Debug)]
 pub enum Effect {
     Save(Saved),
+    /// For the next start on this machine. It need not outlive a reboot.
+    Remember(Option<Imprint>),
     Append {
         start: Lsn,
         bytes: Bytes,

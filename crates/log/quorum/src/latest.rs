@@ -22,12 +22,10 @@ impl LatestPosition {
     pub fn add(&mut self, member: MemberId, report: Report) -> Option<Lsn> {
         self.committed = self.committed.max(report.commit);
         self.known.merge(&report.known);
-        // An election also asks the pageservers whether a disk was rolled back. A reader cannot
-        // afford to, so it waits for a leader to vouch for a member that has restarted.
-        let is_vouched_for =
-            report.has_caught_up || !Rule::RestartedMemberCatchesUpForReaders.holds();
+        // Members that are in doubt would all have to be heard, and the archive too. That is left to an election.
+        let is_sure = report.is_sure || !Rule::DoubtfulMemberIsNotRead.holds();
         // A log that ends in a forgotten term would rank below shorter ones.
-        if report.remembers() && is_vouched_for && report.last_term > Term(0) {
+        if report.remembers() && is_sure && report.last_term > Term(0) {
             self.reports.insert(member, report);
         }
         self.goal = self.goal.or_else(|| self.greatest_log_of_majority());

@@ -261,7 +261,8 @@ impl Leader {
             | Reply::Ack(_)
             | Reply::Superseded(_)
             | Reply::Report(_)
-            | Reply::Voted { .. } => {}
+            | Reply::Voted { .. }
+            | Reply::Abstained(_) => {}
         }
     }
 

@@ -6,6 +6,7 @@
 mod acceptor;
 mod backlog;
 mod candidate;
+mod doubt;
 mod effect;
 mod history;
 mod latest;
@@ -21,7 +22,8 @@ mod simulation;
 mod timing;
 
 pub use acceptor::Acceptor;
-pub use candidate::{Candidate, Heard, Obstacle};
+pub use candidate::{Candidate, Inquiry, Obstacle};
+pub use doubt::{Attendance, Imprint, Recall};
 pub use effect::{Effect, Recovered, Saved};
 pub use history::{TermHistory, Tip};
 pub use latest::LatestPosition;

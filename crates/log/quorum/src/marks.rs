@@ -8,9 +8,18 @@ use serde::{Deserialize, Serialize};
 use crate::rules::Rule;
 use crate::{Edition, MemberId, Roster};
 
-/// How many times a safekeeper has lost its memory and joined as a new member.
+/// As a promise, it stands for all that a member may have promised.
+const WRITTEN_OFF: Term = Term(u64::MAX);
+
+/// How many times a safekeeper has lost its memory, or may have, and joined as a new member.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
+
+impl Incarnation {
+    pub(crate) fn next(self) -> Incarnation {
+        Incarnation(self.0.saturating_add(1))
+    }
+}
 
 /// How far a safekeeper's disk has come. On a disk that keeps what was synced, it never falls.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,7 +45,25 @@ impl Marks {
         *known = mark.max(*known);
     }
 
-    fn has_incarnation_unknown_to(&self, other: &Marks) -> bool {
+    /// An operator's word that `member` has lost its memory. It is above every mark that the member can have
+    /// reached by itself, so the member rejoins if it ever returns.
+    pub fn write_off(&mut self, member: MemberId) {
+        let incarnation = self.of(member).incarnation.next();
+        if !self.is_written_off(member) {
+            self.raise(member, Mark { incarnation, promised: WRITTEN_OFF, ..Mark::default() });
+        }
+    }
+
+    pub fn is_written_off(&self, member: MemberId) -> bool {
+        self.of(member).promised == WRITTEN_OFF
+    }
+
+    /// It grows whenever any member's does.
+    pub(crate) fn incarnations(&self) -> u64 {
+        self.0.values().fold(0, |sum, mark| sum.saturating_add(mark.incarnation.0))
+    }
+
+    pub(crate) fn has_incarnation_unknown_to(&self, other: &Marks) -> bool {
         self.0.iter().any(|(member, mark)| mark.incarnation > other.of(*member).incarnation)
     }
 }

@@ -4,7 +4,7 @@ use base::{LogEnd, Lsn, Term};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Edition, Gossip, Mark, TermHistory, Time, Tip, Wish};
+use crate::{Edition, Gossip, Mark, Recall, TermHistory, Time, Tip, Wish};
 
 /// Where a request came from. It means something only to whoever runs the acceptor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,6 +58,8 @@ pub enum Reply {
     /// The member is there, but cannot follow this leader yet.
     NotFollowing,
     Note(Note),
+    /// From a member that cannot vote: it has promised the term, but its log must not be adopted.
+    Abstained(Report),
 }
 
 /// Asks for a report and promises nothing. From a candidate, this is the pre-vote.
@@ -70,13 +72,13 @@ pub struct Poll {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
-    /// It is asking its peers whether its disk has been rolled back.
+    /// It is in doubt, and is asking its peers what it may have promised.
     Starting,
     /// It has lost its memory, and has not yet caught up.
     Rejoining,
     /// It remembers all that it promised, but some of its log must be fetched again.
     Damaged,
-    /// It votes, and its acknowledgements count.
+    /// It votes, and unless it is in doubt its acknowledgements count.
     Voting,
 }
 
@@ -84,9 +86,10 @@ pub enum Standing {
 pub struct Report {
     pub token: u64,
     pub standing: Standing,
+    /// Or abstain, unless it is [`Standing::Voting`].
     pub would_vote: bool,
-    /// Since it started, it has had all of a leader's log. Until then its disk may be an old one.
-    pub has_caught_up: bool,
+    /// Its disk has not gone back, or it has caught up since.
+    pub is_sure: bool,
     pub promised: Term,
     pub flushed: LogEnd,
     pub last_term: Term,
@@ -99,7 +102,15 @@ impl Report {
         Tip { term: self.last_term, end: self.flushed.end }
     }
 
-    /// Whether the member still knows everything that it has ever answered.
+    pub fn recall(&self) -> Recall {
+        match self.standing {
+            Standing::Rejoining => Recall::Lost,
+            _ if self.is_sure => Recall::Sure,
+            _ => Recall::InDoubt,
+        }
+    }
+
+    /// Whether the member knows every promise that it has made, and has lost no log that it knows of.
     pub fn remembers(&self) -> bool {
         matches!(self.standing, Standing::Voting | Standing::Damaged)
     }

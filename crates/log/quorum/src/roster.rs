@@ -74,6 +74,11 @@ impl Roster {
         self.seats.iter().find(|(seat, _)| seat.id == member).map(|(_, duty)| *duty)
     }
 
+    pub fn names_of(&self, members: &[MemberId]) -> Vec<&str> {
+        let seats = self.seats.iter().filter(|(seat, _)| members.contains(&seat.id));
+        seats.map(|(seat, _)| &*seat.name).collect()
+    }
+
     pub fn members(&self) -> impl Iterator<Item = MemberId> + Clone {
         self.seats.iter().map(|(seat, _)| seat.id)
     }

@@ -17,7 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
-use crate::disk::{Disk, Store};
+use crate::disk::{Disk, ImprintFile, Store};
 use crate::janitor::Chores;
 use crate::metrics::METRICS;
 use crate::peers::Peers;
@@ -42,6 +42,7 @@ pub enum Event {
 struct Engine {
     acceptor: Acceptor,
     disk: Disk,
+    imprint: ImprintFile,
     store: Arc<Store>,
     peers: Peers,
     connections: BTreeMap<Address, mpsc::Sender<(Instant, Reply)>>,
@@ -52,6 +53,7 @@ struct Engine {
 pub fn start(
     config: &NodeConfig,
     disk: Disk,
+    imprint: ImprintFile,
     recovered: Recovered,
     listener: TcpListener,
     chores: Arc<Chores>,
@@ -64,6 +66,7 @@ pub fn start(
         acceptor: Acceptor::new(timing(&config.cluster), me, rand::random(), recovered, now()),
         store: disk.store(),
         disk,
+        imprint,
         peers: Peers::start(config, &events, tasks),
         connections: BTreeMap::new(),
         last_warning: String::new(),
@@ -143,6 +146,10 @@ impl Engine {
                 let (standing, term) = (acceptor.standing(), acceptor.promised());
                 tracing::info!("{standing:?} in term {term}, with the log up to {}", flushed.end);
             }
+            if std::mem::replace(&mut view.recall, acceptor.recall()) != acceptor.recall() {
+                tracing::info!("its recall is {:?}", view.recall);
+            }
+            view.awaited = acceptor.awaited();
             if view.roster.edition() != acceptor.known().roster.edition() {
                 view.roster = acceptor.known().roster.clone();
                 tracing::info!("the members are {}", view.roster);
@@ -159,6 +166,7 @@ impl Engine {
         for effect in self.acceptor.take_effects() {
             match effect {
                 Effect::Save(saved) => self.disk.save(saved)?,
+                Effect::Remember(imprint) => self.imprint.write(imprint)?,
                 Effect::Append { start, bytes } => {
                     if let Err(error) = self.disk.append(start, &bytes)? {
                         self.warn(format!("refused what was sent as log: {error}"));

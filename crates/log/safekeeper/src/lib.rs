@@ -7,18 +7,19 @@ mod metrics;
 mod peers;
 mod serve;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use base::{LogEnd, Lsn};
 use logclient::protocol::{configured_seats, member_id};
 use node::{NodeConfig, State, Status};
-use quorum::{Duty, MemberId, Seat, Standing};
+use quorum::{Duty, MemberId, Recall, Seat, Standing};
 use tokio::task::{JoinSet, spawn_blocking};
 
 #[doc(hidden)]
 pub use crate::disk::fuzz;
-use crate::disk::{Disk, Store};
+use crate::disk::{Disk, ImprintFile, Store};
 pub use crate::disk::{Memory, last_known, memory, set_aside_old_epoch};
 use crate::janitor::{Chores, Janitor};
 
@@ -42,6 +43,12 @@ pub fn found(
         .with_context(|| format!("cannot create {} in {}", config.name, config.dir.display()))
 }
 
+/// Where this machine remembers how far the safekeeper's disk has come. Without that file, as after a
+/// reboot, the safekeeper starts in doubt.
+pub fn imprint_path(config: &NodeConfig) -> Result<PathBuf> {
+    ImprintFile::path(config)
+}
+
 /// Serves until the disk fails.
 pub async fn run(config: NodeConfig) -> Result<()> {
     let stopped = format!("{} has stopped", config.name);
@@ -50,13 +57,14 @@ pub async fn run(config: NodeConfig) -> Result<()> {
 
 async fn serve_until_failure(config: NodeConfig) -> Result<()> {
     let opening = config.clone();
-    let (disk, recovered) = spawn_blocking(move || Disk::open(&opening)).await??;
+    let (disk, imprint, recovered) = spawn_blocking(move || Disk::open(&opening)).await??;
     let store = disk.store();
     let listener = node::config::listen(&config.me()?.address).await?;
     let chores = Arc::new(Chores::default());
 
     let mut tasks = JoinSet::new();
-    let events = engine::start(&config, disk, recovered, listener, chores.clone(), &mut tasks)?;
+    let events =
+        engine::start(&config, disk, imprint, recovered, listener, chores.clone(), &mut tasks)?;
     tasks.spawn(Janitor::new(&config, store.clone(), chores.clone(), events).run());
     tasks.spawn(janitor::prepare_segments(store.clone()));
     tasks.spawn(janitor::sync_progress(store.clone()));
@@ -68,11 +76,13 @@ async fn serve_until_failure(config: NodeConfig) -> Result<()> {
 fn status(me: MemberId, store: &Store, chores: &Chores) -> Status {
     let view = store.view();
     let duty = view.roster.duty(me);
+    let waiting = logclient::waiting_for(&view.roster, &view.awaited);
     let problem = match view.standing {
         _ if duty.is_none() && !view.roster.seats().is_empty() => Some(Status::NOT_A_MEMBER),
         _ if duty == Some(Duty::Joining) => {
             Some("it is being added, and votes once it has caught up")
         }
+        _ if !view.awaited.is_empty() => Some(&*waiting),
         Standing::Starting | Standing::Voting => None,
         Standing::Rejoining if (1..=2).contains(&view.roster.voters().count()) => Some(
             "its disk was empty, damaged or rolled back, and the others are no majority; run \"tidemark restore\"",
@@ -82,7 +92,9 @@ fn status(me: MemberId, store: &Store, chores: &Chores) -> Status {
         ),
         Standing::Damaged => Some("part of its log is damaged, and is being fetched from a peer"),
     };
-    let is_up = view.standing == Standing::Voting && !view.is_behind && duty != Some(Duty::Joining);
+    let is_up = (view.standing, view.recall) == (Standing::Voting, Recall::Sure)
+        && !view.is_behind
+        && duty != Some(Duty::Joining);
     Status {
         state: if is_up { State::Up } else { State::CatchingUp },
         term: Some(view.promised),

@@ -99,8 +99,7 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
     let status = move || {
         let term = known.borrow().as_ref().map(|leader| leader.term);
         let problem = term.is_none().then(|| "no primary leads".to_owned());
-        let acknowledged = Some(leader::furthest_commit());
-        Status { state: State::Up, term, problem, acknowledged, ..Status::default() }
+        Status { state: State::Up, term, problem, ..Status::default() }
     };
     node::admin::serve_with_outsiders(&config, status, axum::Router::new(), pages).await?;
 

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use logclient::testimony::Testimony;
 use node::{ClusterConfig, Role};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -19,13 +20,13 @@ pub const COMPLAINT: &str = "writes are refused because the bucket is of another
 pub fn watch(cluster: ClusterConfig) -> watch::Receiver<bool> {
     let (sender, is_forked) = watch::channel(false);
     tokio::spawn(async move {
-        let ask = async |it| node::admin::status_of(&cluster, it, ANSWER_WAIT_MAX).await.ok();
+        let ask = async |it| Testimony::of(&cluster, it, ANSWER_WAIT_MAX).await.ok();
         let mut found_at = None;
         while !sender.is_closed() {
-            let statuses = join_all(cluster.with_role(Role::Pageserver).map(ask)).await;
-            if statuses.iter().flatten().any(|it| it.fork_proven_at.is_some()) {
+            let answers = join_all(cluster.with_role(Role::Pageserver).map(ask)).await;
+            if answers.iter().flatten().any(|it| it.has_found_fork) {
                 found_at = Some(Instant::now());
-            } else if statuses.iter().all(Option::is_some) {
+            } else if answers.iter().all(Option::is_some) {
                 found_at = None;
             }
             sender.send_replace(found_at.is_some_and(|at| at.elapsed() < FINDING_AGE_MAX));

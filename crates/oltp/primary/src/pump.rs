@@ -14,7 +14,6 @@ use shim::Channel;
 use tokio::sync::watch;
 use tokio::time::sleep_until;
 
-use crate::herald::News;
 use crate::metrics;
 use crate::throttle::Throttle;
 
@@ -32,7 +31,7 @@ pub async fn run(
     channel: Arc<Channel>,
     leader: Arc<Leader>,
     mut throttle: Throttle,
-    herald: watch::Sender<News>,
+    herald: watch::Sender<Lsn>,
 ) -> Result<Infallible> {
     let doorbell = channel.doorbell()?;
     let mut progress = leader.progress();
@@ -48,10 +47,7 @@ pub async fn run(
         let safe_log = log.open_to(now.commit, now.answered_round);
         let open_to = safe_log + rounds.count_over(safe_log, now.answered_round);
         channel.open_gate(open_to, now.lease_until);
-        herald.send_if_modified(|told| {
-            let news = News { open_to: open_to.max(told.open_to), commit: now.commit };
-            std::mem::replace(told, news).open_to < open_to
-        });
+        herald.send_if_modified(|told| std::mem::replace(told, open_to.max(*told)) < open_to);
         let uncommitted_bytes = log.sent().bytes_since(now.commit);
         metrics::UNCOMMITTED_BYTES.set(uncommitted_bytes as i64);
 

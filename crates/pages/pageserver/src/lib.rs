@@ -68,7 +68,8 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     // Listening first keeps a second process for this node away from its directory.
     let listener = node::config::listen(&me.address).await?;
     let reported = health.clone();
-    let routes = witness::start(config.cluster.clone(), bucket.clone(), health.clone());
+    let routes =
+        witness::start(config.cluster.clone(), config.me()?.shard, bucket.clone(), health.clone());
     node::admin::serve_with(&config, move || reported.status(), routes).await?;
 
     let serving = Serving::default();

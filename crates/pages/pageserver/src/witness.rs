@@ -4,18 +4,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
-use axum::http::Uri;
-use axum::routing::post;
+use axum::routing::get;
+use axum::{Json, Router};
 use base::{Epoch, Lsn};
 use futures::future::join_all;
+use logclient::testimony::{self, Testimony};
 use node::ClusterConfig;
-use node::admin::LOOK_AT_BUCKET;
 use object_store::{Error, ObjectStore};
-use parking_lot::Mutex;
-use tokio::sync::watch;
-use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::archive::{self, Run};
 use crate::health::{Concern, Health};
@@ -23,34 +18,28 @@ use crate::remote::Bucket;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
-/// For a candidate of an earlier version, which does not say.
-const LOOK_AGE_MAX: Duration = Duration::from_secs(3);
-
-/// Looks now, and whenever a candidate asks.
-pub fn start(cluster: ClusterConfig, bucket: Bucket, health: Arc<Health>) -> Router {
-    // When the last look began, and when the last one that is done did.
-    let (last, done) = (Arc::new(Mutex::new(None)), watch::Sender::new(None::<Instant>));
-    let refresh = move |age_max: Duration| async move {
-        let (began, mut looked) = (Instant::now(), done.subscribe());
-        let will_do = |look: Instant| look + age_max >= began;
-        // A slow store's answer outlasts the request, and serves the next.
-        let looking = async move {
-            look(cluster, bucket, health).await;
-            done.send_modify(|done| *done = Some(began).max(*done));
-        };
-        {
-            let mut last = last.lock();
-            last.take_if(|(look, _)| !will_do(*look));
-            last.get_or_insert_with(|| (began, AbortOnDropHandle::new(tokio::spawn(looking))));
-        }
-        looked.wait_for(|look| look.is_some_and(will_do)).await.ok();
+/// Reads the bucket now, and whenever a candidate asks.
+pub fn start(cluster: ClusterConfig, shard: u32, bucket: Bucket, health: Arc<Health>) -> Router {
+    let (epoch, told) = (cluster.epoch, health.clone());
+    let testify = move || {
+        let status = told.status();
+        std::future::ready(Json(Testimony {
+            epoch,
+            shard,
+            has_read_disk: status.consumed.is_some(),
+            seen: status.seen().unwrap_or_default(),
+            term: status.term.unwrap_or_default(),
+            has_found_fork: status.fork_proven_at.is_some(),
+        }))
     };
-    tokio::spawn(refresh.clone()(LOOK_AGE_MAX));
-    let answer = move |uri: Uri| {
-        let age_max = uri.query().and_then(|millis| millis.parse::<u32>().ok());
-        refresh(age_max.map_or(LOOK_AGE_MAX, |millis| Duration::from_millis(millis.into())))
+    let look = move || look(cluster.clone(), bucket.clone(), health.clone());
+    tokio::spawn(look());
+    let at_once = get(testify.clone());
+    let after_a_look = async move || {
+        look().await;
+        testify().await
     };
-    Router::new().route(LOOK_AT_BUCKET, post(answer))
+    Router::new().route(testimony::PATH, at_once.post(after_a_look))
 }
 
 /// Puts the bucket's position in the status, as soon as the store answers.

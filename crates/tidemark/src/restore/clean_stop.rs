@@ -28,6 +28,8 @@ pub async fn archive_last_log(dir: &ClusterDir, cluster: &ClusterConfig) -> Resu
     let statuses = status::ask_all(cluster).await;
     let census = Census::take(cluster, Disks::read(dir, cluster).roster).await;
     ensure!(voters::can_commit(&census), "most safekeepers are not up");
+    let awaited = census.attendance().awaited();
+    ensure!(awaited.is_empty(), "{}", logclient::waiting_for(&census.roster, &awaited));
     ensure!(!statuses.iter().any(|it| it.is_forked), "the bucket is of another history");
     let nodes = || cluster.members.iter().zip(&statuses);
     let mut stores = nodes().filter(|(member, _)| member.role == Role::Store);
@@ -36,8 +38,7 @@ pub async fn archive_last_log(dir: &ClusterDir, cluster: &ClusterConfig) -> Resu
     let witnesses = nodes().filter(|(member, _)| member.shard == 0);
     let archived = witnesses.filter_map(|(_, status)| status.archived).max();
 
-    // No disk is an old one that a leader has had all its log on since it started.
-    let is_vouched_for = census.majority_has(|report| report.has_caught_up);
+    let is_vouched_for = census.attendance().is_beyond_doubt();
     let seen = statuses.iter().filter_map(Status::seen).max().unwrap_or_default();
     let runs = list_log(cluster).await?;
     let settle = async |seen: Lsn| {

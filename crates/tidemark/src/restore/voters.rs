@@ -86,7 +86,7 @@ impl Disks {
     }
 }
 
-/// A safekeeper that has just started takes a lease to learn whether its disk is an old one.
+/// A safekeeper that starts in doubt takes a moment to learn from its peers whether its disk is an old one.
 pub async fn census(cluster: &ClusterConfig, roster: Roster) -> Census {
     let deadline = Instant::now() + cluster.lease * 2;
     let mut census = Census::take(cluster, roster).await;

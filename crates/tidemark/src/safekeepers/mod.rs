@@ -2,6 +2,7 @@
 
 mod local;
 mod view;
+mod write_off;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -28,6 +29,7 @@ const FIND_WITHIN: Duration = Duration::from_secs(15);
 Examples:
   tidemark safekeepers replace safekeeper-2
   tidemark safekeepers resize 5
+  tidemark safekeepers go-on-without safekeeper-3 --dry-run
   tidemark safekeepers replace safekeeper-2 --with safekeeper-4=10.0.3.7:7406 --config node.toml
 
 A change goes on if this command dies, and running it again is safe. On another machine, first start
@@ -70,6 +72,14 @@ enum Action {
         #[arg(required = true)]
         names: Vec<String>,
     },
+    /// After reboots, stop waiting for safekeepers that are away, and give up what only they have
+    GoOnWithout {
+        #[arg(required = true)]
+        names: Vec<String>,
+        /// Only say what could be lost
+        #[arg(long)]
+        dry_run: bool,
+    },
 }
 
 fn parse_seat(text: &str) -> Result<Seat> {
@@ -80,8 +90,12 @@ fn parse_seat(text: &str) -> Result<Seat> {
 pub async fn run(dir: &ClusterDir, options: Options) -> Result<()> {
     let cluster = dir.load_unless(options.config.as_deref())?;
     let directory = Directory::of(&cluster);
-    if let Action::List { json } = options.action {
-        return view::list(&directory, json).await;
+    match &options.action {
+        Action::List { json } => return view::list(&directory, *json).await,
+        Action::GoOnWithout { names, dry_run } => {
+            return write_off::run(&cluster, &directory, names, *dry_run).await;
+        }
+        _ => {}
     }
     let local = options.config.is_none().then(|| Local::lock(dir)).transpose()?;
     let census = timeout(FIND_WITHIN, directory.census_when(Census::is_confirmed)).await.context(
@@ -135,7 +149,7 @@ fn plan(action: Action, census: &Census) -> Result<(Change, usize)> {
     };
     let mut goal: Vec<MemberId> = census.roster.goal().map(|seat| seat.id).collect();
     let (add, remove, more) = match action {
-        Action::List { .. } => Default::default(),
+        Action::List { .. } | Action::GoOnWithout { .. } => Default::default(),
         Action::Replace { name, with } => {
             let old = known(&name)?;
             ensure!(

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use node::State;
+use node::{NodeConfig, State};
 use testkit::{Cluster, wait_until};
 
 use crate::support::*;
@@ -14,6 +14,16 @@ const ROWS: &str = "SELECT count(*) FROM t";
 async fn start_nodes(cluster: &Cluster, names: &[&str]) {
     for name in names {
         cluster.start_node(name).await;
+    }
+}
+
+const SAFEKEEPERS: [&str; 3] = ["safekeeper-1", "safekeeper-2", "safekeeper-3"];
+
+/// Takes what their machines remember of these safekeepers, which are stopped.
+fn reboot(cluster: &Cluster, safekeepers: &[&str]) {
+    for name in safekeepers {
+        let config = NodeConfig::load(&cluster.config_file(name)).unwrap();
+        fs::remove_file(safekeeper::imprint_path(&config).unwrap()).unwrap();
     }
 }
 
@@ -58,7 +68,7 @@ async fn a_snapshot_of_all_nodes_is_refused_and_a_restore_keeps_what_the_bucket_
 }
 
 #[tokio::test]
-async fn witnesses_that_start_late_are_waited_for() {
+async fn the_safekeeper_that_has_what_an_old_disk_lacks_is_waited_for() {
     let cluster = Cluster::start().await;
     let (disk, old) = (cluster.node_dir("safekeeper-1"), cluster.dir().join("old"));
     cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
@@ -74,7 +84,7 @@ async fn witnesses_that_start_late_are_waited_for() {
     copy_dir(&old, &disk).await;
 
     start_nodes(&cluster, &["store-1", "safekeeper-1", "safekeeper-2", "primary-1"]).await;
-    wait_for_refusal(&cluster, "until a pageserver of shard 0 answers").await;
+    wait_for_refusal(&cluster, "waiting for safekeeper-3,").await;
     // Nor does a clean stop begin a term on what these two have.
     let term = cluster.status_of("safekeeper-1").await.term;
     cluster.down().await;
@@ -90,9 +100,12 @@ async fn a_shard_that_starts_late_is_waited_for() {
     let cluster = Cluster::start_with(&["--shards", "2", "--replicas", "1"]).await;
     cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
     cluster.tidemark(&["down", "--now"]).await;
+    reboot(&cluster, &SAFEKEEPERS);
 
-    let early = ["store-1", "safekeeper-1", "safekeeper-2", "pageserver-1", "primary-1"];
-    start_nodes(&cluster, &early).await;
+    start_nodes(&cluster, &SAFEKEEPERS).await;
+    start_nodes(&cluster, &["store-1", "primary-1"]).await;
+    wait_for_refusal(&cluster, "until a pageserver of shard 0 answers").await;
+    cluster.start_node("pageserver-1").await;
     wait_for_refusal(&cluster, "until a pageserver of shard 1 answers").await;
     cluster.up(&[]).await;
     assert_eq!(cluster.psql(ROWS).await, "1");
@@ -137,9 +150,8 @@ async fn a_pageserver_that_read_the_bucket_long_ago_reads_it_again() {
     wait_until("it has read the bucket", has_looked).await;
     cluster.stop_node("store-1").await;
     copy_dir(&new_log, &bucket.join("log")).await;
-    // A look of the last three seconds is not repeated.
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    start_nodes(&cluster, &["safekeeper-1", "safekeeper-2", "primary-1"]).await;
+    start_nodes(&cluster, &SAFEKEEPERS).await;
+    cluster.start_node("primary-1").await;
     wait_for_refusal(&cluster, "mend the store").await;
     // Longer than the pageserver is given to look. That nothing happens can only be shown by waiting.
     tokio::time::sleep(Duration::from_secs(5)).await;
@@ -168,13 +180,12 @@ async fn restarted_safekeepers_elect_without_the_store_if_every_pageserver_has_r
 #[tokio::test]
 async fn a_store_that_is_slower_than_the_request_to_look_is_still_heard() {
     let cluster = Cluster::start().await;
-    let again = ["safekeeper-1", "safekeeper-2", "primary-1"];
-    for name in ["primary-2", "safekeeper-3", "pageserver-2"].iter().chain(&again) {
+    let again = ["safekeeper-1", "safekeeper-2", "safekeeper-3", "primary-1"];
+    for name in ["primary-2", "pageserver-2"].iter().chain(&again) {
         cluster.stop_node(name).await;
     }
+    reboot(&cluster, &SAFEKEEPERS);
     cluster.tidemark(&["store-faults", "--latency", "4100ms..4200ms"]).await;
-    // A look of the last three seconds is not repeated.
-    tokio::time::sleep(Duration::from_secs(3)).await;
     let terms = || cluster.log("primary-1").matches("won term").count();
     let before = terms();
     start_nodes(&cluster, &again).await;
@@ -297,72 +308,65 @@ async fn a_bucket_of_another_history_is_never_adopted() {
     assert!(written() == before, "the other history's bucket has been added to");
 }
 
-#[tokio::test]
-async fn a_query_node_is_a_witness_when_all_else_has_gone_back() {
-    is_the_only_witness("query-1").await;
-}
-
-#[tokio::test]
-async fn a_gateway_is_a_witness_when_all_else_has_gone_back() {
-    is_the_only_witness("gateway-1").await;
-}
-
-async fn is_the_only_witness(witness: &str) {
-    let cluster = Cluster::start().await;
-    let others = cluster.config().members.into_iter().filter(|it| it.name != witness);
-    let others = Vec::from_iter(others.map(|it| it.name));
-    let homes = others.iter().map(|name| cluster.node_dir(name)).chain([bucket(&cluster)]);
-    let homes = Vec::from_iter(homes.map(|home| (home.with_extension("old"), home)));
-    cluster.down().await;
-    for (copy, home) in &homes {
-        copy_dir(home, copy).await;
+/// safekeeper-1 and safekeeper-3 acknowledge a second row, which nobody else hears of, and all crash.
+/// safekeeper-1 is then put back to before that row, if `rolls_back`.
+async fn crash_after_a_commit_that_only_two_have(rolls_back: bool) -> Cluster {
+    let cluster = Cluster::start_with(&["--primaries", "1", "--query-nodes", "0"]).await;
+    let (disk, old) = (cluster.node_dir("safekeeper-1"), cluster.dir().join("old"));
+    let primary = testkit::connect(&cluster.leader().await.url.unwrap()).await;
+    primary.batch_execute("CREATE TABLE t AS SELECT 1 AS n").await.unwrap();
+    primary.batch_execute("BEGIN; INSERT INTO t VALUES (2)").await.unwrap();
+    for name in ["gateway-1", "pageserver-1", "pageserver-2", "safekeeper-2"] {
+        cluster.stop_node(name).await;
     }
+    copy_dir(&disk, &old).await;
+    primary.batch_execute("COMMIT").await.unwrap();
+    cluster.tidemark(&["down", "--now"]).await;
+    if rolls_back {
+        copy_dir(&old, &disk).await;
+    }
+    cluster
+}
+
+const ALL_BUT_SAFEKEEPER_3: [&str; 6] =
+    ["store-1", "safekeeper-1", "safekeeper-2", "pageserver-1", "gateway-1", "primary-1"];
+
+#[tokio::test]
+async fn a_rollback_that_no_node_has_seen_loses_nothing() {
+    let cluster = crash_after_a_commit_that_only_two_have(true).await;
+    start_nodes(&cluster, &ALL_BUT_SAFEKEEPER_3).await;
+    wait_for_refusal(&cluster, "waiting for safekeeper-3,").await;
     cluster.up(&[]).await;
-    cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n").await;
-    assert_eq!(cluster.olap(ROWS).await, "1000");
-    let read = cluster.status_of("query-1").await.consumed;
-    wait_until("it has heard", async || cluster.status_of(witness).await.seen() >= read).await;
-    for name in &others {
-        cluster.stop_node(name).await;
-    }
-    for (copy, home) in &homes {
-        copy_dir(copy, home).await;
-    }
-
-    let again = ["store-1", "safekeeper-1", "safekeeper-2", "pageserver-1", "primary-1"];
-    start_nodes(&cluster, &again).await;
-    wait_for_refusal(&cluster, "a disk has been rolled back").await;
+    assert_eq!(cluster.psql(ROWS).await, "2");
 }
 
 #[tokio::test]
-async fn a_gateway_knows_of_a_commit_before_its_client_does() {
-    let cluster = Cluster::start_with(&["--own-backends", "0", "--query-nodes", "0"]).await;
-    cluster.psql("CREATE TABLE t (n int)").await;
-    let (config, client) = (cluster.config(), testkit::connect(&cluster.url()).await);
-    let gateway = config.member("gateway-1").unwrap();
-    for _ in 0..50 {
-        let insert = "INSERT INTO t VALUES (1) RETURNING pg_current_wal_insert_lsn()::text";
-        let before_commit = client.query_one(insert, &[]).await.unwrap().get::<_, String>(0);
-        let status = node::admin::status_of(&config, gateway, Duration::from_secs(100)).await;
-        assert!(status.unwrap().seen() > Some(before_commit.parse().unwrap()));
-    }
-}
+async fn after_reboots_an_operator_goes_on_without_a_safekeeper() {
+    let cluster = crash_after_a_commit_that_only_two_have(false).await;
+    reboot(&cluster, &SAFEKEEPERS);
+    start_nodes(&cluster, &ALL_BUT_SAFEKEEPER_3).await;
+    wait_for_refusal(&cluster, "go-on-without safekeeper-3").await;
+    let go_on_without =
+        async |name| cluster.try_tidemark(&["safekeepers", "go-on-without", name]).await;
+    assert_fails(go_on_without("safekeeper-2").await, "answers, so nobody waits for it");
+    assert_fails(go_on_without("safekeeper-9").await, "no voter is named");
+    let mut dry_run =
+        cluster.command(&["safekeepers", "go-on-without", "safekeeper-3", "--dry-run"]);
+    let said = String::from_utf8(dry_run.output().await.unwrap().stderr).unwrap();
+    assert!(said.contains("that only safekeeper-3 still has are lost"), "{said}");
+    assert!(cluster.status_of("safekeeper-1").await.problem.is_some());
 
-#[tokio::test]
-async fn a_slow_witness_is_waited_for_after_most_safekeepers_have_restarted() {
-    let cluster = Cluster::start_with(&["--primaries", "1"]).await;
-    for name in ["primary-1", "safekeeper-1", "safekeeper-2"] {
-        cluster.stop_node(name).await;
-    }
-    cluster.pause("gateway-1").await;
-    let terms = || cluster.log("primary-1").matches("won term").count();
-    let before = terms();
-    cluster.start_node("primary-1").await;
-    let began = std::time::Instant::now();
-    start_nodes(&cluster, &["safekeeper-1", "safekeeper-2"]).await;
-    wait_until("a term is won without it", async || terms() > before).await;
-    assert!(began.elapsed() > Duration::from_secs(4));
-    cluster.resume("gateway-1").await;
+    go_on_without("safekeeper-3").await.unwrap();
+    cluster.wait_for_state("primary-1", State::Leading).await;
+    assert_eq!(cluster.psql(ROWS).await, "2");
+    assert_fails(go_on_without("safekeeper-3").await, "beyond doubt");
+
+    // It returns as a new member, and then counts.
+    cluster.up(&[]).await;
+    cluster.wait_until_whole().await;
+    cluster.stop_node("safekeeper-1").await;
+    cluster.psql("INSERT INTO t VALUES (3)").await;
+    assert_eq!(cluster.psql(ROWS).await, "3");
 }
 
 /// No primary runs. The log that the disks lack has reached the bucket just after the pageserver looked.

@@ -1,7 +1,7 @@
 //! Runs the real acceptor, candidate and leader on a simulated network, disks and clocks.
 //!
 //! `world` moves the messages, `safekeeper` and `primary` stand in for the processes, and `checker`
-//! watches. `random` draws faults from a seed, `scenarios` and `changes` script them, and `mutations` shows that
+//! watches. `random` draws faults from a seed, `scenarios`, `changes` and `rollbacks` script them, and `mutations` shows that
 //! the two together notice when a rule is missing.
 
 mod changes;
@@ -9,6 +9,7 @@ mod checker;
 mod mutations;
 mod primary;
 mod random;
+mod rollbacks;
 mod safekeeper;
 mod scenarios;
 mod world;

@@ -4,6 +4,7 @@ use std::panic::catch_unwind;
 
 use super::changes::*;
 use super::random;
+use super::rollbacks::*;
 use super::scenarios::*;
 use crate::rules::{REMOVED, Rule};
 
@@ -61,9 +62,20 @@ without! {
     RejoinerLearnsPromises: wiped_member_has_voted_for_a_leader => LOST,
     RejoinerCatchesUp: wiped_member_and_a_laggard => LOST,
     ForgottenVotesAreDiscarded: wiped_member_has_voted_for_a_candidate => LOST,
-    WitnessesAreBelieved: rollback_seen_by_a_peer => LOST,
-    ConsumedLogIsAdopted: rollback_seen_by_a_pageserver => LOST,
-    RestartedMemberCatchesUpForReaders: rollback_seen_by_a_pageserver => STALE,
+    WitnessesAreBelieved: machine_goes_back_with_its_memory => LOST,
+    ConsumedLogIsAdopted: all_disks_go_back => LOST,
+    RebootRaisesDoubt: old_disk_beside_a_laggard_after_a_reboot => LOST,
+    ImprintHoldsPromises: vote_is_lost_with_no_reboot => LOST,
+    ImprintHoldsLog: last_write_is_lost_with_no_reboot => LOST,
+    DoubtOutlivesRestart: last_write_is_lost_with_no_reboot => LOST,
+    DoubtfulElectionHearsAll: old_disk_votes_before_the_member_that_has_the_commit => LOST,
+    DoubtfulCanvassHearsAll: deposed_leader_meets_an_old_disk => LOST,
+    DoubtfulMemberIsNotCounted: deposed_leader_meets_an_old_disk => LOST,
+    DoubtfulMemberIsNotRead: old_disk_votes_before_the_member_that_has_the_commit => STALE,
+    DoubtfulMemberCatchesUp: old_disk_votes_before_the_member_that_has_the_commit => LOST,
+    DoubtfulElectionAsksArchive: all_disks_go_back => LOST,
+    DamagedLogIsNotPassedOver: old_disk_beside_a_damaged_one => LOST,
+    WriteOffSkipsTerms: member_that_is_written_off_knows_a_later_term => TWO_LEADERS,
     OneRosterIsCounted: reports_from_before_a_change => STALE,
     NewLeaderReissuesRoster: two_leaders_leave_different_steps => LOST,
     RosterIsSavedBeforeNextStep: removed_members_miss_the_change => TWO_LEASES,
@@ -82,4 +94,19 @@ fn the_random_search_also_finds_missing_rules_unaided() {
     let search =
         || (0..random::READING_SEEDS).for_each(|it| drop(random::run_reading_seed(it, false)));
     assert_fails_without(Rule::RoundBeginsAfterAsking, search, STALE_READ);
+}
+
+#[test]
+fn so_do_the_storms_in_which_disks_go_back() {
+    let search =
+        || (0..random::ROLLBACK_SEEDS).for_each(|it| drop(random::run_rollback_seed(it, false)));
+    for rule in [
+        Rule::RebootRaisesDoubt,
+        Rule::ImprintHoldsLog,
+        Rule::DoubtfulElectionHearsAll,
+        Rule::DoubtfulMemberCatchesUp,
+    ] {
+        // The harm differs from seed to seed, so any will do.
+        assert_fails_without(rule, search, "");
+    }
 }

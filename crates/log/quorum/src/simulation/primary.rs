@@ -6,7 +6,7 @@ use bytes::Bytes;
 use super::Record;
 use super::checker::Checker;
 use super::world::{Message, Socket};
-use crate::{Candidate, Leader, MemberId, Reply, Roster, Time};
+use crate::{Candidate, Leader, MemberId, Obstacle, Reply, Roster, Time, Tip};
 
 pub enum Role {
     Down,
@@ -56,6 +56,15 @@ impl Primary {
             checker.appended(leader.term(), record);
             record
         })
+    }
+
+    pub fn ask_archive(&mut self, now: Time, archived: Tip) {
+        if let Role::Candidate(candidate) = &mut self.role
+            && let Some(Obstacle::Unchecked(inquiry)) = candidate.obstacle(now)
+        {
+            candidate.witness_consumed(archived.term, archived.end);
+            candidate.note_checked(inquiry);
+        }
     }
 
     /// A candidate asks every machine, members or not.

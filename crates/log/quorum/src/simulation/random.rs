@@ -20,6 +20,7 @@ pub const SEEDS: u64 = 10_000;
 pub const CHANGING_SEEDS: u64 = 3_000;
 pub const READING_SEEDS: u64 = 2_000;
 const FORGETTING_SEEDS: u64 = 2_000;
+pub const ROLLBACK_SEEDS: u64 = 3_000;
 const SPARES: usize = 3;
 const STORM_STEPS: usize = 400;
 const STEP: Duration = Duration::from_millis(30);
@@ -69,6 +70,9 @@ struct Storm {
     backups: Vec<Option<Disk>>,
     changes_members: bool,
     has_readers: bool,
+    rolls_back_blindly: bool,
+    /// The member may learn of it at any time, so no other disk is lost after that.
+    has_written_off: bool,
 }
 
 pub fn run_seed(seed: u64, trace: bool) -> World {
@@ -92,12 +96,27 @@ fn run_forgetting_seed(seed: u64, trace: bool) -> World {
     storm.run()
 }
 
+/// Besides, machines reboot, and the disks of a minority go back whoever is there to tell.
+pub fn run_rollback_seed(seed: u64, trace: bool) -> World {
+    let spares = if seed % 8 < 6 { 0 } else { SPARES };
+    Storm { rolls_back_blindly: true, ..Storm::new(seed, spares, seed.is_multiple_of(3), trace) }
+        .run()
+}
+
 impl Storm {
     /// Even seeds begin with three members, and odd ones with five.
     fn new(seed: u64, spares: usize, has_readers: bool, trace: bool) -> Storm {
         let size = if seed.is_multiple_of(2) { 3 } else { 5 };
         let (world, backups) = (World::with_spares(size, spares, seed), vec![None; size + spares]);
-        let mut storm = Storm { world, backups, changes_members: spares > 0, has_readers };
+        let changes_members = spares > 0;
+        let mut storm = Storm {
+            world,
+            backups,
+            changes_members,
+            has_readers,
+            rolls_back_blindly: false,
+            has_written_off: false,
+        };
         storm.world.trace = trace;
         for node in storm.world.nodes() {
             let rate_percent = storm.world.dice.random_range(96..=104);
@@ -120,7 +139,7 @@ impl Storm {
         let (fault_rate, revival_rate) =
             (dice.random_range(0.03..0.4), dice.random_range(0.02..0.3));
         self.inflict(Fault::ChangeWeather);
-        for _ in 0..STORM_STEPS {
+        for _ in 0..STORM_STEPS * if self.rolls_back_blindly { 2 } else { 1 } {
             for node in self.world.nodes() {
                 if self.world.dice.random_bool(revival_rate) {
                     self.world.start(node);
@@ -142,6 +161,9 @@ impl Storm {
             }
             if self.has_readers {
                 self.read_beside_bad_clocks();
+            }
+            if self.rolls_back_blindly {
+                self.reboot_or_roll_back();
             }
             if self.world.dice.random_bool(fault_rate) {
                 let fault = *faults.choose(&mut self.world.dice).unwrap();
@@ -165,6 +187,66 @@ impl Storm {
                 world.read(primary);
             }
         }
+    }
+
+    fn reboot_or_roll_back(&mut self) {
+        let safekeeper = self.any_safekeeper();
+        let Node::Safekeeper(member) = safekeeper else { unreachable!() };
+        let (may_lose_disk, world) = (self.majority_remembers_without(member), &mut self.world);
+        let draw = world.dice.random_range(0..600);
+        if world.trace && draw < 25 {
+            println!("{:>9} draw {draw} at {member:?}", world.now.0);
+        }
+        match draw {
+            0 => world.machines().for_each(|member| world.cut_power(member.into())),
+            1..3 => world.cut_power(safekeeper),
+            3 if may_lose_disk && world.dice.random_bool(0.2) => {
+                world.write_off(safekeeper);
+                self.has_written_off = true;
+            }
+            4..7 if may_lose_disk && let Some(backup) = self.backups[member.0].clone() => {
+                self.roll_back_blindly(safekeeper, backup);
+            }
+            7..25 if may_lose_disk && world.nodes().iter().any(|node| world.has_won(*node)) => {
+                self.lose_last_writes(safekeeper);
+            }
+            25..50 => self.backups[member.0] = Some(world.safekeeper(safekeeper).disk.clone()),
+            _ => {}
+        }
+    }
+
+    /// By chance alone, a disk seldom loses just what few others have, or have heard of.
+    fn lose_last_writes(&mut self, safekeeper: Node) {
+        let world = &mut self.world;
+        let backup = world.safekeeper(safekeeper).disk.clone();
+        let mut laggards = Vec::from_iter(world.machines().map(Node::from));
+        laggards.retain(|it| *it != safekeeper && world.dice.random());
+        world.lose(move |packet| laggards.contains(&packet.to));
+        (0..world.primaries.len()).for_each(|index| _ = world.append(Node::Primary(index)));
+        // Now and then long enough for an election.
+        let millis = *[20, 100, 300, 2000].choose(&mut world.dice).unwrap();
+        world.run_for(Duration::from_millis(millis));
+        let Node::Safekeeper(member) = safekeeper else { unreachable!() };
+        if self.majority_remembers_without(member) {
+            self.roll_back_blindly(safekeeper, backup);
+        }
+    }
+
+    /// Those who could tell are often lost at the same moment, and some stay cut off.
+    fn roll_back_blindly(&mut self, safekeeper: Node, backup: Disk) {
+        let world = &mut self.world;
+        world.heal();
+        for node in world.nodes() {
+            match world.dice.random_range(0..3) {
+                0 => world.crash(node),
+                1 if node != safekeeper => world.cut(node, &world.nodes()),
+                _ => {}
+            }
+        }
+        if world.dice.random() {
+            world.cut_power(safekeeper);
+        }
+        world.swap_disk(safekeeper, backup);
     }
 
     fn recover(&mut self) {
@@ -275,9 +357,14 @@ impl Storm {
 
     /// Nothing is promised if a majority loses its disks.
     fn majority_remembers_without(&self, member: MemberId) -> bool {
+        if self.has_written_off {
+            return false;
+        }
         let safekeepers = &self.world.safekeepers;
-        let remembers =
-            |other: MemberId| other != member && !safekeepers[other.0].disk.saved.rejoining;
+        let remembers = |other: MemberId| {
+            let it = &safekeepers[other.0];
+            other != member && !it.disk.saved.rejoining && !it.has_gone_back
+        };
         if !self.changes_members {
             return self.world.roster().has_majority(remembers);
         }
@@ -285,7 +372,7 @@ impl Storm {
         safekeepers.iter().all(|it| it.id == member || !it.has_lost_a_disk || remembers(it.id))
     }
 
-    /// Nor is anything promised after a rollback that no reachable node has witnessed.
+    /// A rollback that a peer tells the member of. [`Storm::reboot_or_roll_back`] has the others.
     fn roll_back_before_a_witness(&mut self, member: MemberId) {
         let Some(backup) = &self.backups[member.0] else { return };
         let testimony = self.world.safekeepers.iter().find_map(|peer| {
@@ -349,6 +436,11 @@ fn no_seed_answers_a_stale_read_whatever_the_clocks_do() {
 #[test]
 fn every_seed_keeps_one_history_while_old_terms_are_forgotten() {
     run_seeds(FORGETTING_SEEDS, run_forgetting_seed);
+}
+
+#[test]
+fn every_seed_keeps_one_history_while_disks_go_back_and_machines_reboot() {
+    run_seeds(ROLLBACK_SEEDS, run_rollback_seed);
 }
 
 /// Gives the mean number of rosters in a storm.

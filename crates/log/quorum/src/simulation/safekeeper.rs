@@ -7,8 +7,8 @@ use super::checker::Checker;
 use super::world::{Message, Node, Socket};
 use super::{FIRST_RECORD, RECORD_BYTES, TIMING, offset, whole_records};
 use crate::{
-    Acceptor, Effect, Fetch, Fetched, Mark, Marks, MemberId, Offer, Poll, Recovered, Reply,
-    Request, Roster, Saved, Time,
+    Acceptor, Effect, Fetch, Fetched, Imprint, Mark, Marks, MemberId, Offer, Poll, Recall,
+    Recovered, Reply, Request, Roster, Saved, Time,
 };
 
 const FETCH_BYTES_MAX: usize = 8 * RECORD_BYTES;
@@ -83,7 +83,11 @@ pub struct Safekeeper {
     contacts: Vec<MemberId>,
     pub disk: Disk,
     pub acceptor: Option<Acceptor>,
+    /// In the machine's memory.
+    pub imprint: Option<Imprint>,
     pub has_lost_a_disk: bool,
+    /// Its disk has gone back, and it has not caught up since.
+    pub has_gone_back: bool,
     /// If set, the power fails after so many more writes, in the middle of whatever they are for.
     pub writes_left: Option<u32>,
     pub outbox: Vec<(Socket, Message)>,
@@ -92,10 +96,13 @@ pub struct Safekeeper {
 impl Safekeeper {
     pub fn new(founders: &Roster, id: MemberId) -> Safekeeper {
         let is_founder = founders.duty(id).is_some();
+        let disk = if is_founder { Disk::formatted(founders.clone()) } else { Disk::empty() };
         Safekeeper {
             id,
             contacts: founders.members().collect(),
-            disk: if is_founder { Disk::formatted(founders.clone()) } else { Disk::empty() },
+            imprint: Some(Imprint::of(&disk.saved, Lsn(disk.log.len() as u64))),
+            has_gone_back: false,
+            disk,
             acceptor: None,
             has_lost_a_disk: false,
             writes_left: None,
@@ -108,7 +115,7 @@ impl Safekeeper {
         self.disk.truncate(flushed);
         let (commit, marks) = self.disk.noted.clone();
         let (saved, commit) = (self.disk.saved.clone(), commit.max(self.disk.start.end));
-        let recovered = Recovered { saved, flushed, commit, marks };
+        let recovered = Recovered { saved, flushed, commit, marks, imprint: self.imprint };
         self.acceptor = Some(Acceptor::new(TIMING, self.id, run, recovered, now));
         self.writes_left = None;
     }
@@ -136,6 +143,7 @@ impl Safekeeper {
         let followed = disk.saved.history.leader_term();
         checker.holds(followed, &disk.log, disk.start.end, acceptor.commit());
         self.carry_out_effects(checker);
+        self.has_gone_back &= self.acceptor.as_ref().is_none_or(|it| it.recall() != Recall::Sure);
     }
 
     fn carry_out_effects(&mut self, checker: &Checker) {
@@ -148,6 +156,10 @@ impl Safekeeper {
                 }
                 Effect::Fetch(peer, fetch) => (peer.into(), Message::Fetch(fetch)),
                 Effect::Warn(_) => continue,
+                Effect::Remember(imprint) => {
+                    self.imprint = imprint;
+                    continue;
+                }
                 _ if self.writes_left == Some(0) => {
                     self.acceptor = None;
                     return self.disk.lose_power(0);

@@ -13,7 +13,7 @@ use super::safekeeper::{Disk, Safekeeper};
 use super::{LEASE, LIMITS, Record, TIMING, offset, seat};
 use crate::{
     Address, Candidate, Fetch, Fetched, Gossip, LatestPosition, Limits, MemberId, Note, Poll,
-    Reply, Request, Roster, Standing, Time, Tip, Wish,
+    Recall, Reply, Request, Roster, Standing, Time, Tip, Wish,
 };
 
 const PRIMARIES: usize = 3;
@@ -125,7 +125,7 @@ pub struct World {
     pub checker: Checker,
     pub safekeepers: Vec<Safekeeper>,
     pub primaries: Vec<Primary>,
-    /// What candidates are told that a pageserver has read.
+    /// What a candidate is told when it asks the archive.
     pub consumed: Tip,
     pub now: Time,
     pub trace: bool,
@@ -210,15 +210,14 @@ impl World {
                 self.safekeepers[member.0].start(self.dice.random(), now);
             }
             Node::Primary(index) if matches!(self.primaries[index].role, Role::Down) => {
-                let mut candidate = Candidate::new(TIMING, self.limits, self.dice.random());
-                candidate.witness_consumed(self.consumed.term, self.consumed.end);
+                let candidate = Candidate::new(TIMING, self.limits, self.dice.random());
                 self.primaries[index].role = Role::Candidate(Box::new(candidate));
             }
             _ => {}
         }
     }
 
-    /// The process ends, and a safekeeper's machine loses its power.
+    /// The process ends. A safekeeper even loses what it has not synced, but its machine keeps the imprint.
     pub fn crash(&mut self, node: Node) {
         match node {
             Node::Safekeeper(member) => {
@@ -240,12 +239,29 @@ impl World {
         self.start(node);
     }
 
+    /// A safekeeper's machine goes down with its memory.
+    pub fn cut_power(&mut self, node: Node) {
+        self.crash(node);
+        self.safekeeper(node).imprint = None;
+    }
+
     /// Restarts a safekeeper on another disk.
     pub fn swap_disk(&mut self, node: Node, disk: Disk) {
         self.crash(node);
         let safekeeper = self.safekeeper(node);
-        (safekeeper.disk, safekeeper.has_lost_a_disk) = (disk, true);
+        (safekeeper.disk, safekeeper.has_lost_a_disk, safekeeper.has_gone_back) =
+            (disk, true, true);
         self.start(node);
+    }
+
+    /// An operator goes on without `member`, and tells the safekeepers that can be reached.
+    pub fn write_off(&mut self, member: Node) {
+        let mut known = Gossip::default();
+        self.safekeepers.iter().flat_map(|it| &it.acceptor).for_each(|it| known.merge(it.known()));
+        known.marks.write_off(self.safekeeper(member).id);
+        let poll = Message::Request(Request::Poll(Poll { token: u64::MAX, known }));
+        let polls = self.machines().map(|member| (member.into(), poll.clone())).collect();
+        self.send(Node::Analyst, polls);
     }
 
     pub fn wipe(&mut self, node: Node) {
@@ -390,7 +406,7 @@ impl World {
         self.roster().is_settled()
             && members.all(|Safekeeper { acceptor, disk, .. }| {
                 acceptor.as_ref().is_some_and(|acceptor| {
-                    acceptor.standing() == Standing::Voting
+                    (acceptor.standing(), acceptor.recall()) == (Standing::Voting, Recall::Sure)
                         && [offset(acceptor.commit()), disk.log.len()] == [committed; 2]
                 })
             })
@@ -414,7 +430,7 @@ impl World {
 
     // The machinery.
 
-    fn time_of(&self, node: Node) -> Time {
+    pub fn time_of(&self, node: Node) -> Time {
         let Clock { boot, rate_percent, missed, stands_until } = self.clocks[&node];
         Time(boot + (self.now.max(stands_until).0 - missed) * rate_percent / 100)
     }
@@ -480,7 +496,11 @@ impl World {
                 self.schedule(TICK.as_micros() as u64, event);
                 match node {
                     Node::Safekeeper(member) => self.begin_sync(member),
-                    Node::Primary(index) => self.run_primary(index),
+                    Node::Primary(index) => {
+                        let now = self.time_of(node);
+                        self.primaries[index].ask_archive(now, self.consumed);
+                        self.run_primary(index);
+                    }
                     Node::Analyst => self.run_analyst(),
                 }
             }

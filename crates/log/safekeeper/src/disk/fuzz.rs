@@ -20,7 +20,8 @@ pub fn start(control: &[u8], progress: &[u8], mut log: &[u8]) -> Option<()> {
     let mut scanner = Scanner::new(cluster, flushed);
     while let Ok(Some(_)) = scanner.next(&mut log) {}
 
-    let (timing, disk) = (Timing { lease: LEASE }, Recovered { saved, flushed, commit, marks });
+    let timing = Timing { lease: LEASE };
+    let disk = Recovered { saved, flushed, commit, marks, imprint: None };
     let mut acceptor = Acceptor::new(timing, member_id(&name), 0, disk, Time(0));
     for leases in 0..4 {
         acceptor.synced(Time(0) + LEASE * leases, flushed, flushed.end);

@@ -7,9 +7,12 @@
 //! | `wal/` | the log, as PostgreSQL's segment files | and synced before each acknowledgement |
 //! | `progress` | how far the log was synced and committed, and the peers' marks, twice | and synced after the log, before each acknowledgement |
 //! | `epoch-N/` | all of those, from before a restore | never again, and not read |
+//!
+//! The [imprint](imprint) is not in the directory, so that it does not go back with it.
 
 mod files;
 pub mod fuzz;
+mod imprint;
 mod segments;
 mod store;
 mod writer;
@@ -23,9 +26,10 @@ use anyhow::{Context, Result, ensure};
 use base::{ClusterId, Epoch, LogEnd, Lsn};
 use node::NodeConfig;
 use pgformat::wal::{LOG_PAGE_BYTES, ScanError, page_header, segment_start};
-use quorum::{Marks, Recovered, Roster, Saved, Seat};
+use quorum::{Imprint, Marks, Recovered, Roster, Saved, Seat};
 use serde::{Deserialize, Serialize};
 
+pub use imprint::ImprintFile;
 pub use store::{BATCH_BYTES, Records, Store, Unreadable, View};
 use writer::Writer;
 
@@ -92,10 +96,12 @@ impl Disk {
         ensure!(flushed.end == received, "the log's first bytes end inside a record");
         disk.note_progress(flushed, flushed.end, &disk.progress.marks.clone())?;
         disk.store.sync_progress()?;
-        disk.save(Saved::founder(Roster::of_founders(founders)))
+        disk.save(Saved::founder(Roster::of_founders(founders)))?;
+        let (file, found) = ImprintFile::open(config)?;
+        file.write(found.or(Some(Imprint::of(&disk.control.saved, flushed.end))))
     }
 
-    pub fn open(config: &NodeConfig) -> Result<(Disk, Recovered)> {
+    pub fn open(config: &NodeConfig) -> Result<(Disk, ImprintFile, Recovered)> {
         let lock = lock_directory(config)?;
         let mut disk = match files::load::<Control>(&config.dir.join("control"))? {
             Some(control) => Disk::recover(config, lock, control)?,
@@ -109,7 +115,8 @@ impl Disk {
         disk.save(saved.clone())?;
         let Progress { flushed, commit, marks } = disk.progress.clone();
         disk.store.publish(|view| (view.flushed, view.history) = (flushed, saved.history.clone()));
-        Ok((disk, Recovered { saved, flushed, commit, marks }))
+        let (file, imprint) = ImprintFile::open(config)?;
+        Ok((disk, file, Recovered { saved, flushed, commit, marks, imprint }))
     }
 
     /// Clears away whatever is left: without the control file it means nothing.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use node::NodeConfig;
 use parking_lot::Mutex;
 use pgformat::wal::{SEGMENT_BYTES, Scanner, segment_start};
-use quorum::{Roster, Standing, TermHistory};
+use quorum::{MemberId, Recall, Roster, Standing, TermHistory};
 use tokio::sync::watch;
 
 use super::files::{self, NamedFile};
@@ -28,6 +28,9 @@ pub struct View {
     pub history: TermHistory,
     pub promised: Term,
     pub standing: Standing,
+    pub recall: Recall,
+    /// The peers that it waits for because of a doubt.
+    pub awaited: Vec<MemberId>,
     pub roster: Roster,
     pub is_behind: bool,
     /// Raised before any log is cut or trimmed. A read is good only if it is the same afterwards.
@@ -81,6 +84,8 @@ impl Store {
                 history: TermHistory::default(),
                 promised: Term(0),
                 standing: Standing::Starting,
+                recall: Recall::InDoubt,
+                awaited: Vec::new(),
                 roster: Roster::default(),
                 is_behind: false,
                 generation: 0,

@@ -112,6 +112,12 @@ impl Group {
         }
     }
 
+    /// Ends the member, and takes what its machine remembers of it.
+    pub fn shut_down(&mut self, member: usize) {
+        self.kill(member);
+        fs::remove_file(safekeeper::imprint_path(&self.config_of(member)).unwrap()).unwrap();
+    }
+
     pub fn wipe(&mut self, member: usize) {
         self.kill(member);
         fs::remove_dir_all(self.dir(member)).unwrap();

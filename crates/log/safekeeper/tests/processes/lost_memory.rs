@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use logclient::campaign;
-use node::{NodeConfig, State, Status};
+use node::{NodeConfig, State};
 use testkit::{patiently, wait_for, wait_until};
 use tokio::time::timeout;
 
@@ -59,14 +59,73 @@ async fn a_wiped_member_does_not_make_a_majority_with_one_that_lags() {
 }
 
 #[tokio::test]
-async fn a_pageserver_witnesses_what_a_rolled_back_member_has_lost() {
+async fn an_old_disk_on_a_machine_that_kept_running_makes_no_majority_with_one_that_lags() {
     let mut group = Group::start(3).await;
     let written = commit_without_member_1(&mut group).await;
     group.roll_back(0);
-    let pageserver = NodeConfig { name: group.member(3).name.clone(), ..group.config.clone() };
-    let status = Status { consumed: Some(written.end()), ..Status::default() };
-    node::admin::serve(&pageserver, move || status.clone()).await.unwrap();
+    // The first start must not make the second forget.
+    group.run(0);
+    group.wait_for_log(0, "this disk has been rolled back").await;
+    group.kill(0);
     assert_member_2_is_waited_for(&mut group, &written).await;
+}
+
+#[tokio::test]
+async fn nor_does_an_old_disk_after_a_reboot() {
+    let mut group = Group::start(3).await;
+    let written = commit_without_member_1(&mut group).await;
+    group.shut_down(0);
+    group.roll_back(0);
+    assert_member_2_is_waited_for(&mut group, &written).await;
+}
+
+#[tokio::test]
+async fn nor_does_an_old_copy_that_the_member_is_moved_back_to() {
+    let mut group = Group::start(3).await;
+    let mut writer = group.lead().await;
+    group.wait_until_all_are_level().await;
+    group.back_up(0);
+    group.kill(0);
+    let moved = NodeConfig { dir: group.dir(0).with_file_name("backup"), ..group.config_of(0) };
+    group.run_as(0, &moved);
+    group.wait_until_all_are_level().await;
+    group.kill(1);
+    writer.commit(100, 1000).await;
+    group.kill(0);
+    group.kill(2);
+    let written = writer.written();
+    drop(writer);
+    assert_member_2_is_waited_for(&mut group, &written).await;
+}
+
+#[tokio::test]
+async fn killed_processes_need_only_a_majority_and_rebooted_machines_say_whom_they_wait_for() {
+    let mut group = Group::start(3).await;
+    commit_without_member_1(&mut group).await;
+    (0..2).for_each(|member| group.run(member));
+    let mut writer = group.lead().await;
+    writer.commit(100, 1000).await;
+    let written = writer.written();
+    drop(writer);
+
+    group.shut_down(0);
+    group.run(0);
+    let names_it = |problem: String| problem.contains("waiting for safekeeper-2,");
+    wait_until("it says so", async || group.status(0).await.problem.is_some_and(names_it)).await;
+    (0..2).for_each(|member| group.kill(member));
+    assert_member_2_is_waited_for(&mut group, &written).await;
+}
+
+#[tokio::test]
+async fn machines_that_reboot_in_turn_cost_no_election() {
+    let mut group = Group::start(3).await;
+    let mut writer = group.lead().await;
+    for member in 0..3 {
+        group.shut_down(member);
+        writer.commit(100, 1000).await;
+        group.run(member);
+        group.assert_all_have(&writer.written()).await;
+    }
 }
 
 #[tokio::test]

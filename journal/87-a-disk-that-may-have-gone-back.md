@@ -1,0 +1,67 @@
+# A disk that may have gone back
+
+**Problem.** A safekeeper on an old copy of its disk looks like one that crashed. Until now only *witnesses* could tell: peers and primaries by their marks, and
+pageservers, query nodes, gateways and the bucket by their status pages. Independent testing found three holes in that (L24, L25, L26), beside U1, which was known.
+Each was another way for all witnesses to be absent, or not to be asked. More witnesses would not end that, and they ran outside the simulation.
+
+**Choice.** A member that cannot vouch for its disk is in doubt, and the quorum does not rely on it. The argument is in the quorum's README.
+
+## Who is in doubt
+
+| Option | Result |
+|---|---|
+| Every member that has restarted | Tried in the review. Safe, but after `kill -9` of two, one's return is no longer enough, and nine existing tests failed |
+| A boot id on the disk | Not built. It misses a directory that is exchanged, or a write that is lost, on a machine that keeps running |
+| A flag on tmpfs | Not built, for the same reason |
+| **The imprint on tmpfs: promise, followed term, roster, incarnations, log end** | Taken. One `pwrite` of about 150 bytes for each group, and no sync. The mutations `ImprintHoldsLog` and `ImprintHoldsPromises` show that both halves are needed |
+
+The existing `Mark` would not do as the imprint: its position is zero between a vote and the new leader, and it lacks what a member has saved of the others' incarnations.
+The file's name has the member's name and address, and its content the directory. With the directory in the name, a member that is moved to a copy and
+later moved back would find an imprint that fits the old copy (`nor_does_an_old_copy_that_the_member_is_moved_back_to`).
+
+**A disk that is behind its imprint is only in doubt,** though it is known to have gone back. Treating it as lost is stricter when two disks go back, but then putting back a copy of a whole
+stopped cluster, bucket and all, would leave three lost members and need a restore. It also keeps one path for both causes.
+
+## What a member in doubt does
+
+The first design only kept it from being counted until it had caught up. On paper that leaves a hole: a candidate holds a vote that the member has forgotten, the member
+becomes sure and helps the old leader to commit, and then the candidate's second vote arrives. Rejoining already closes that hole, with incarnations. So a member in doubt
+*rejoins*, with two differences: it may vote once it has registered, and "a majority of intact members" became "a sure majority, or everyone". That one predicate,
+`Attendance`, now serves elections, rejoining, the status and the command. The phase `Starting`, with its wait of one lease for peers, is gone.
+
+| Also considered | Why not |
+|---|---|
+| A leader whose lease has lapsed ends its term (the review's fix for L26) | It rests on a clock, and costs a failover where processes were only killed |
+| Counting a lost member as heard by its report, as the trial did | A report can be older than the ballot. It now *abstains*: it promises the term like a voter |
+| With five members, four votes in place of all five | Enough for one old disk, and not for two. "Everyone" covers any minority |
+| A new version of the protocol | `tidemark restart` could then not upgrade a running cluster. No message changed its layout. `Abstained` is a new reply, which an older candidate cannot decode, and so never counts |
+
+## Going on without a member
+
+The command raises the missing member's mark to a tombstone, which the existing gossip saves and spreads. No message was added. Declaring the doubtful disks *sure* would have been
+simpler, and wrong: the missing member could return with a later term and win an election with the other history. It may also know a term that the others have
+forgotten, and would take a new leader of that number for the old one, so the others skip a million terms (`WriteOffSkipsTerms`).
+
+## What was deleted
+
+Elections no longer ask query nodes and gateways, wait 4 s for silent nodes, or track which look at the bucket began when. The gate's stream lost the commit positions that made
+the gateway a witness, which halves it. What is left is the last check for a majority that went back: pageservers give a typed `Testimony`, and the candidate itself
+says when the bucket must be read. That answer holds until any incarnation changes, so it needs no clock, and is in the simulation. The refusal of writes beside a forked bucket uses the same type.
+
+**Cost.**
+- With three safekeepers, a reboot of one while another is down stops writes until that one is back, or an operator acts.
+- If most have rebooted, the store must answer before a primary is elected. Before, earlier looks by all pageservers would do.
+- If a majority, the pageservers and the bucket all go back, a query node or gateway that kept running no longer stops the election.
+
+## What failed
+
+- **The first storm found nothing.** With rollbacks at random moments, 3,000 seeds passed with `ImprintHoldsLog` removed: some peer's mark nearly always told. It now also cuts some members off,
+  appends, and takes just those writes back, and finds each of the four rules that it is asked for.
+- **That storm then found a livelock** (five members, two of them empty). The candidate took a member that abstains for always willing, so ballots reached voters and abstainers in turn, and their pauses
+  after a vote never ended together: 113 terms, and no leader. `would_vote` now covers abstaining too.
+
+## What is left
+
+- A machine that goes back with its memory is found only by marks, as before.
+- `down`, `restore` and `up` still take positions from status pages, and so do the leases on rights (`primary/leases.rs`) and trimming (`pageserver/remote/trim.rs`).
+- The fault harness and the promise check have no fault that reboots a machine. Removing `safekeeper::imprint_path` of a stopped safekeeper is one.
