@@ -12,11 +12,14 @@ use base::Mark;
 use bytes::Bytes;
 use node::{ClusterConfig, Role, Secret, processes};
 use object_store::ObjectStoreExt;
+use pageserver::restore::write_first_manifests;
 use pgformat::genesis::Genesis;
 
 use crate::cluster_dir::{ClusterDir, PRIVATE, ensure_dir, remove_dir, write_private};
 use crate::nodes::{self, Started};
 use crate::options::{SUPERUSER, UpOptions};
+
+const MARK_FILE: &str = "mark";
 
 /// The caller holds the lock, has found no `cluster.toml`, and removes `creating/` afterwards.
 /// The local store is left running, in `started`.
@@ -45,13 +48,15 @@ pub async fn create(
     for store in started {
         store.await_answer(&cluster).await?;
     }
-    claim_bucket(&cluster, encoded).await?;
+    node::deed::claim(&cluster).await?;
+    // No node starts before both are there, and a slow store takes seconds for each.
+    tokio::try_join!(write_first_manifests(&cluster), write_genesis(&cluster, encoded))?;
     dir.save(&cluster)?;
     Ok(cluster)
 }
 
-/// Marks the directory as unfinished, and clears away what an earlier attempt left.
-pub async fn begin(dir: &ClusterDir) -> Result<()> {
+/// Only reads. For a directory that has no `cluster.toml`.
+pub fn check_vacancy(dir: &ClusterDir) -> Result<()> {
     node::postgres::Postgres::find()?.require_beyond_reach(dir.root())?;
     let has_files = |path: &Path| path.read_dir().is_ok_and(|mut entries| entries.next().is_some());
     ensure!(
@@ -60,6 +65,12 @@ pub async fn begin(dir: &ClusterDir) -> Result<()> {
         "{} holds data but no cluster.toml; put that file back, or use an empty directory",
         dir.root().display()
     );
+    Ok(())
+}
+
+/// Marks the directory as unfinished, and clears away what an earlier attempt left.
+pub async fn begin(dir: &ClusterDir) -> Result<()> {
+    check_vacancy(dir)?;
     ensure_dir(&dir.creating(), PRIVATE)?;
     processes::end(&dir.homes()).await?;
     remove_dir(&dir.nodes())?;
@@ -85,23 +96,34 @@ pub fn make_or_reuse_genesis(dir: &ClusterDir, options: &UpOptions) -> Result<(S
 
 /// The same for every attempt, as the genesis is.
 pub fn make_or_reuse_mark(dir: &ClusterDir) -> Result<Mark> {
-    let file = dir.creating().join("mark");
-    if file.exists() {
-        return Ok(Mark(fs::read_to_string(file)?.parse()?));
+    if let Some(mark) = saved_mark(dir)? {
+        return Ok(mark);
     }
     let mark = node::config::mark_from(&Secret::generate());
-    write_private(&file, mark.0.to_string().as_bytes())?;
+    write_private(&dir.creating().join(MARK_FILE), mark.0.to_string().as_bytes())?;
     Ok(mark)
+}
+
+pub fn saved_mark(dir: &ClusterDir) -> Result<Option<Mark>> {
+    let file = dir.creating().join(MARK_FILE);
+    Ok(if file.exists() { Some(Mark(fs::read_to_string(file)?.parse()?)) } else { None })
 }
 
 pub fn saved_genesis(dir: &ClusterDir) -> Result<Bytes> {
     Ok(fs::read(dir.creating().join("genesis"))?.into())
 }
 
-/// The genesis comes last, since a deployment's nodes begin when they see it.
+/// For a deployment. The genesis comes last, since its nodes begin when they see it.
 pub async fn claim_bucket(cluster: &ClusterConfig, genesis: Bytes) -> Result<()> {
     node::deed::claim(cluster).await?;
-    pageserver::restore::write_first_manifests(cluster).await?;
+    // An earlier attempt may have got to its end, and the cluster have run since.
+    if node::bucket::open(&cluster.store)?.head(&node::bucket::GENESIS.into()).await.is_err() {
+        write_first_manifests(cluster).await?;
+    }
+    write_genesis(cluster, genesis).await
+}
+
+async fn write_genesis(cluster: &ClusterConfig, genesis: Bytes) -> Result<()> {
     let bucket = node::bucket::open(&cluster.store)?;
     let written = bucket.put(&node::bucket::GENESIS.into(), genesis.into()).await;
     written

@@ -196,9 +196,7 @@ impl UpOptions {
         );
 
         let store = match self.store.clone() {
-            Some(BucketUrl { bucket, prefix }) => {
-                StoreConfig { bucket, prefix, ..StoreConfig::default() }
-            }
+            Some(url) => url.into(),
             None => StoreConfig {
                 bucket: "tidemark".to_owned(),
                 region: Some("us-east-1".to_owned()),
@@ -413,6 +411,12 @@ impl FromStr for Latency {
 pub struct BucketUrl {
     bucket: String,
     prefix: String,
+}
+
+impl From<BucketUrl> for StoreConfig {
+    fn from(BucketUrl { bucket, prefix }: BucketUrl) -> StoreConfig {
+        StoreConfig { bucket, prefix, ..StoreConfig::default() }
+    }
 }
 
 impl FromStr for BucketUrl {

@@ -1,4 +1,4 @@
-//! Looks at the bucket before a command starts or replaces any node, or a node starts, and changes nothing in it.
+//! Looks at the bucket before a command starts or replaces any node, or a node starts.
 
 use std::fs;
 use std::pin::pin;
@@ -6,28 +6,50 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use node::bucket::retry::persist;
+use node::bucket::{IgnoresConditions, Versions, try_conditions};
+use node::config::StoreConfig;
 use node::deed::{Directory, NotOurs};
 use node::{ClusterConfig, NodeConfig};
 use object_store::{Error, ObjectStoreExt};
+use tokio::time::timeout;
 
 use crate::cluster_dir::ClusterDir;
+use crate::progress;
 
 /// A store that does not answer keeps no node from starting. Each makes sure for itself.
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// In a node's directory: the formats that were read by the last version to find the bucket readable.
 const CHECKED_FILE: &str = "lake-formats";
 
-/// Fails if the bucket is known to be empty, another cluster's, or of a format that is not read.
+/// Fails if the bucket is known to be empty, another cluster's, of a format that is not read, or in
+/// a store that ignores conditions.
 pub async fn check(dir: &ClusterDir, cluster: &mut ClusterConfig) -> Result<()> {
-    if let Some(head) = read_head(cluster).await? {
+    if let (Some(head), ()) = tokio::try_join!(read_head(cluster), check_outside(&cluster.store))? {
         check_format(&head)?;
     }
     // Once the mark is in the file, the secret can be changed.
     if cluster.mark.is_none() {
         cluster.mark = Some(cluster.owner().mark);
         dir.save(cluster)?;
+    }
+    Ok(())
+}
+
+async fn check_outside(config: &StoreConfig) -> Result<()> {
+    if config.local.is_some() {
+        return Ok(());
+    }
+    let (store, versions) = (node::bucket::open(config)?, Versions::of(config)?);
+    let (conditions, protection) = tokio::join!(
+        timeout(ANSWER_WITHIN, try_conditions(&*store)),
+        timeout(ANSWER_WITHIN, versions.protection())
+    );
+    match (conditions, protection) {
+        (Ok(Err(error)), _) if error.is::<IgnoresConditions>() => return Err(error),
+        (Ok(Ok(())), Ok(Ok(Err(why)))) => progress(format_args!("Nothing will be deleted: {why}.")),
+        _ => {}
     }
     Ok(())
 }
@@ -59,21 +81,18 @@ pub async fn guard(config: &NodeConfig, node: impl Future<Output = Result<()>>) 
     let patience = if is_used() { ANSWER_WITHIN } else { Duration::ZERO };
     let mut checking = pin!(async {
         let store = node::bucket::open(store)?;
-        loop {
-            match async { store.get(&lake::HEAD_KEY.into()).await?.bytes().await }.await {
-                Ok(head) => break check_format(&head)?,
-                // Nothing is noted, since another version may yet write the first head.
-                Err(Error::NotFound { .. }) => return Ok(()),
-                Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
-            }
-        }
+        let key = lake::HEAD_KEY.into();
+        let head = persist(|| node::bucket::get(&*store, &key), |_| {}).await;
+        // Nothing is noted, since another version may yet write the first head.
+        let Some(head) = head else { return Ok(()) };
+        check_format(&head)?;
         if is_used() {
             // Without it, the next start only looks again.
             let _ = fs::write(&note, &formats);
         }
         anyhow::Ok(())
     });
-    if let Ok(outcome) = tokio::time::timeout(patience, &mut checking).await {
+    if let Ok(outcome) = timeout(patience, &mut checking).await {
         outcome?;
         return node.await;
     }
@@ -90,7 +109,7 @@ async fn read_head(cluster: &ClusterConfig) -> Result<Option<Bytes>> {
     }
     let store = node::bucket::open(&cluster.store)?;
     let read = async { store.get(&lake::HEAD_KEY.into()).await?.bytes().await };
-    match tokio::time::timeout(ANSWER_WITHIN, read).await {
+    match timeout(ANSWER_WITHIN, read).await {
         Ok(Err(Error::Generic { source, .. })) if source.is::<NotOurs>() => {
             let (bucket, prefix) = (&cluster.store.bucket, &cluster.store.prefix);
             anyhow::bail!("cannot use s3://{bucket}/{prefix}: {source}")

@@ -38,7 +38,7 @@ struct Report {
 #[derive(Serialize)]
 struct StoreReport {
     endpoint: Option<String>,
-    region: Option<String>,
+    region: String,
     bucket: String,
     prefix: String,
     access_key: Option<String>,
@@ -120,7 +120,7 @@ impl Report {
             }
         };
         let nodes: Vec<_> = survey.nodes.iter().cloned().map(describe).collect();
-        let store = cluster.store.clone();
+        let (store, address) = (cluster.store.clone(), node::bucket::Address::of(&cluster.store));
         // The first query node that is up, so that the URLs work while any is.
         let queries = survey.nodes.iter().filter(|it| it.role == Role::Query);
         let analytic = queries.min_by_key(|it| it.status.state != State::Up);
@@ -135,8 +135,8 @@ impl Report {
             authority_file: dir.authority_file(),
             dashboard_url: gateway.map(|member| monitor::dashboard::url(cluster, member)),
             store: StoreReport {
-                endpoint: store.url(),
-                region: store.region,
+                endpoint: address.endpoint,
+                region: address.region,
                 bucket: store.bucket,
                 prefix: store.prefix,
                 access_key: store.access_key,

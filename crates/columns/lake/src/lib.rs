@@ -42,6 +42,6 @@ pub use publisher::{
     table_directory,
 };
 pub use reader::{CacheLimits, Lake, get_or_load};
-pub use rewind::rewind;
+pub use rewind::{check_rewind, rewind};
 pub use sealed::HEAD_FORMATS;
 pub use statistics::{Bound, ColumnStatistics, Condition, Statistics, Test};

@@ -15,6 +15,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use base::Lsn;
 use node::ClusterConfig;
+use node::bucket::Address;
 use node::lobby::Visitor;
 use rows::{Database, TableId, TableKind};
 use serde::Deserialize;
@@ -67,12 +68,11 @@ pub fn router(
     token: String,
     hold: impl Fn(Lsn) + Send + Sync + 'static,
 ) -> Router {
-    let mut defaults = json!({});
-    if let Some(endpoint) = store.url() {
-        defaults = json!({"s3.endpoint": endpoint, "s3.path-style-access": "true", "s3.region": "us-east-1"});
-    }
-    if let Some(region) = &store.region {
-        defaults["s3.region"] = region.as_str().into();
+    let Address { endpoint, region, is_path_style } = Address::of(store);
+    let mut defaults = json!({"s3.region": region});
+    if let Some(endpoint) = endpoint {
+        defaults["s3.endpoint"] = endpoint.into();
+        defaults["s3.path-style-access"] = is_path_style.to_string().into();
     }
     let (hold, warehouse) = (Box::new(hold), Warehouse::new(store));
     let catalog = Arc::new(Catalog { lake, hold, warehouse, retention, token, defaults });

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use anyhow::Result;
-use base::{Identity, Lsn};
+use base::{Identity, Lsn, Owner};
 use object_store::ObjectStore;
 
 use crate::bucket;
@@ -28,6 +28,17 @@ pub async fn rewind(
             return Ok(());
         }
     }
+}
+
+/// Fails as [`rewind`] would, and writes nothing.
+pub async fn check_rewind(
+    store: &dyn ObjectStore,
+    owner: Owner,
+    readable: RangeInclusive<Lsn>,
+) -> Result<()> {
+    let stored = StoredHead::or_empty(StoredHead::default().refreshed(store).await)?;
+    stored.head.origin.check_owner("the lake", owner)?;
+    rewound(store, &stored.head, &readable).await.map(drop)
 }
 
 async fn rewound(

@@ -21,7 +21,9 @@ use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 use pgformat::genesis::Genesis;
 use serde::{Deserialize, Serialize};
 
-use crate::bucket::{DIRECTORIES, GENESIS, open_unguarded};
+use crate::bucket::{
+    DIRECTORIES, GENESIS, Versions, open_unguarded, stored_prefix, try_conditions,
+};
 use crate::config::{ClusterConfig, StoreConfig};
 
 pub const KEY: &str = "owner";
@@ -75,10 +77,7 @@ pub(crate) fn check_genesis(bytes: &[u8], ours: Owner) -> Result<(), NotOurs> {
 }
 
 pub(crate) async fn get(store: &dyn ObjectStore, key: &str) -> Result<Option<Bytes>, Error> {
-    match store.get(&key.into()).await {
-        Err(Error::NotFound { .. }) => Ok(None),
-        object => object?.bytes().await.map(Some),
-    }
+    crate::bucket::get(store, &key.into()).await
 }
 
 /// Gives the bucket its deed, unless it has one. True if that is now the owner's.
@@ -92,24 +91,52 @@ pub async fn write(store: &dyn ObjectStore, owner: Owner) -> Result<bool, Error>
     }
 }
 
-/// Takes a bucket for a new cluster. It must be unused, unless an earlier attempt has taken it.
+/// Takes a bucket for a new cluster.
 pub async fn claim(cluster: &ClusterConfig) -> Result<()> {
-    let (config, name) = (&cluster.store, &cluster.store.bucket);
-    let store = open_unguarded(config)?;
-    let unreachable = || format!("cannot write to the bucket {name}");
-    let taken =
-        || format!("the bucket {name} already holds a cluster; give --store another prefix");
+    let (config, store) = (&cluster.store, open_unguarded(&cluster.store)?);
+    let claim = async { write(&*store, cluster.owner()).await.map_err(anyhow::Error::from) };
     // The local store takes a deed only in a directory that is unused.
-    if config.local.is_none() {
-        let looks = async { tokio::try_join!(get(&*store, KEY), is_unused(&*store)) };
-        let (deed, is_unused) = looks.await.with_context(unreachable)?;
-        if deed.is_none() {
-            ensure!(is_unused, taken());
+    let is_ours = if config.local.is_some() {
+        claim.await
+    } else {
+        check_claim(config, Some(cluster.owner())).await?;
+        tokio::try_join!(claim, try_conditions(&*store)).map(|(is_ours, ())| is_ours)
+    };
+    ensure!(is_ours.with_context(|| unusable(config))?, taken(config));
+    Ok(())
+}
+
+/// Only reads. A bucket outside the cluster must keep versions, and be unused unless an earlier
+/// attempt of `owner`'s has taken it.
+pub async fn check_claim(config: &StoreConfig, owner: Option<Owner>) -> Result<()> {
+    ensure!(
+        stored_prefix(config).as_ref() == config.prefix,
+        "other engines would find no file under the prefix {}; give --store one of ASCII letters, \
+         digits and - _ . with single slashes between its parts",
+        config.prefix
+    );
+    let (store, versions) = (open_unguarded(config)?, Versions::of(config)?);
+    let looks = async { tokio::try_join!(get(&*store, KEY), is_unused(&*store)) };
+    let (looks, protection) = tokio::join!(looks, versions.protection());
+    match looks.with_context(|| unusable(config))? {
+        (Some(deed), _) => {
+            ensure!(owner.is_some_and(|it| check_deed(&deed, it).is_ok()), taken(config))
+        }
+        (None, is_unused) => {
+            ensure!(is_unused, taken(config));
             check_surroundings(config).await?;
         }
     }
-    ensure!(write(&*store, cluster.owner()).await.with_context(unreachable)?, taken());
+    protection.with_context(|| unusable(config))??;
     Ok(())
+}
+
+fn unusable(config: &StoreConfig) -> String {
+    format!("cannot write to the bucket {}", config.bucket)
+}
+
+fn taken(config: &StoreConfig) -> String {
+    format!("the bucket {} already holds a cluster; give --store another prefix", config.bucket)
 }
 
 async fn is_unused(store: &dyn ObjectStore) -> Result<bool, Error> {

@@ -7,7 +7,6 @@ pub mod config;
 pub mod deed;
 pub mod disk;
 pub mod genesis;
-mod guarded;
 pub mod http;
 pub mod logs;
 pub mod memory;

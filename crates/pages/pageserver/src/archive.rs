@@ -52,13 +52,14 @@ pub struct Run {
 }
 
 impl Run {
-    fn new(epoch: Epoch, range: Range<Lsn>) -> Run {
+    pub(crate) fn new(epoch: Epoch, range: Range<Lsn>) -> Run {
         let name = format!("{:016X}-{:016X}-{epoch}{SUFFIX}", range.start.0, range.end.0);
         Run { path: Path::from(format!("{DIRECTORY}/{name}")), epoch, range }
     }
 
-    fn parse(path: &Path, restores: &Restores) -> Option<Run> {
-        let mut fields = path.filename()?.strip_suffix(SUFFIX)?.split('-');
+    pub(crate) fn parse(path: &Path, restores: &Restores) -> Option<Run> {
+        let name = path.as_ref().strip_prefix(DIRECTORY)?.strip_prefix('/')?;
+        let mut fields = name.strip_suffix(SUFFIX)?.split('-');
         let mut position = || u64::from_str_radix(fields.next()?, 16).ok().map(Lsn);
         let (start, end) = (position()?, position()?);
         let epoch = Epoch(fields.next()?.parse().ok()?);
@@ -87,9 +88,9 @@ impl Run {
 /// Copies committed log from the safekeepers. The range begins and ends where records do.
 pub async fn upload(store: &dyn ObjectStore, config: &NodeConfig, range: Range<Lsn>) -> Result<()> {
     let put = |path: Path, bytes: Vec<u8>, room| async move {
-        let written = store.put(&path, bytes.into()).await;
+        let written = node::bucket::put_and_check(store, &path, bytes.into()).await;
         drop(room);
-        written.map(drop).with_context(|| format!("cannot write {path} in the bucket"))
+        written
     };
     upload_with(config, range, put).await
 }
@@ -167,16 +168,19 @@ async fn is_on_safekeepers(
     true
 }
 
-/// Copies whole records from one bucket to another, where they are of the first epoch.
+/// Copies whole records from one bucket to another, where they are of the first epoch. With no
+/// other, it only reads them.
 pub(crate) async fn copy(
     from: &dyn ObjectStore,
-    to: &dyn ObjectStore,
+    to: Option<&dyn ObjectStore>,
     range: Range<Lsn>,
 ) -> Result<()> {
     let (mut start, mut pieces) = (range.start, Box::pin(read(from, range).await?));
     while let Some(log) = pieces.try_next().await? {
         let run = Run::new(Epoch::default(), start..start + log.len() as u64);
-        to.put(&run.path, compress(&log)?.into()).await?;
+        if let Some(to) = to {
+            node::bucket::put_and_check(to, &run.path, compress(&log)?.into()).await?;
+        }
         start = run.range.end;
     }
     Ok(())

@@ -5,9 +5,11 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use lake::Lake;
+use node::bucket::{Unprotected, retry};
 use node::{State, Status};
 use parking_lot::Mutex;
 
+use crate::metrics::METRICS;
 use crate::repair::Losses;
 
 /// The store's client repeats a request for minutes before it gives an error.
@@ -39,6 +41,8 @@ pub struct Health {
     pub losses: Losses,
     status: Mutex<Status>,
     problems: Mutex<BTreeMap<Concern, String>>,
+    /// Why nothing is deleted. It lasts, so it must hide no other problem.
+    unprotected: Mutex<Option<String>>,
     lake: Mutex<Weak<Lake>>,
     /// Those to the store that are under way, oldest first.
     requests: Mutex<Vec<Weak<Request>>>,
@@ -55,12 +59,13 @@ pub struct Request {
 impl Health {
     pub fn new() -> Health {
         let status = Status { state: State::CatchingUp, ..Status::default() };
-        let (losses, problems, lake, requests) = Default::default();
+        let (losses, problems, unprotected, lake, requests) = Default::default();
         let [answered, answered_quickly] = [Instant::now(); 2].map(Mutex::new);
         Health {
             losses,
             status: Mutex::new(status),
             problems,
+            unprotected,
             lake,
             requests,
             answered,
@@ -73,6 +78,7 @@ impl Health {
         let problem = problem.or_else(|| self.silence_of_store(Instant::now()));
         let problem = problem.or_else(lake::stuck_request);
         let problem = problem.or_else(|| self.losses.problem());
+        let problem = problem.or_else(|| self.unprotected.lock().clone());
         let mut status = Status { problem, ..self.status.lock().clone() };
         status.lost_objects.extend(self.lake.lock().upgrade().iter().flat_map(|lake| lake.lost()));
         status.lost_objects.extend(self.losses.keys());
@@ -90,7 +96,43 @@ impl Health {
         request
     }
 
-    /// Repeats a request to the store until it succeeds. If that takes too long, its error is a problem.
+    /// Repeats a request until the store answers it. After so many failures, each is a problem.
+    pub async fn until_answered<T, F>(&self, quiet_failures: usize, attempt: impl Fn() -> F) -> T
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let (request, mut failures) = (self.begin_request(), 0);
+        let failed = |error: &object_store::Error| {
+            failures += 1;
+            if failures > quiet_failures {
+                self.note_failure(&request, error);
+            }
+        };
+        let answer = retry::persist(attempt, failed).await;
+        self.note_answer(&request);
+        answer
+    }
+
+    pub fn note_failure(&self, request: &Request, error: &object_store::Error) {
+        METRICS.store_errors.inc();
+        let problem = format!("the object store is failing: {error}");
+        *request.failure.lock() = Some(problem.clone());
+        self.report(Concern::Store, problem);
+    }
+
+    pub fn note_protection(&self, lack: Option<&Unprotected>) {
+        let problem = lack.map(|why| format!("nothing is deleted from the bucket: {why}"));
+        if std::mem::replace(&mut *self.unprotected.lock(), problem.clone()) != problem {
+            problem.inspect(|problem| tracing::warn!("{problem}"));
+        }
+    }
+
+    /// By the store's last answer.
+    pub fn may_delete(&self) -> bool {
+        self.unprotected.lock().is_none()
+    }
+
+    /// Repeats a task of many requests until it succeeds. If that takes too long, its error is a problem.
     pub async fn persevere<T, F>(&self, pause: Duration, attempt: impl Fn() -> F) -> T
     where
         F: Future<Output = anyhow::Result<T>>,
@@ -109,7 +151,7 @@ impl Health {
         }
     }
 
-    pub fn note_answer(&self, request: &Request) {
+    fn note_answer(&self, request: &Request) {
         *self.answered.lock() = Instant::now();
         if request.began.elapsed() < QUICK_ANSWER {
             *self.answered_quickly.lock() = Instant::now();

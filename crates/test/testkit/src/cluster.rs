@@ -17,6 +17,7 @@ const LOG_LINES_SHOWN: usize = 30;
 pub struct Cluster {
     dir: PathBuf,
     ports: Ports,
+    environment: Vec<(String, String)>,
     /// Cleans up when its stdin closes, which it does even if this process is killed.
     janitor: Child,
 }
@@ -62,7 +63,7 @@ impl Cluster {
             .process_group(0)
             .spawn()
             .expect("sh runs");
-        Cluster { dir, ports: Ports::reserve(), janitor }
+        Cluster { dir, ports: Ports::reserve(), environment: Vec::new(), janitor }
     }
 
     /// The `tidemark` that was built with the running test or benchmark.
@@ -80,10 +81,16 @@ impl Cluster {
         self.ports.base
     }
 
+    /// For every later command, and so for the nodes that those start.
+    pub fn set_environment(&mut self, variables: &[(&str, &str)]) {
+        self.environment = variables.iter().map(|&(name, it)| (name.into(), it.into())).collect();
+    }
+
     /// `tidemark` with these arguments and this cluster's `--dir`.
     pub fn command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(Cluster::binary());
         command.args(arguments).arg("--dir").arg(&self.dir).kill_on_drop(true);
+        command.envs(self.environment.iter().cloned());
         command
     }
 

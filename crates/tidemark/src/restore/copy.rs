@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use base::Lsn;
+use base::{Lsn, Owner};
 use clap::{Args, value_parser};
 use node::ClusterConfig;
 use pageclient::Holder;
@@ -13,7 +13,7 @@ use pgformat::state::Timestamp;
 use types::time::Zone;
 use types::{PgType, Value};
 
-use super::{begin_epoch, start_store};
+use super::{Manner, begin_epoch, checks, start_store};
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir, remove_dir};
 use crate::nodes::{self, Started};
 use crate::options::{BucketUrl, UpOptions};
@@ -47,12 +47,12 @@ fn parse_target(text: &str) -> Result<Target> {
 }
 
 /// The source is the cluster in `dir`, unless one is given.
-pub async fn run(
+pub(super) async fn run(
     dir: &ClusterDir,
     source: Option<ClusterConfig>,
     target: Target,
     options: CopyOptions,
-    dry_run: bool,
+    manner: Manner,
 ) -> Result<Lsn> {
     let into = ClusterDir::at(options.into.as_ref().context("--to needs --into")?)?;
     let (mut old_store, mut new_store) = (Vec::new(), Vec::new());
@@ -65,10 +65,8 @@ pub async fn run(
                 source
             }
         };
-        let position = Survey::take(&source).await?.position_of(target).await?;
-        if !dry_run {
-            make_cluster(&into, &source, position, options, &mut new_store).await?;
-        }
+        let position = Survey::take_with_deleted(&source).await?.position_of(target).await?;
+        make_cluster(&into, &source, position, options, manner, &mut new_store).await?;
         Ok(position)
     };
     let outcome = copy.await;
@@ -82,28 +80,30 @@ async fn make_cluster(
     source: &ClusterConfig,
     position: Lsn,
     options: CopyOptions,
+    manner: Manner,
     started: &mut Vec<Started>,
 ) -> Result<()> {
+    let name = dir.root().display();
+    let check_vacancy = || {
+        ensure!(dir.load_if_created()?.is_none(), "there is a cluster in {name} already");
+        create::check_vacancy(dir)
+    };
+    if manner.dry_run {
+        check_vacancy()?;
+        if let Some(url) = options.store {
+            let owner = create::saved_mark(dir)?.map(|mark| Owner { cluster: source.id, mark });
+            node::deed::check_claim(&url.into(), owner).await?;
+        }
+        return copy(source, position, None, manner).await;
+    }
     ensure_dir(dir.root(), PASSABLE)?;
-    let (_lock, name) = (dir.lock().await?, dir.root().display());
-    ensure!(dir.load_if_created()?.is_none(), "there is a cluster in {name} already");
+    let _lock = dir.lock().await?;
+    check_vacancy()?;
     create::begin(dir).await?;
     let port = options.port.or(Some(PORT_BASE));
     let mut cluster = UpOptions::cluster_like(source, dir, port, options.store)?;
     start_store(dir, &cluster, started).await?;
-
-    // The source may be running, and deleting what has expired.
-    let holder = Holder::start(source);
-    let _hold = holder.lasting(position);
-    holder.confirm().await;
-    progress(format_args!("Copying the database at {position}."));
-    let report = |copied, all| {
-        if std::io::stderr().is_terminal() {
-            progress(format_args!("{copied} of {all} objects\x1b[F"));
-        }
-    };
-    Survey::take(source).await?.copy(position, &cluster, report).await?;
-    holder.release().await;
+    copy(source, position, Some(&cluster), manner).await?;
 
     let survey = Survey::take(&cluster).await?;
     begin_epoch(dir, &mut cluster, survey).await?;
@@ -111,5 +111,28 @@ async fn make_cluster(
     progress(format_args!(
         "Restored to {position}. \"tidemark up --dir {name}\" starts the new cluster."
     ));
+    Ok(())
+}
+
+async fn copy(
+    source: &ClusterConfig,
+    position: Lsn,
+    to: Option<&ClusterConfig>,
+    manner: Manner,
+) -> Result<()> {
+    // The source may be running, and deleting what has expired.
+    let holder = Holder::start(source);
+    let _hold = holder.lasting(position);
+    holder.confirm().await;
+    let verb = if to.is_some() { "Copying" } else { "Reading" };
+    progress(format_args!("{verb} the database at {position}."));
+    let report = |copied, all| {
+        if std::io::stderr().is_terminal() {
+            progress(format_args!("{copied} of {all} objects\x1b[F"));
+        }
+    };
+    let lost = |lost| checks::decide(lost, manner.accept_losses);
+    Survey::take_with_deleted(source).await?.copy(position, to, lost, report).await?;
+    holder.release().await;
     Ok(())
 }

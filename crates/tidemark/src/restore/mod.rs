@@ -2,6 +2,7 @@
 //!
 //! `docs/restore.md` says when to use it, and why two histories never mix.
 
+mod checks;
 pub mod clean_stop;
 mod copy;
 pub mod epoch;
@@ -34,9 +35,8 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
 pub struct RestoreOptions {
-    /// Only say which position can be reached
-    #[arg(long)]
-    dry_run: bool,
+    #[command(flatten)]
+    manner: Manner,
     /// Restore a cluster on other machines, given any of its nodes' configuration
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -44,17 +44,27 @@ pub struct RestoreOptions {
     copy: copy::CopyOptions,
 }
 
+#[derive(Args, Clone, Copy, Default)]
+struct Manner {
+    /// Make every check and say which position can be reached, but change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Go on although objects are lost. The pages that need them cannot be read
+    #[arg(long)]
+    accept_losses: bool,
+}
+
 pub async fn restore(dir: &ClusterDir, options: RestoreOptions) -> Result<()> {
     start_logging("error");
     let elsewhere = options.config.map(|file| NodeConfig::load(&file)).transpose()?;
     let position = match (elsewhere.map(|node| node.cluster), options.copy.to) {
         (source, Some(target)) => {
-            copy::run(dir, source, target, options.copy, options.dry_run).await?
+            copy::run(dir, source, target, options.copy, options.manner).await?
         }
-        (Some(cluster), None) => restore_elsewhere(&cluster, options.dry_run).await?,
+        (Some(cluster), None) => restore_elsewhere(&cluster, options.manner).await?,
         (None, None) => {
             let mut started = Vec::new();
-            let outcome = restore_here(dir, options.dry_run, &mut started).await;
+            let outcome = restore_here(dir, options.manner, &mut started).await;
             nodes::abandon(dir, &mut started).await?;
             outcome?
         }
@@ -62,12 +72,9 @@ pub async fn restore(dir: &ClusterDir, options: RestoreOptions) -> Result<()> {
     output(position)
 }
 
-async fn restore_elsewhere(cluster: &ClusterConfig, dry_run: bool) -> Result<Lsn> {
-    let survey = Survey::take(cluster).await?;
+async fn restore_elsewhere(cluster: &ClusterConfig, manner: Manner) -> Result<Lsn> {
+    let survey = Survey::take_with_deleted(cluster).await?;
     let (reach, roster) = reach_with_survivors(&survey, Roster::default(), Lsn::ZERO).await?;
-    if dry_run {
-        return Ok(reach);
-    }
     let founders = Roster::of_founders(configured_seats(cluster));
     let members = founders.members().filter(|it| roster.duty(*it).is_some());
     // A restore begins the editions again.
@@ -77,6 +84,10 @@ async fn restore_elsewhere(cluster: &ClusterConfig, dry_run: bool) -> Result<Lsn
         "this file is from before most safekeepers were replaced; use one that names those of now, \
          at whatever addresses: {roster}"
     );
+    checks::all(&survey, reach, &roster, manner.accept_losses).await?;
+    if manner.dry_run {
+        return Ok(reach);
+    }
     let Restore { epoch, position, .. } = salvage(survey, reach, &roster).await?.restore().await?;
     let restored = ClusterConfig { epoch, ..cluster.clone() };
     // Its history is now that of this bucket.
@@ -88,7 +99,7 @@ async fn restore_elsewhere(cluster: &ClusterConfig, dry_run: bool) -> Result<Lsn
     Ok(position)
 }
 
-async fn restore_here(dir: &ClusterDir, dry_run: bool, started: &mut Vec<Started>) -> Result<Lsn> {
+async fn restore_here(dir: &ClusterDir, manner: Manner, started: &mut Vec<Started>) -> Result<Lsn> {
     let mut cluster = dir.load()?;
     let _lock = dir.lock().await?;
     let disks = Disks::read(dir, &cluster);
@@ -98,7 +109,7 @@ async fn restore_here(dir: &ClusterDir, dry_run: bool, started: &mut Vec<Started
     if disks.may_have_majority(dir, &cluster) {
         // Nothing is stopped unless those disks are shown to be old ones, or their owners away.
         start_store(dir, &cluster, started).await?;
-        let survey = Survey::take(&cluster).await?;
+        let survey = Survey::take_with_deleted(&cluster).await?;
         // The last restore may have been interrupted before it could say so. Nothing has run since.
         // A directory that was put back from a snapshot says the same, but then the bucket has more.
         let unused = clean_stop::position(dir)?
@@ -121,7 +132,7 @@ async fn restore_here(dir: &ClusterDir, dry_run: bool, started: &mut Vec<Started
         }
         nodes::abandon(dir, started).await?;
     }
-    if !dry_run {
+    if !manner.dry_run {
         processes::end(&dir.homes()).await?;
     }
     let helpers = cluster.with_role(Role::Store).chain(survivors(dir, &cluster));
@@ -134,9 +145,10 @@ async fn restore_here(dir: &ClusterDir, dry_run: bool, started: &mut Vec<Started
             outcome => outcome?,
         }
     }
-    let survey = Survey::take(&cluster).await?;
+    let survey = Survey::take_with_deleted(&cluster).await?;
     let (reach, roster) = reach_with_survivors(&survey, disks.roster, seen).await?;
-    if dry_run {
+    checks::all(&survey, reach, &roster, manner.accept_losses || has_pages(dir, &cluster)).await?;
+    if manner.dry_run {
         return Ok(reach);
     }
     let position = begin_epoch(dir, &mut cluster, salvage(survey, reach, &roster).await?).await?;
@@ -166,11 +178,19 @@ pub async fn restore_if_lost(
     progress(format_args!("Restoring from the bucket, to where it stopped, {stopped_at}."));
     processes::end(&dir.homes()).await?;
     start_store(dir, cluster, started).await?;
-    let survey = Survey::take(cluster).await?;
+    let survey = Survey::take_with_deleted(cluster).await?;
     if survey.reach != stopped_at {
         bail!(refusal(&format!("the bucket ends at {}, not {stopped_at}", survey.reach)));
     }
+    checks::all(&survey, stopped_at, &Roster::default(), has_pages(dir, cluster)).await?;
     begin_epoch(dir, cluster, survey).await.map(drop)
+}
+
+/// Whether a pageserver's directory is left, from which it may put back what the bucket has lost.
+fn has_pages(dir: &ClusterDir, cluster: &ClusterConfig) -> bool {
+    let is_used =
+        |it: &Member| dir.node_dir(&it.name).read_dir().is_ok_and(|mut it| it.next().is_some());
+    cluster.with_role(Role::Pageserver).any(is_used)
 }
 
 async fn start_store(
@@ -240,27 +260,29 @@ async fn reach_with_survivors(survey: &Survey, roster: Roster, seen: Lsn) -> Res
     if reach > survey.reach {
         progress(format_args!("A safekeeper that is left has more, up to {reach}."));
     }
-    progress(format_args!("A restore reaches {reach}, and gives up whatever was committed later."));
     Ok((reach, census.roster))
 }
 
-/// Brings the bucket's log up to `reach`.
+/// Brings the bucket's log up to `reach`. It comes after [`checks::all`].
 async fn salvage(survey: Survey, reach: Lsn, roster: &Roster) -> Result<Survey> {
     if reach == survey.reach {
         return Ok(survey);
     }
-    let cluster = &survey.cluster;
+    with_survivors(&survey.cluster, roster, archive_log(&survey.cluster, survey.reach..reach))
+        .await?;
+    Survey::take_with_deleted(&survey.cluster).await
+}
+
+async fn with_survivors(
+    cluster: &ClusterConfig,
+    roster: &Roster,
+    work: impl Future<Output = Result<()>>,
+) -> Result<()> {
     let directory = Directory::of(cluster);
     directory.learn(roster);
-    let upload = async {
-        check_history(cluster, list_log(cluster).await?, reach).await?;
-        archive_log(cluster, survey.reach..reach).await
-    };
-    let uploaded = timeout(SALVAGE_WITHIN, upload).await;
-    uploaded.unwrap_or_else(|elapsed| Err(elapsed.into())).context(
+    timeout(SALVAGE_WITHIN, work).await.unwrap_or_else(|elapsed| Err(elapsed.into())).context(
         "cannot save the log of the safekeeper that is left; to do without it, take its disk away",
-    )?;
-    Survey::take(cluster).await
+    )
 }
 
 /// Fails unless the bucket's log leads to that of the safekeepers, which must be running.

@@ -2,13 +2,16 @@
 
 mod cache;
 mod deletion;
+mod dry_runs;
 mod exchanges;
 mod forks;
 mod manifests;
 mod old_disks;
+mod outside;
 mod owners;
 mod past;
 mod restore;
 mod roster;
+mod seaweed;
 mod support;
 mod unreadable;

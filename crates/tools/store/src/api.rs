@@ -5,7 +5,7 @@ use std::io::{self, Seek, SeekFrom};
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use node::bucket::ONLY_IF_PRESENT;
+use node::bucket::{ONLY_IF_PRESENT, WITNESS_HEADER};
 use node::deed::Directory;
 use s3s::dto::{self, ETag, ETagCondition, StreamingBlob, Timestamp};
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
@@ -141,6 +141,16 @@ impl S3 for Api {
     ) -> S3Result<S3Response<dto::HeadBucketOutput>> {
         self.check_name(&request.input.bucket)?;
         Ok(S3Response::new(Default::default()))
+    }
+
+    async fn get_bucket_versioning(
+        &self,
+        request: S3Request<dto::GetBucketVersioningInput>,
+    ) -> S3Result<S3Response<dto::GetBucketVersioningOutput>> {
+        self.check_name(&request.input.bucket)?;
+        let mut response = S3Response::new(Default::default());
+        response.headers.insert(WITNESS_HEADER, hyper::header::HeaderValue::from_static("true"));
+        Ok(response)
     }
 
     async fn put_object(

@@ -20,7 +20,7 @@ pub struct Warehouse(String);
 
 impl Warehouse {
     pub fn new(store: &StoreConfig) -> Warehouse {
-        let root = format!("s3://{}/{}", store.bucket, store.prefix.trim_matches('/'));
+        let root = format!("s3://{}/{}", store.bucket, node::bucket::stored_prefix(store));
         Warehouse(root.trim_end_matches('/').to_owned())
     }
 

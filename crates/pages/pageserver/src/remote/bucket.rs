@@ -9,24 +9,22 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use node::bucket::{Protection, Versions, retry, try_conditions};
 use node::config::StoreConfig;
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use parking_lot::Mutex;
 
 use super::lists::{List, ListId, Root};
-use crate::health::{Concern, Health, Request};
+use crate::health::Health;
 use crate::layer::LayerId;
 use crate::manifest::{Generation, Manifest, Published};
 use crate::metrics::METRICS;
 use crate::sealed::{is_intact, seal, seal_manifest, unseal, unseal_manifest};
-
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// Bytes may be damaged on the way, and a list may be deleted just after its manifest was replaced.
 const READ_ATTEMPTS: usize = 3;
@@ -38,6 +36,8 @@ pub struct Bucket {
     store: Arc<dyn ObjectStore>,
     /// See [`super::own`].
     pub(super) without_retries: Arc<dyn ObjectStore>,
+    /// None if the store is the local one.
+    outside: Option<Arc<Versions>>,
     /// Those of [`super::own::Staged`] that are still to be copied.
     pub(super) staged: Arc<Mutex<HashSet<Path>>>,
     shard: u32,
@@ -93,13 +93,42 @@ enum Found {
 impl Bucket {
     pub fn new(store: Arc<dyn ObjectStore>, shard: u32, health: Arc<Health>) -> Bucket {
         let (staged, known) = Default::default();
-        Bucket { without_retries: store.clone(), store, staged, shard, health, known }
+        Bucket {
+            without_retries: store.clone(),
+            store,
+            outside: None,
+            staged,
+            shard,
+            health,
+            known,
+        }
     }
 
     /// For a replica, which may become the uploader.
     pub fn open(config: &StoreConfig, shard: u32, health: Arc<Health>) -> Result<Bucket> {
         let without_retries = node::bucket::open_without_retries(config)?;
-        Ok(Bucket { without_retries, ..Bucket::new(node::bucket::open(config)?, shard, health) })
+        let outside = config.local.is_none().then(|| Versions::of(config).map(Arc::new));
+        let bucket = Bucket::new(node::bucket::open(config)?, shard, health);
+        Ok(Bucket { without_retries, outside: outside.transpose()?, ..bucket })
+    }
+
+    /// Asks the store. With none, nothing may be deleted, and the status says so.
+    pub async fn protection(&self) -> Option<Protection> {
+        let Some(versions) = &self.outside else { return Some(Protection::Witness) };
+        let protection = self.until_answered(|| versions.protection()).await;
+        self.health.note_protection(protection.as_ref().err());
+        protection.ok()
+    }
+
+    /// Fails if the store would not keep two uploaders apart.
+    pub async fn check_conditions(&self) -> Result<()> {
+        let attempt = || async {
+            match try_conditions(&*self.store).await {
+                Ok(()) => Ok(Ok(())),
+                Err(error) => error.downcast::<Error>().map_or_else(|it| Ok(Err(it)), Err),
+            }
+        };
+        if self.outside.is_some() { self.until_answered(attempt).await } else { Ok(()) }
     }
 
     /// The same shard in another bucket.
@@ -166,25 +195,21 @@ impl Bucket {
 
     pub async fn list(&self, directory: &str) -> Vec<Path> {
         let directory = &Path::from(directory);
-        self.insist(|| self.store.list(Some(directory)).map_ok(|it| it.location).try_collect())
-            .await
+        self.until_answered(|| {
+            self.store.list(Some(directory)).map_ok(|it| it.location).try_collect()
+        })
+        .await
     }
 
     pub async fn get(&self, path: &Path) -> Option<Bytes> {
         let request = lake::Request::begin(path.as_ref());
-        let get = || async {
-            match self.store.get(path).await {
-                Err(Error::NotFound { .. }) => Ok(None),
-                object => object?.bytes().await.map(Some),
-            }
-        };
-        self.insist(|| request.read(get())).await
+        self.until_answered(|| request.read(node::bucket::get(&*self.store, path))).await
     }
 
     /// For a random name. It is only ever given to one content, so writing it twice, or in another
     /// history's bucket, does no harm.
     pub async fn put(&self, path: &Path, bytes: Bytes) {
-        self.insist(|| self.store.put(path, bytes.clone().into())).await;
+        self.until_answered(|| self.store.put(path, bytes.clone().into())).await;
         METRICS.uploaded_bytes.inc_by(bytes.len() as u64);
     }
 
@@ -228,7 +253,7 @@ impl Bucket {
             ),
             vacancy: Some(Vacancy(version)),
         };
-        let (version, bytes) = match self.insist(request).await {
+        let (version, bytes) = match self.until_answered(request).await {
             Found::Same => return Ok(known),
             Found::Other(version, bytes) if is_intact(&bytes) => (version, bytes),
             Found::Other(version, bytes) => {
@@ -306,7 +331,7 @@ impl Bucket {
             match self.store.put_opts(&path, bytes.clone().into(), mode.clone().into()).await {
                 Ok(put) => return Ok(self.remember(self.shard, manifest, put.into(), lists)),
                 Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => {}
-                Err(error) => self.pause_after(&under_way, &error).await,
+                Err(error) => self.health.note_failure(&under_way, &error),
             }
             // An error, even a failed condition, may follow a write of ours that succeeded.
             let found = match self.manifest(self.shard).await {
@@ -325,32 +350,16 @@ impl Bucket {
             if found.manifest != previous.manifest || tag(&found) != tag(previous) {
                 return Err(Deposed.into());
             }
-            tokio::time::sleep(RETRY_PAUSE).await;
+            retry::pause().await;
         }
     }
 
-    async fn insist<T, F>(&self, request: impl Fn() -> F) -> T
+    async fn until_answered<T, F>(&self, request: impl Fn() -> F) -> T
     where
         F: Future<Output = object_store::Result<T>>,
     {
-        let under_way = self.health.begin_request();
-        loop {
-            match request().await {
-                Ok(answer) => {
-                    self.health.note_answer(&under_way);
-                    return answer;
-                }
-                Err(error) => self.pause_after(&under_way, &error).await,
-            }
-        }
-    }
-
-    pub(super) async fn pause_after(&self, request: &Request, error: &Error) {
-        METRICS.store_errors.inc();
-        let problem = format!("the object store is failing: {error}");
-        *request.failure.lock() = Some(problem.clone());
-        self.health.report(Concern::Store, problem);
-        tokio::time::sleep(RETRY_PAUSE).await;
+        // The client has repeated it already.
+        self.health.until_answered(0, request).await
     }
 }
 
@@ -374,7 +383,7 @@ fn parse<T>(
 
 #[cfg(test)]
 mod tests {
-    use std::time::Instant;
+    use std::time::{Duration, Instant};
 
     use object_store::memory::InMemory;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
@@ -434,7 +443,7 @@ mod tests {
         let health = Arc::new(Health::new());
         let bucket = Bucket::new(Arc::new(InMemory::new()), 0, health.clone());
         let fail = || async { Err::<(), _>(Error::Generic { store: "S3", source: "full".into() }) };
-        let mut failing = Box::pin(bucket.insist(fail));
+        let mut failing = Box::pin(bucket.until_answered(fail));
         assert!(futures::poll!(&mut failing).is_pending());
         bucket.get(&"a".into()).await;
         assert!(health.status().problem.is_some());

@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use base::{Epoch, Lsn, OtherHistory};
+use futures::FutureExt;
 use node::{ClusterConfig, Member, Role, State, Status};
 use pageclient::protocol::Refusal;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -136,7 +137,8 @@ impl Remote {
     async fn follow_then_upload(&self, patience: &mut Duration) -> Result<Infallible> {
         let shard = &self.shard;
         let previous = self.follow(patience).await?;
-        check_not_swept(shard, &previous).await?;
+        let (bucket, is_last) = (&shard.bucket, check_not_swept(shard, &previous));
+        tokio::try_join!(is_last, bucket.check_conditions(), bucket.protection().map(Ok))?;
         let claim = claim_after(shard, &previous.manifest);
         let generation = claim.generation;
         let claimed = shard.bucket.publish(&previous, claim).await?;
@@ -463,13 +465,15 @@ pub async fn own_manifest(shard: &Shard) -> Result<Arc<Manifest>> {
     Ok(found)
 }
 
-/// Gives the bucket its deed and its record of restores, whenever it is without one.
+/// Gives the bucket its deed and its record of restores, whenever it is without one. It also
+/// notices when versioning is turned on or off.
 async fn keep_records(shard: &Shard) -> Infallible {
     loop {
         let mend =
             || async { write_records(shard).await.context("cannot mend the bucket's records") };
         shard.health.persevere(RECORDS_INTERVAL, mend).await;
         sleep(RECORDS_INTERVAL).await;
+        shard.bucket.protection().await;
     }
 }
 

@@ -7,28 +7,23 @@
 //! The bucket may still be exchanged between the look and the request. So an object is first [`stage`]d
 //! under a random name. After the look it is copied to its own name, which fails in a bucket that did
 //! not get it. A deletion names an empty staged object as its witness, and the local store refuses it
-//! in a bucket that lacks that. S3 has no such condition, so there nothing ties a deletion to its look.
+//! in a bucket that lacks that. S3 has no such condition, so there nothing is deleted unless the bucket
+//! keeps versions, from which a restore takes back what it needs.
 
 use std::collections::HashSet;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, future};
-use node::bucket::ONLY_IF_PRESENT;
+use node::bucket::{ONLY_IF_PRESENT, Protection, retry};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use publisher::{Hold, Step};
-use tokio::time::sleep;
 
 use super::own_manifest;
 use crate::metrics::METRICS;
 use crate::shard::Shard;
-
-/// So many failures are no problem for the status, as when the client repeats a request.
-const QUIET_ATTEMPTS: u32 = 10;
-const QUIET_PAUSE: Duration = Duration::from_millis(50);
 
 /// S3's limit, at which the client begins another request. Each must name the witness.
 const KEYS_IN_A_REQUEST: usize = 1000;
@@ -38,8 +33,12 @@ pub async fn store(shard: &Shard) -> Result<&dyn ObjectStore> {
     own_manifest(shard).await.map(|_| &*shard.bucket.without_retries)
 }
 
+/// For a note that a deletion will rely on, so the store's word that it has it is not enough.
 pub async fn put(shard: &Shard, path: &Path, bytes: Bytes) -> Result<()> {
-    stage(shard, bytes).await?.copy_to(path).await
+    stage(shard, bytes.clone()).await?.copy_to(path).await?;
+    let found = shard.bucket.get(path).await;
+    ensure!(found == Some(bytes), "the store has taken {path}, and does not have it");
+    Ok(())
 }
 
 /// An object under a random name, which nobody reads. It is deleted when this is dropped, or else by a sweep.
@@ -50,7 +49,7 @@ pub struct Staged<'a> {
 
 pub async fn stage(shard: &Shard, bytes: Bytes) -> Result<Staged<'_>> {
     // An attempt that failed may have reached another bucket, so each has a name of its own.
-    let staged = insist(shard, || async {
+    let staged = until_answered(shard, || async {
         let staged = Staged::new(shard);
         let written = shard.bucket.without_retries.put(&staged.path, bytes.clone().into()).await;
         Ok(written.map(|_| staged))
@@ -69,7 +68,7 @@ impl Staged<'_> {
 
     pub async fn copy_to(self, path: &Path) -> Result<()> {
         let shard = self.shard;
-        let is_copied = insist(shard, || async {
+        let is_copied = until_answered(shard, || async {
             let store = store(shard).await?;
             hold(shard, Step::WriteAllowed).await;
             Ok(match store.copy(&self.path, path).await {
@@ -87,7 +86,9 @@ impl Drop for Staged<'_> {
     fn drop(&mut self) {
         let (bucket, path) = (self.shard.bucket.clone(), self.path.clone());
         bucket.staged.lock().remove(&path);
-        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+        if let Ok(runtime) = tokio::runtime::Handle::try_current()
+            && self.shard.health.may_delete()
+        {
             runtime.spawn(async move { bucket.without_retries.delete(&path).await });
         }
     }
@@ -109,12 +110,14 @@ async fn hold(shard: &Shard, step: Step) {
     Hold::new(&shard.config.dir, &METRICS.transcoder_held).at(step).await
 }
 
+/// Does nothing in a bucket where a deletion has no protection.
 pub async fn delete(shard: &Shard, paths: &[Path]) -> Result<()> {
+    let Some(protection) = shard.bucket.protection().await else { return Ok(()) };
     let left = &Mutex::new(HashSet::<_>::from_iter(paths.iter().cloned()));
-    insist(shard, || async move {
-        let witness = match shard.config.cluster.store.local {
-            Some(_) => Some(stage(shard, Bytes::new()).await?),
-            None => None,
+    until_answered(shard, || async move {
+        let witness = match protection {
+            Protection::Witness => Some(stage(shard, Bytes::new()).await?),
+            Protection::Versions => None,
         };
         let store = store(shard).await?;
         hold(shard, Step::DeletionAllowed).await;
@@ -142,23 +145,11 @@ pub async fn delete(shard: &Shard, paths: &[Path]) -> Result<()> {
 }
 
 /// Repeats an attempt for as long as it is the store that fails it.
-async fn insist<T, F: Future<Output = Result<object_store::Result<T>>>>(
+async fn until_answered<T, F: Future<Output = Result<object_store::Result<T>>>>(
     shard: &Shard,
     attempt: impl Fn() -> F,
 ) -> Result<T> {
-    let (under_way, mut failures) = (shard.health.begin_request(), 0);
-    loop {
-        let error = match attempt().await? {
-            Ok(answer) => {
-                shard.health.note_answer(&under_way);
-                return Ok(answer);
-            }
-            Err(error) => error,
-        };
-        failures += 1;
-        match failures < QUIET_ATTEMPTS {
-            true => sleep(QUIET_PAUSE * failures).await,
-            false => shard.bucket.pause_after(&under_way, &error).await,
-        }
-    }
+    let attempt =
+        || async { attempt().await.map_or_else(|error| Ok(Err(error)), |answer| answer.map(Ok)) };
+    shard.health.until_answered(retry::REPEATS, attempt).await
 }

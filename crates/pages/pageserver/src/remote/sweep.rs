@@ -42,7 +42,11 @@ pub async fn run<F: Future<Output = Result<Vec<Path>>>>(
         sleep(interval).await;
         delete(shard, ours, &std::mem::take(&mut garbage)).await?;
         let oldest = oldest();
-        if listed.is_none_or(|(then, at)| then != oldest || at.elapsed() > LISTING_INTERVAL_MAX) {
+        if !shard.health.may_delete() {
+            listed = None;
+        } else if listed
+            .is_none_or(|(then, at)| then != oldest || at.elapsed() > LISTING_INTERVAL_MAX)
+        {
             METRICS.sweeps.inc();
             (garbage, listed) = (find().await?, Some((oldest, Instant::now())));
         }
@@ -78,7 +82,7 @@ pub async fn delete(shard: &Shard, ours: Generation, garbage: &[Path]) -> Result
     if manifest.generation != ours {
         return Err(Deposed.into());
     }
-    if garbage.is_empty() {
+    if garbage.is_empty() || !shard.health.may_delete() {
         return Ok(());
     }
     let garbage = [garbage, &Swept::note(shard, shard.number, &manifest).await?].concat();

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use base::{Epoch, Lsn};
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -14,19 +14,22 @@ use crate::health::Concern;
 use crate::remote;
 use crate::shard::Shard;
 
-/// Returns once the bucket has the log in `range` whole, or the safekeepers have none to add to it.
+/// Succeeds if it has read the log in `range` whole from the bucket, or the safekeepers have none to
+/// add to it. What it has had to put back counts only once the next call has read it.
 pub async fn confirm_log(shard: &Arc<Shard>, range: Range<Lsn>) -> Result<()> {
     let (mut runs, mut gaps) = list(shard).await?;
+    let mut has_filled = false;
     gaps.retain(|gap| gap.end > range.start);
     for gap in gaps {
-        fill(shard, gap, None).await?;
+        has_filled |= fill(shard, gap, None).await?;
     }
     runs.retain(|it| it.range.end > range.start && it.range.start < range.end);
     let check = |run: Run| async move { (!is_whole(shard, &run).await).then_some(run) };
     let checks = futures::stream::iter(runs).map(check).buffer_unordered(archive::DOWNLOADS_MAX);
     for run in checks.filter_map(std::future::ready).collect::<Vec<_>>().await {
-        fill(shard, run.range.clone(), Some(&run)).await?;
+        has_filled |= fill(shard, run.range.clone(), Some(&run)).await?;
     }
+    ensure!(!has_filled, "some was lost, and has been sent again");
     Ok(())
 }
 
@@ -36,9 +39,9 @@ pub async fn look_for_gaps(shard: &Arc<Shard>) -> Result<usize> {
         return Ok(0);
     }
     let (runs, gaps) = list(shard).await?;
-    let mut is_whole = true;
+    let mut is_whole = gaps.is_empty();
     for gap in gaps {
-        is_whole &= fill(shard, gap, None).await?;
+        is_whole |= fill(shard, gap, None).await? && list(shard).await?.1.is_empty();
     }
     if is_whole {
         shard.health.clear(Concern::LostLog);

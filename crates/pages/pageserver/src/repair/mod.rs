@@ -31,7 +31,7 @@ use crate::remote::Bucket;
 use crate::shard::Shard;
 
 /// Bytes may be damaged on the way, so one wrong checksum does not condemn an object.
-const READ_ATTEMPTS: usize = 3;
+pub const READ_ATTEMPTS: usize = 3;
 
 pub const CHECKS_MAX: usize = 64;
 
@@ -172,7 +172,7 @@ pub fn paths(bucket: &Bucket, published: &Published) -> Vec<Path> {
     }
 }
 
-fn is_object_of(layer: &Layer, object: &[u8]) -> bool {
+pub fn is_object_of(layer: &Layer, object: &[u8]) -> bool {
     match layer.kind {
         LayerKind::Images => packed::is_intact(layer, object),
         LayerKind::Changes | LayerKind::Snapshot => layer.is_intact(object),

@@ -3,20 +3,22 @@
 //! The copy is the bucket of a cluster that lost its safekeepers just there, and is restored as one.
 //! It has no cuts, since Iceberg's metadata names its bucket: the new cluster's first writes them.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use base::{LogEnd, Lsn};
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use node::ClusterConfig;
-use object_store::ObjectStoreExt;
+use object_store::ObjectStore;
 use object_store::path::Path;
 use pageclient::Stripe;
 use pgformat::record::Record;
 use pgformat::state::Timestamp;
 use pgformat::wal::Scanner;
 
-use super::{Survey, TRANSFERS_MAX, record};
+use super::contents::{self, Content, Contents, Lost};
+use super::{Survey, TRANSFERS_MAX};
 use crate::hindsight::{Hindsight, Marking};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::ledger::{Mark, Until};
@@ -163,50 +165,46 @@ impl Survey {
         Ok(Some(end).filter(|end| is_passed || *end == until.position))
     }
 
-    /// `position` is one that [`Survey::position_of`] gave. `report` is told how many objects have
-    /// been copied, and of how many.
+    /// `position` is one that [`Survey::position_of`] gave. With no `cluster` to copy for, it only
+    /// reads all that it would copy. `lost` says whether to go on without an object, and `report` is
+    /// told how many have been copied, and of how many.
     pub async fn copy(
         &self,
         position: Lsn,
-        cluster: &ClusterConfig,
+        cluster: Option<&ClusterConfig>,
+        lost: impl Fn(Lost) -> Result<()>,
         report: impl Fn(usize, usize),
     ) -> Result<()> {
-        let to = node::bucket::open(&cluster.store)?;
-        node::deed::claim(cluster).await?;
-        // No node has run on the bucket yet, so whatever it holds is from an attempt that was cut short.
-        for directory in node::bucket::DIRECTORIES {
-            let left = to.list(Some(&directory.into())).map_ok(|it| it.location).boxed();
-            let cleared = to.delete_stream(left).try_collect::<Vec<_>>().await;
-            cleared.context("cannot clear away an earlier attempt")?;
-        }
         let genesis = (self.genesis.end > Lsn::ZERO).then(|| Path::from(node::bucket::GENESIS));
-        let (mut manifests, mut paths) = (Vec::new(), BTreeSet::from_iter(genesis));
+        let mut objects = Contents::from_iter(genesis.map(|path| (path, Content::Sealed)));
+        let mut manifests = Vec::new();
         for (number, (bucket, _)) in self.shards.iter().enumerate() {
-            let mut manifest = self.manifest_at(number, position).await?;
-            manifest.origin = manifest.origin.owned_by(cluster.owner());
-            for published in &manifest.layers {
-                match published.layer.table_part() {
-                    Some(_) => paths.extend(published.layer.lake_keys().map(Path::from)),
-                    None => drop(paths.insert(bucket.layer_path(published))),
-                }
-            }
+            let manifest = self.manifest_at(number, position).await?;
+            objects.extend(contents::of_layers(bucket, &manifest));
             manifests.push(manifest);
         }
+        let to = OptionFuture::from(cluster.map(empty_bucket)).await.transpose()?;
 
-        let copy = async |path: &Path| {
-            let bytes = record::get(&*self.store, path.as_ref()).await?;
-            let (bytes, _) =
-                bytes.with_context(|| format!("{path} is missing, or has just expired"))?;
-            to.put(path, bytes.into()).await.with_context(|| format!("cannot write {path}"))
+        let copy = async |(path, content): (&Path, &Content)| match (
+            content.read(&*self.store, path).await,
+            &to,
+        ) {
+            (Ok(bytes), Some(to)) => node::bucket::put_and_check(&**to, path, bytes).await,
+            (Ok(_), None) => Ok(()),
+            (Err(error), _) => lost(error.downcast()?),
         };
-        let mut copies = stream::iter(&paths).map(copy).buffer_unordered(TRANSFERS_MAX).enumerate();
+        let mut copies =
+            stream::iter(&objects).map(copy).buffer_unordered(TRANSFERS_MAX).enumerate();
         while let Some((done, outcome)) = copies.next().await {
             outcome?;
-            report(done + 1, paths.len());
+            report(done + 1, objects.len());
         }
         let log_start = manifests.iter().map(|it| it.position).fold(position, Lsn::min);
-        archive::copy(&*self.store, &*to, log_start.max(self.genesis.end)..position).await?;
-        for ((bucket, _), manifest) in self.shards.iter().zip(manifests) {
+        archive::copy(&*self.store, to.as_deref(), log_start.max(self.genesis.end)..position)
+            .await?;
+        let Some((to, cluster)) = to.as_ref().zip(cluster) else { return Ok(()) };
+        for ((bucket, _), mut manifest) in self.shards.iter().zip(manifests) {
+            manifest.origin = manifest.origin.owned_by(cluster.owner());
             bucket.in_store(to.clone()).publish(&Stored::default(), manifest).await?;
         }
         Ok(())
@@ -228,4 +226,16 @@ impl Survey {
         manifest.layers.retain(|published| needed.contains(&published.layer.id));
         Ok(manifest)
     }
+}
+
+async fn empty_bucket(cluster: &ClusterConfig) -> Result<Arc<dyn ObjectStore>> {
+    node::deed::claim(cluster).await?;
+    let store = node::bucket::open(&cluster.store)?;
+    // No node has run on the bucket yet, so whatever it holds is from an attempt that was cut short.
+    for directory in node::bucket::DIRECTORIES {
+        let left = store.list(Some(&directory.into())).map_ok(|it| it.location).boxed();
+        let cleared = store.delete_stream(left).try_collect::<Vec<_>>().await;
+        cleared.context("cannot clear away an earlier attempt")?;
+    }
+    Ok(store)
 }

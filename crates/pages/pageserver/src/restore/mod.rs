@@ -5,31 +5,35 @@
 //! of the restore is written last, and no node can start in the new epoch before it. So a restore
 //! that is cut short anywhere can simply be run again.
 
+mod checks;
+mod contents;
 mod copy;
 mod record;
+mod undelete;
+mod view;
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use base::{Epoch, Identity, LogEnd, Lsn};
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use node::{ClusterConfig, Role};
-use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ObjectStore, PutMode};
 use pgformat::genesis::Genesis;
 
 use crate::disk::{Disk, Owner};
 use crate::health::Health;
-use crate::layer::{Layer, LayerId, LayerKind};
+use crate::layer::LayerKind;
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Generation, Manifest};
 use crate::read::{ReadError, Reader, View};
-use crate::remote::{Bucket, Deposed, Root, Stored, Swept, manifest_path};
+use crate::remote::{Bucket, Deposed, Root, Stored, manifest_path};
 use crate::sealed::seal_manifest;
-use crate::{archive, repair, witness};
+use crate::{archive, witness};
+pub use checks::Missing;
+pub use contents::Lost;
 pub use copy::Target;
 pub use record::{Restore, Restores, take_founders_ticket};
 pub(crate) use record::{expiries, note_expiry};
@@ -38,6 +42,7 @@ pub(crate) use record::{expiries, note_expiry};
 const TRANSFERS_MAX: usize = 16;
 
 /// What was in the bucket a moment ago. Taking it changes nothing.
+#[derive(Clone)]
 pub struct Survey {
     /// In the bucket's epoch, whatever the configuration said.
     pub cluster: ClusterConfig,
@@ -49,11 +54,23 @@ pub struct Survey {
     genesis: LogEnd,
     shards: Vec<(Bucket, Stored)>,
     runs: Vec<archive::Run>,
+    /// There if `store` is a view, in which some objects have been undeleted.
+    undeleted: Option<Arc<undelete::Undeleted>>,
+}
+
+/// All that a restore writes.
+struct Plan {
+    manifests: Vec<Manifest>,
+    restore: Restore,
 }
 
 impl Survey {
     pub async fn take(cluster: &ClusterConfig) -> Result<Survey> {
-        let (store, health) = (node::bucket::open(&cluster.store)?, Arc::new(Health::new()));
+        Survey::of(cluster, node::bucket::open(&cluster.store)?).await
+    }
+
+    async fn of(cluster: &ClusterConfig, store: Arc<dyn ObjectStore>) -> Result<Survey> {
+        let health = Arc::new(Health::new());
         let read_shard = async |number| {
             let bucket = Bucket::new(store.clone(), number, health.clone());
             let stored = bucket.manifest(number).await?;
@@ -75,7 +92,18 @@ impl Survey {
         let unbroken = archive::unbroken_runs(runs.clone(), published);
         let reach = unbroken.last().map_or(published, |last| last.range.end);
         let cluster = ClusterConfig { epoch: restores.epoch(), ..cluster.clone() };
-        Ok(Survey { cluster, reach, store, restores, genesis, shards, runs })
+        Ok(Survey { cluster, reach, store, restores, genesis, shards, runs, undeleted: None })
+    }
+
+    /// How many objects a restore will undelete.
+    pub fn deleted_objects(&self) -> usize {
+        self.undeleted.as_ref().map_or(0, |it| it.count())
+    }
+
+    /// Of any shard. The log is retained from there.
+    fn oldest(&self) -> Lsn {
+        let oldest = self.shards.iter().map(|(_, stored)| stored.manifest.oldest()).min();
+        oldest.unwrap_or_default().max(self.genesis.end)
     }
 
     /// Where the bucket's epoch began, if by a restore.
@@ -96,9 +124,23 @@ impl Survey {
         positions.fold(witness::end_of(&self.runs).max(cut), Lsn::max)
     }
 
+    /// Fails as a restore would, once the archived log has been brought up to `reach`.
+    pub async fn rehearse(&self, reach: Lsn) -> Result<()> {
+        let mut then = Survey { reach, ..self.clone() };
+        then.runs.push(archive::Run::new(self.cluster.epoch, self.reach..reach));
+        then.plan(self.reach).await.map(drop)
+    }
+
     /// Fences the history so far, and begins a new one at the end of the archived log. That may be
     /// further than this survey found, if a pageserver is still uploading.
     pub async fn restore(mut self) -> Result<Restore> {
+        if let Some(undeleted) = &self.undeleted {
+            self.plan(self.reach).await?;
+            undeleted.bring_back().await?;
+            let after = Survey::take(&self.cluster).await?;
+            ensure!(after.reach >= self.reach, "the store has not undeleted the log; try again");
+            self = after;
+        }
         loop {
             match self.try_to_restore().await {
                 Err(error) if error.is::<Deposed>() => self = Survey::take(&self.cluster).await?,
@@ -107,93 +149,9 @@ impl Survey {
         }
     }
 
-    /// An early manifest that was put back would give up all that came since, and the next sweep would
-    /// delete it. An upload that was cut short leaves later layers and log too, and must be restored.
-    async fn check_manifests_are_last(&self) -> Result<()> {
-        let listings = join_all(self.shards.iter().map(|(bucket, _)| bucket.list_layers()));
-        let checks = try_join_all((0..self.cluster.shards).map(|it| self.check_not_swept(it)));
-        let (notes, listings, checks) = tokio::join!(expiries(&*self.store), listings, checks);
-        checks?;
-        let notes = notes?;
-        let expiry_beyond = |position| notes.iter().find(|it| it.1 > position).map(|it| &it.0);
-        if let Some(path) = expiry_beyond(self.reach) {
-            bail!(
-                "{} is older than {path}, and the log from {} has expired; put its last version \
-                 back, or move that away to give up all that came later",
-                manifest_path(0),
-                self.reach
-            );
-        }
-        self.check_log_leads_on(&listings[0])?;
-        // Whatever took the place of a layer that has been swept is named only by a later manifest.
-        for (number, ((bucket, stored), listed)) in self.shards.iter().zip(&listings).enumerate() {
-            let Manifest { layers, position, .. } = &*stored.manifest;
-            let there = HashSet::<_>::from_iter(listed.iter().map(|(path, ..)| path));
-            let files = layers.iter().filter(|it| it.layer.table_part().is_none());
-            let missing = files.map(|it| bucket.layer_path(it)).find(|it| !there.contains(it));
-            // No log expires before every shard's last manifest has let go of it.
-            let expired = expiry_beyond(stored.manifest.oldest());
-            let later = self.later_round(listed, *position).or(expired);
-            if let Some((missing, later)) = missing.zip(later) {
-                bail!(
-                    "{} names {missing}, which is missing, and is older than {later}; put back its \
-                     last version, or that layer",
-                    manifest_path(number as u32)
-                );
-            }
-        }
-        Ok(())
-    }
-
-    /// An earlier manifest does as well as the last only while all that it names is there.
-    async fn check_not_swept(&self, number: u32) -> Result<()> {
-        let bucket = &self.shards[number as usize].0;
-        let swept = Swept::list(bucket, number).await;
-        // Read again, since its uploader may still be at work.
-        let manifest = bucket.manifest(number).await?.manifest;
-        let Err(refusal) = swept.check(&manifest) else { return Ok(()) };
-        let (layers, lake) = tokio::join!(bucket.list_layers(), bucket.list(lake::DIRECTORY));
-        let there = HashSet::<_>::from_iter(layers.into_iter().map(|(path, ..)| path).chain(lake));
-        let mut named = manifest.layers.iter().flat_map(|it| repair::paths(bucket, it));
-        if named.all(|path| there.contains(&path)) { Ok(()) } else { Err(refusal) }
-    }
-
-    /// For a log that has a gap, with no note of its expiry.
-    fn check_log_leads_on(&self, listed: &[(Path, Generation, LayerId)]) -> Result<()> {
-        let (manifest, end) = (&self.shards[0].1.manifest, witness::end_of(&self.runs));
-        if end == self.reach {
-            return Ok(());
-        }
-        // Without the genesis, the oldest position may be the first.
-        let first = if self.genesis.end > Lsn::ZERO { self.genesis.end } else { manifest.oldest() };
-        let gives_up_all = self.reach == first && self.reach < end;
-        let later = listed.iter().find(|(_, of, _)| gives_up_all || *of > manifest.generation);
-        match later.map(|(path, ..)| path).or_else(|| self.later_round(listed, self.reach)) {
-            None => Ok(()),
-            Some(path) => bail!(
-                "{} is older than {path}, and the log from {} is missing; put its last version \
-                 back, or move away the later runs under log/ to give up what they hold",
-                manifest_path(0),
-                self.reach
-            ),
-        }
-    }
-
-    /// A layer of a manifest beyond `position`. A round's log begins where the last manifest ends, so a
-    /// run that begins at the end of a layer shows that this was published.
-    fn later_round<'a>(
-        &self,
-        listed: &'a [(Path, Generation, LayerId)],
-        position: Lsn,
-    ) -> Option<&'a Path> {
-        let runs = self.runs.iter().filter(|run| !run.range.is_empty());
-        let starts = HashSet::<_>::from_iter(runs.map(|run| run.range.start));
-        let is_later = |end: Lsn| end > position && starts.contains(&end);
-        let mut paths = listed.iter().map(|(path, ..)| path);
-        paths.find(|path| path.filename().and_then(Layer::end_in_name).is_some_and(is_later))
-    }
-
-    async fn try_to_restore(&self) -> Result<Restore> {
+    /// Makes every check, so that a restore that is refused has changed nothing. It reads the log that
+    /// the safekeepers will begin with, up to `archived`.
+    async fn plan(&self, archived: Lsn) -> Result<Plan> {
         self.check_manifests_are_last().await?;
         // An attempt that was cut short, or another that is under way, may have written some.
         let epoch = Epoch(self.newest_epoch().0 + 1);
@@ -209,14 +167,26 @@ impl Survey {
         };
         archive::covering(self.runs.clone(), &(log_start.end..self.reach))?;
 
+        let log = archive::read(&*self.store, log_start.end.min(archived)..archived).await?;
+        let (owner, readable) = (self.cluster.owner(), manifests[0].oldest()..=self.reach);
+        tokio::try_join!(
+            log.try_for_each(|_| std::future::ready(Ok(()))),
+            lake::check_rewind(&*self.store, owner, readable)
+        )?;
+        let founders = self.cluster.with_role(Role::Safekeeper).map(|it| it.name.clone()).collect();
+        Ok(Plan {
+            manifests,
+            restore: Restore { epoch, position: self.reach, log_start, founders },
+        })
+    }
+
+    async fn try_to_restore(&self) -> Result<Restore> {
+        let Plan { manifests, restore } = self.plan(self.reach).await?;
         let (generation, oldest) = (manifests[0].generation.0, manifests[0].oldest());
         let writes = self.shards.iter().zip(manifests);
         try_join_all(writes.map(|((bucket, stored), next)| bucket.publish(stored, next))).await?;
-        let identity = Identity { epoch, ..self.cluster.identity() };
+        let identity = Identity { epoch: restore.epoch, ..self.cluster.identity() };
         lake::rewind(&*self.store, identity, generation, oldest..=self.reach).await?;
-
-        let founders = self.cluster.with_role(Role::Safekeeper).map(|it| it.name.clone()).collect();
-        let restore = Restore { epoch, position: self.reach, log_start, founders };
         self.restores.add(&*self.store, restore.clone()).await?;
         Ok(restore)
     }
@@ -264,7 +234,7 @@ impl Survey {
             let path =
                 bucket.layer_path(&view.layers.published(&layer).context("it is published")?);
             let bytes = bucket.get(&path).await.filter(|bytes| layer.is_intact(bytes));
-            let bytes = bytes.with_context(|| format!("{path} is missing or damaged"))?;
+            let bytes = bytes.ok_or(contents::Lost(path))?;
             anyhow::Ok(disk.store_fetched(&layer, &bytes)?)
         };
         loop {
@@ -294,10 +264,6 @@ pub(crate) async fn first_manifest(cluster: &ClusterConfig) -> Result<Arc<Manife
 /// For a new cluster. From then on, a manifest that is not found has been lost.
 pub async fn write_first_manifests(cluster: &ClusterConfig) -> Result<()> {
     let store = node::bucket::open(&cluster.store)?;
-    // An earlier attempt got to its end, and the cluster may have run since.
-    if store.head(&node::bucket::GENESIS.into()).await.is_ok() {
-        return Ok(());
-    }
     let mut manifest = Manifest { shards: cluster.shards, ..Manifest::default() };
     manifest.origin = manifest.origin.owned_by(cluster.owner());
     let bytes = seal_manifest(&Root::new(&manifest, &[]).0);

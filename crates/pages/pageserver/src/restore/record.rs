@@ -37,7 +37,7 @@ pub struct Restore {
 }
 
 /// Oldest first.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Restores {
     all: Vec<Restore>,
     version: Option<UpdateVersion>,

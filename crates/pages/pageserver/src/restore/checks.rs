@@ -1,0 +1,144 @@
+//! Whether a bucket holds what a restore from it would rely on. Nothing here writes.
+
+use std::collections::HashSet;
+
+use anyhow::{Result, bail};
+use base::Lsn;
+use futures::future::{join_all, try_join_all};
+use object_store::path::Path;
+
+use super::{Survey, expiries};
+use crate::layer::{Layer, LayerId, LayerKind};
+use crate::layer_map::{Catalog, LayerMap};
+use crate::manifest::{Generation, Manifest, Published};
+use crate::remote::{Swept, manifest_path};
+use crate::{repair, witness};
+
+/// An object that a manifest names, and the bucket lacks.
+pub struct Missing {
+    pub path: Path,
+    /// The newest pages need it, and it cannot be made again from the rest of the bucket.
+    pub is_vital: bool,
+}
+
+impl Survey {
+    /// The vital ones come first.
+    pub async fn missing(&self) -> Result<Vec<Missing>> {
+        let missing = try_join_all((0..self.shards.len()).map(|it| self.missing_of(it))).await?;
+        let mut missing = Vec::from_iter(missing.into_iter().flatten());
+        missing.sort_by_key(|it| (!it.is_vital, it.path.clone()));
+        missing.dedup_by(|one, other| one.path == other.path);
+        Ok(missing)
+    }
+
+    async fn missing_of(&self, number: usize) -> Result<Vec<Missing>> {
+        let (bucket, stored) = &self.shards[number];
+        let (layers, lake) = tokio::join!(bucket.list_layers(), bucket.list(lake::DIRECTORY));
+        let there = HashSet::<_>::from_iter(layers.into_iter().map(|(path, ..)| path).chain(lake));
+        let lacks =
+            |it: &Published| repair::paths(bucket, it).into_iter().find(|it| !there.contains(it));
+        if !stored.manifest.layers.iter().any(|it| lacks(it).is_some()) {
+            return Ok(Vec::new());
+        }
+        // Its uploader may still be at work, and have let go of them.
+        let latest = bucket.manifest(number as u32).await?.manifest;
+        let named = HashSet::<_>::from_iter(latest.layers.iter().map(|it| it.layer.id));
+        let manifest = self.rewound(number, self.cluster.epoch, self.reach)?;
+        let ledger = self.read(number, &manifest, |it| it.ledger(manifest.position)).await;
+        let map = LayerMap::new(Catalog { manifest: manifest.clone().into(), own: Vec::new() });
+        let current = ledger.map(|it| map.current(&it.relations.lifetimes)).ok();
+        let is_vital = |layer: &Layer| {
+            current.as_ref().is_none_or(|current| current.contains(&layer.id))
+                && (layer.kind == LayerKind::Changes || layer.span.end <= map.oldest())
+        };
+        let layers = manifest.layers.iter().filter(|it| named.contains(&it.layer.id));
+        let missing = |it| Some(Missing { path: lacks(it)?, is_vital: is_vital(&it.layer) });
+        Ok(layers.filter_map(missing).collect())
+    }
+
+    /// An early manifest that was put back would give up all that came since, and the next sweep would
+    /// delete it. An upload that was cut short leaves later layers and log too, and must be restored.
+    pub(super) async fn check_manifests_are_last(&self) -> Result<()> {
+        let listings = join_all(self.shards.iter().map(|(bucket, _)| bucket.list_layers()));
+        let checks = try_join_all((0..self.cluster.shards).map(|it| self.check_not_swept(it)));
+        let (notes, listings, checks) = tokio::join!(expiries(&*self.store), listings, checks);
+        checks?;
+        let notes = notes?;
+        let expiry_beyond = |position| notes.iter().find(|it| it.1 > position).map(|it| &it.0);
+        if let Some(path) = expiry_beyond(self.reach) {
+            bail!(
+                "{} is older than {path}, and the log from {} has expired; put its last version \
+                 back, or move that away to give up all that came later",
+                manifest_path(0),
+                self.reach
+            );
+        }
+        self.check_log_leads_on(&listings[0])?;
+        // Whatever took the place of a layer that has been swept is named only by a later manifest.
+        for (number, ((bucket, stored), listed)) in self.shards.iter().zip(&listings).enumerate() {
+            let Manifest { layers, position, .. } = &*stored.manifest;
+            let there = HashSet::<_>::from_iter(listed.iter().map(|(path, ..)| path));
+            let files = layers.iter().filter(|it| it.layer.table_part().is_none());
+            let missing = files.map(|it| bucket.layer_path(it)).find(|it| !there.contains(it));
+            // No log expires before every shard's last manifest has let go of it.
+            let expired = expiry_beyond(stored.manifest.oldest());
+            let later = self.later_round(listed, *position).or(expired);
+            if let Some((missing, later)) = missing.zip(later) {
+                bail!(
+                    "{} names {missing}, which is missing, and is older than {later}; put back its \
+                     last version, or that layer",
+                    manifest_path(number as u32)
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// An earlier manifest does as well as the last only while all that it names is there.
+    async fn check_not_swept(&self, number: u32) -> Result<()> {
+        let bucket = &self.shards[number as usize].0;
+        let swept = Swept::list(bucket, number).await;
+        // Read again, since its uploader may still be at work.
+        let manifest = bucket.manifest(number).await?.manifest;
+        let Err(refusal) = swept.check(&manifest) else { return Ok(()) };
+        let (layers, lake) = tokio::join!(bucket.list_layers(), bucket.list(lake::DIRECTORY));
+        let there = HashSet::<_>::from_iter(layers.into_iter().map(|(path, ..)| path).chain(lake));
+        let mut named = manifest.layers.iter().flat_map(|it| repair::paths(bucket, it));
+        if named.all(|path| there.contains(&path)) { Ok(()) } else { Err(refusal) }
+    }
+
+    /// For a log that has a gap, with no note of its expiry.
+    fn check_log_leads_on(&self, listed: &[(Path, Generation, LayerId)]) -> Result<()> {
+        let (manifest, end) = (&self.shards[0].1.manifest, witness::end_of(&self.runs));
+        if end == self.reach {
+            return Ok(());
+        }
+        // Without the genesis, the oldest position may be the first.
+        let first = if self.genesis.end > Lsn::ZERO { self.genesis.end } else { manifest.oldest() };
+        let gives_up_all = self.reach == first && self.reach < end;
+        let later = listed.iter().find(|(_, of, _)| gives_up_all || *of > manifest.generation);
+        match later.map(|(path, ..)| path).or_else(|| self.later_round(listed, self.reach)) {
+            None => Ok(()),
+            Some(path) => bail!(
+                "{} is older than {path}, and the log from {} is missing; put its last version \
+                 back, or move away the later runs under log/ to give up what they hold",
+                manifest_path(0),
+                self.reach
+            ),
+        }
+    }
+
+    /// A layer of a manifest beyond `position`. A round's log begins where the last manifest ends, so a
+    /// run that begins at the end of a layer shows that this was published.
+    fn later_round<'a>(
+        &self,
+        listed: &'a [(Path, Generation, LayerId)],
+        position: Lsn,
+    ) -> Option<&'a Path> {
+        let runs = self.runs.iter().filter(|run| !run.range.is_empty());
+        let starts = HashSet::<_>::from_iter(runs.map(|run| run.range.start));
+        let is_later = |end: Lsn| end > position && starts.contains(&end);
+        let mut paths = listed.iter().map(|(path, ..)| path);
+        paths.find(|path| path.filename().and_then(Layer::end_in_name).is_some_and(is_later))
+    }
+}

@@ -1,0 +1,59 @@
+//! All that can refuse a restore. A dry run ends after these, and a restore writes nothing before.
+
+use anyhow::{Result, anyhow};
+use base::Lsn;
+use logclient::LogReader;
+use pageserver::restore::{Lost, Missing, Survey};
+use quorum::Roster;
+
+use super::{as_client, check_history, list_log, with_survivors};
+use crate::progress;
+
+/// Any more are only counted.
+const NAMED_MAX: usize = 5;
+
+/// The safekeepers of `roster` have the log from the survey's reach up to `reach`.
+pub async fn all(survey: &Survey, reach: Lsn, roster: &Roster, accepts_losses: bool) -> Result<()> {
+    let cluster = &survey.cluster;
+    if reach > survey.reach {
+        let leads_on = async {
+            check_history(cluster, list_log(cluster).await?, reach).await?;
+            Ok(LogReader::new(&as_client(cluster), survey.reach).next().await.map(drop)?)
+        };
+        with_survivors(cluster, roster, leads_on).await?;
+    }
+    let (rehearsed, missing) = tokio::join!(survey.rehearse(reach), survey.missing());
+    rehearsed.map_err(|error| match error.is::<Lost>() {
+        true => anyhow!("{error:#}; {}", EARLIER),
+        false => error,
+    })?;
+    let missing = missing?;
+    for Missing { path, is_vital } in missing.iter().take(NAMED_MAX) {
+        match is_vital {
+            true => decide(Lost(path.clone()), accepts_losses)?,
+            false => progress(format_args!("{path} is missing. The newest rows do without it.")),
+        }
+    }
+    if missing.len() > NAMED_MAX {
+        progress(format_args!("{} more objects are missing.", missing.len() - NAMED_MAX));
+    }
+    if cluster.store.local.is_none() {
+        node::bucket::try_conditions(&*node::bucket::open(&cluster.store)?).await?;
+    }
+    if survey.deleted_objects() > 0 {
+        progress(format_args!("A restore undeletes {} objects.", survey.deleted_objects()));
+    }
+    progress(format_args!("A restore reaches {reach}, and gives up whatever was committed later."));
+    Ok(())
+}
+
+const EARLIER: &str = "put it back, or try an earlier position with \"tidemark restore --to\"";
+
+pub fn decide(lost: Lost, accepts_losses: bool) -> Result<()> {
+    anyhow::ensure!(
+        accepts_losses,
+        "{lost}; {EARLIER}, or give \"tidemark restore\" --accept-losses to do without it"
+    );
+    progress(format_args!("{lost}. The pages in it cannot be read until it is put back."));
+    Ok(())
+}
