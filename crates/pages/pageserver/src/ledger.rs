@@ -141,6 +141,11 @@ impl Ledger {
         self.log_end.end
     }
 
+    /// Where the last commit ends, if that is known.
+    pub fn last_commit_end(&self) -> Option<Lsn> {
+        self.landmarks.first().filter(|it| it.is_commit()).map(|it| it.end)
+    }
+
     pub fn fingerprint(&self) -> Fingerprint {
         let (next_xid, last_commit_micros) = (self.state.next_xid().0, self.last_commit.0);
         Fingerprint { log_end: self.log_end, next_xid, last_commit_micros, tail: self.tail }

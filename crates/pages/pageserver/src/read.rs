@@ -20,9 +20,9 @@ use crate::disk::Disk;
 use crate::hindsight::{Hindsight, Marking};
 use crate::layer::{Cursor, Damage, Entry, EntryKind, Key, Layer, LayerId, LayerReader};
 use crate::layer_map::{LayerMap, StripeLayers};
-use crate::ledger::{Ledger, Until};
+use crate::ledger::{JournalEntry, Ledger, Until};
 use crate::memtable::MemTable;
-use crate::relations::{Lifetimes, Origin};
+use crate::relations::{Lifetimes, Origin, RelationChange};
 
 pub type Page = [u8; PAGE_BYTES];
 
@@ -198,6 +198,27 @@ impl<'a> Reader<'a> {
         let last = self.ledger(self.view.applied)?;
         self.hindsight(time, ledger.position(), ledger.marking, &last)?.verdict()?;
         Ok((ledger.position(), last.unmarked_until))
+    }
+
+    /// `DROP DATABASE` takes effect before it commits. If one has done so since the last commit before
+    /// `position`, this is where that commit ends, which has the same rows and the database too.
+    pub fn before_uncommitted_drop(&self, position: Lsn) -> Result<Lsn, ReadError> {
+        let commit = self.ledger(position)?.last_commit_end();
+        let Some(commit) = commit.map(|end| end.max(self.view.layers.oldest())) else {
+            return Ok(position);
+        };
+        let mut has_dropped = false;
+        self.read_journal(commit, position, |mut end, mut journal| {
+            while !journal.is_empty() {
+                let entry: JournalEntry;
+                (entry, journal) = postcard::take_from_bytes(journal)?;
+                end = end + entry.log_bytes;
+                has_dropped |= (commit < end && end <= position)
+                    && entry.relations.iter().any(RelationChange::drops_database);
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(if has_dropped { commit } else { position })
     }
 
     /// The ledger there, whether or not the time came again. It needs little of what follows.

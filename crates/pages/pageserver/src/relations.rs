@@ -63,6 +63,12 @@ pub struct Origin {
     pub copy_of: Option<PageId>,
 }
 
+impl RelationChange {
+    pub fn drops_database(&self) -> bool {
+        matches!(self, RelationChange::Event(RelationEvent::DropDatabase(_)))
+    }
+}
+
 impl Relations {
     pub fn size(&self, relation: RelFork) -> Option<BlockNumber> {
         self.sizes.get(&relation.file)?[relation.fork as usize]

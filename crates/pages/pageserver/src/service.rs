@@ -182,7 +182,7 @@ async fn position_at(shard: &Arc<Shard>, time: Timestamp) -> Result<Lsn, Refusal
         let stamps = unmarked::gather(unmarked, read).await?;
         shard.read(move |_, reader| reader.check_unmarked(time, position, &stamps, until)).await?;
     }
-    Ok(position)
+    shard.read(move |_, reader| reader.before_uncommitted_drop(position)).await
 }
 
 async fn boot_state(replica: &Arc<Replica>, at: Lsn) -> Result<Bytes, Refusal> {

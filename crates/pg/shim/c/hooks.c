@@ -294,6 +294,8 @@ static void log_auto_conf(void)
     LWLockRelease(AutoFileLock);
     XLogFlush(end);
     withdrawals_note_record(end);
+    /* A commit record then follows, whose stamp tells a restore to a time when this was. */
+    GetCurrentTransactionId();
 }
 
 /*

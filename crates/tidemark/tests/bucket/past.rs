@@ -73,6 +73,38 @@ async fn restore(source: &Cluster, to: &str, copy: &Cluster) -> Result<String, S
     source.try_tidemark(&["restore", "--to", to, "--into", into, "--port", &port]).await
 }
 
+#[tokio::test]
+async fn a_time_has_nothing_that_took_effect_later_without_a_commit() {
+    let cluster = Cluster::start_with(&["--set", "max_prepared_transactions=2"]).await;
+    let in_shop = |url: String| format!("{}/shop", url.strip_suffix("/postgres").unwrap());
+    cluster.psql("CREATE DATABASE shop; CREATE SEQUENCE s; SELECT setval('s', 100)").await;
+    testkit::psql(&in_shop(cluster.url()), "CREATE TABLE t AS SELECT 1 AS n").await;
+    let unaltered: base::Lsn =
+        cluster.psql("SELECT pg_current_wal_insert_lsn()").await.parse().unwrap();
+    cluster.psql("ALTER SYSTEM SET work_mem = '5MB'").await;
+    let altered = now(&cluster).await;
+    cluster.psql("BEGIN; CREATE TABLE early (); PREPARE TRANSACTION 'early'").await;
+    let time = now(&cluster).await;
+    cluster.psql("BEGIN; SELECT setval('s', 1); PREPARE TRANSACTION 'late'").await;
+    cluster.psql("ROLLBACK PREPARED 'early'; DROP DATABASE shop").await;
+    cluster.checkpoint().await;
+
+    let mut login: tokio_postgres::Config = in_shop(cluster.url_of("query-1")).parse().unwrap();
+    login.options(format!("-c tidemark.read_at={}", time.replace(' ', "T")));
+    let analyst = node::sql::connect(&login, &cluster.config().tls).await.unwrap();
+    assert_eq!(analyst.query_one(ROWS, &[]).await.unwrap().get::<_, &str>(0), "1");
+
+    let position = restore(&cluster, &altered, &cluster.prepare_another()).await.unwrap();
+    assert!(position.parse::<base::Lsn>().unwrap() > unaltered);
+    let copy = cluster.prepare_another();
+    restore(&cluster, &time, &copy).await.unwrap();
+    copy.up(&[]).await;
+    assert_eq!(testkit::psql(&in_shop(copy.url()), ROWS).await, "1");
+    let state =
+        "SELECT nextval('s') > 100, current_setting('work_mem'), gid FROM pg_prepared_xacts";
+    assert_eq!(copy.psql(state).await, "t|5MB|early");
+}
+
 /// Starts the cluster anew under `clock_ahead.c`, and gives the name that it looks for.
 async fn restart_with_clock(cluster: &Cluster, dir: &Path) -> PathBuf {
     restart_with_clock_as(cluster, dir, &[]).await

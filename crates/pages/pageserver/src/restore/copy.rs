@@ -30,7 +30,7 @@ use crate::{archive, retention, unmarked};
 #[derive(Clone, Copy, Debug)]
 pub enum Target {
     Position(Lsn),
-    /// Just before the first commit after it.
+    /// The last commit before the first that is stamped later, and what was prepared by then.
     Time(Timestamp),
 }
 
@@ -69,13 +69,50 @@ impl Survey {
         }
         let oldest =
             self.shards.iter().map(|(_, it)| it.manifest.oldest()).fold(self.genesis.end, Lsn::max);
-        found.filter(|found| (oldest..=until.position).contains(found)).with_context(|| {
-            format!(
-                "the bucket does not reach to there; it holds {oldest} to {}, and \"tidemark \
+        let found =
+            found.filter(|found| (oldest..=until.position).contains(found)).with_context(|| {
+                format!(
+                    "the bucket does not reach to there; it holds {oldest} to {}, and \"tidemark \
                  checkpoint\" brings it up to date",
-                self.reach
-            )
-        })
+                    self.reach
+                )
+            })?;
+        match target {
+            Target::Position(_) => Ok(found),
+            Target::Time(time) => self.last_stamped(time, oldest, found).await,
+        }
+    }
+
+    /// Of the log before the next commit, which ends at `end`, the part that is known to be from before `time`.
+    ///
+    /// The rest may be from long after it, and not all of it waits for a commit: `DROP DATABASE`, `setval`
+    /// and `ALTER SYSTEM` take effect at once.
+    async fn last_stamped(&self, time: Timestamp, oldest: Lsn, end: Lsn) -> Result<Lsn> {
+        let manifest = &self.shards[0].1.manifest;
+        let at_last_commit = |reader: &Reader| {
+            let ledger = reader.ledger(end.min(manifest.position))?;
+            match ledger.last_commit_end() {
+                Some(commit) => reader.ledger(commit.max(oldest).min(ledger.position())),
+                None => Ok(ledger),
+            }
+        };
+        let from = match manifest.layers.is_empty() {
+            true => self.genesis,
+            false => self.read(0, manifest, at_last_commit).await?.log_end,
+        };
+        let (mut scanner, mut stamped) = (Scanner::new(self.cluster.id, from), from.end);
+        let mut pieces = Box::pin(archive::read(&*self.store, from.end..end).await?);
+        while let Some(piece) = pieces.try_next().await? {
+            let mut bytes = &piece[..];
+            while let Some(record) = scanner.next(&mut bytes)? {
+                let parsed = Record::parse(&record)?;
+                let stamp = Timestamp::of_commit(&parsed).or(Timestamp::of_two_phase(&parsed));
+                if stamp.is_some_and(|stamp| stamp <= time) {
+                    stamped = record.end;
+                }
+            }
+        }
+        Ok(stamped)
     }
 
     /// Later layers may be damaged, which may be why an earlier time is wanted. The log tells as much.

@@ -108,6 +108,16 @@ pub(super) fn commit_time(record: &Record) -> Option<i64> {
     record.main_data.first_chunk().filter(|_| is_commit).map(|time| i64::from_le_bytes(*time))
 }
 
+/// When a transaction was prepared, or a prepared one rolled back.
+pub(super) fn two_phase_time(record: &Record) -> Option<i64> {
+    let offset = match (record.rmgr, record.rmgr.operation(record.info)) {
+        (Rmgr::Transaction, XACT_PREPARE) => 16, // After the magic number, the length, the id and the database.
+        (Rmgr::Transaction, XACT_ABORT_PREPARED) => 0,
+        _ => return None,
+    };
+    record.main_data.get(offset..)?.first_chunk().map(|time| i64::from_le_bytes(*time))
+}
+
 pub(super) fn end_has_origin(record: &Record) -> bool {
     let flags = record.main_data.get(size_of::<i64>()..).and_then(<[u8]>::first_chunk);
     record.info & XACT_HAS_FLAGS != 0

@@ -21,6 +21,11 @@ impl Timestamp {
         records::commit_time(record).map(Timestamp)
     }
 
+    /// Of `PREPARE TRANSACTION` and `ROLLBACK PREPARED`, which last although they commit nothing.
+    pub fn of_two_phase(record: &Record) -> Option<Timestamp> {
+        records::two_phase_time(record).map(Timestamp)
+    }
+
     /// Whether the shim has marked this commit as stamped by a clock that was set back.
     pub fn is_behind(commit: &Record) -> bool {
         records::end_has_origin(commit)
