@@ -22,6 +22,8 @@ async fn the_job_runs_and_a_row_dropped_from_the_columnar_view_fails_it() {
     assert!(count("/checks/acknowledged_bookings") > 0 && count("/commit_to_answer/count") > 0);
     assert!(count("/checks/answers_compared") > 4, "no answer was sampled: {printed}");
     assert!(count("/roles/pageserver/memory_mb") > 0);
+    assert_eq!(count("/lateness/count"), count("/writes/count") + count("/lookups/count"));
+    assert!(report["stolen_cores"].is_f64());
 
     crate::verify::drop_a_row(&cluster, "postgres", "booking").await;
     bench(&cluster, "1s").await.expect_err("a row is missing");

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use base::Lsn;
 use futures::TryStreamExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_postgres::Client;
@@ -140,31 +141,31 @@ impl Samples {
     /// Only what the row store answers from an index. Its scans would take the machine from the run.
     pub async fn check_as_they_come(&self, row_store: Option<&RowStore>, tally: &Tally) {
         while timeout(SAMPLE_INTERVAL, self.closed.cancelled()).await.is_err() {
-            self.check(&QUERIES[..2], row_store, tally).await;
+            for query in &QUERIES[..2] {
+                self.check(query, row_store, tally).await;
+            }
         }
     }
 
     pub async fn check_the_rest(&self, row_store: Option<&RowStore>, tally: &Tally) {
-        self.check(&QUERIES, row_store, tally).await;
+        join_all(QUERIES.iter().map(|query| self.check(query, row_store, tally))).await;
         if *self.has_compared.lock() == Some(false) {
             tally.wrong("no answer could be checked, since the row store gave only errors".into());
         }
     }
 
-    async fn check(&self, queries: &[Query], row_store: Option<&RowStore>, tally: &Tally) {
+    async fn check(&self, query: &Query, row_store: Option<&RowStore>, tally: &Tally) {
         let Some(row_store) = row_store else { return };
-        for query in queries {
-            let Some(sample) = self.unchecked.lock().remove(query.name) else { continue };
-            let expected = row_store.answer(&sample).await;
-            *self.has_compared.lock().get_or_insert_default() |= expected.is_ok();
-            match expected {
-                Ok(expected) => tally.compared(
-                    &format!("{} at {}", query.name, sample.position),
-                    &sample.answer,
-                    &expected,
-                ),
-                Err(error) => tally.error(error.context("asking the row store")),
-            }
+        let Some(sample) = self.unchecked.lock().remove(query.name) else { return };
+        let expected = row_store.answer(&sample).await;
+        *self.has_compared.lock().get_or_insert_default() |= expected.is_ok();
+        match expected {
+            Ok(expected) => tally.compared(
+                &format!("{} at {}", query.name, sample.position),
+                &sample.answer,
+                &expected,
+            ),
+            Err(error) => tally.error(error.context("asking the row store")),
         }
     }
 }

@@ -60,16 +60,6 @@ impl Endpoint {
         connected.with_context(|| format!("cannot connect to the {} endpoint", self.name))
     }
 
-    pub async fn connect_many<T>(
-        &self,
-        count: u32,
-        set_up: impl AsyncFn(Client) -> Result<T>,
-    ) -> Result<Vec<T>> {
-        let connections =
-            stream::iter(0..count).map(|_| async { set_up(self.connect().await?).await });
-        connections.buffer_unordered(CONNECTING_AT_ONCE).try_collect().await
-    }
-
     /// Tries until it works. The caller decides how long to let it.
     pub async fn reconnect(&self) -> Client {
         loop {
@@ -79,6 +69,12 @@ impl Endpoint {
             }
         }
     }
+}
+
+/// Opens so many connections, a few at a time. `open` is told the number of each.
+pub async fn open_many<T>(count: u32, open: impl AsyncFn(usize) -> Result<T>) -> Result<Vec<T>> {
+    let connections = stream::iter(0..count as usize).map(|number| open(number));
+    connections.buffer_unordered(CONNECTING_AT_ONCE).try_collect().await
 }
 
 /// The rows of all the statements in `sql`, as the server prints them.

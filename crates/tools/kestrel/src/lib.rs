@@ -10,6 +10,7 @@ mod schedule;
 mod schema;
 mod search;
 mod tally;
+mod threads;
 mod usage;
 mod writers;
 
@@ -25,13 +26,14 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use checks::{RowStore, Samples};
-use endpoint::Endpoint;
+use endpoint::{Endpoint, open_many};
 pub use report::Report;
 pub use schedule::Schedule;
 pub use search::{Search, search};
 use tally::Tally;
+use threads::Threads;
 use usage::Usage;
-use writers::Mix;
+use writers::{Mix, Writer};
 
 /// How long what is under way at the end may take to finish, before it counts as failed.
 const GRACE: Duration = Duration::from_secs(60);
@@ -122,9 +124,17 @@ pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<R
         job.connections, job.analysts
     ));
     let mix = Mix::of(&job.only);
-    let prepare = async |client| writers::Writer::prepare(client, &mix).await;
-    let writers = oltp.connect_many(job.connections, prepare).await?;
-    let analysts = olap.connect_many(job.analysts, async |client| Ok(client)).await?;
+    let threads = Threads::start(job.rate)?;
+    // A connection belongs to the poller of the thread that opens it.
+    let open_writer = async |number: usize| {
+        let thread = &threads.handles[number % threads.handles.len()];
+        let (oltp, mix) = (oltp.clone(), mix.clone());
+        let writer =
+            thread.spawn(async move { Writer::prepare(oltp.connect().await?, &mix).await });
+        Ok((thread, writer.await??))
+    };
+    let writers = open_many(job.connections, open_writer).await?;
+    let analysts = open_many(job.analysts, async |_| olap.connect().await).await?;
 
     let mut usage = Usage::start(
         target.cluster.as_ref().map_or_else(Vec::new, |cluster| cluster.homes.clone()),
@@ -149,8 +159,8 @@ pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<R
     let queries = Arc::new(Schedule::new(query_rate, start..run.end, rng()));
 
     let mut tasks = JoinSet::new();
-    for writer in writers {
-        tasks.spawn(writer.work(run.clone(), transactions.clone(), rng()));
+    for (thread, writer) in writers {
+        tasks.spawn_on(writer.work(run.clone(), transactions.clone(), rng()), thread);
     }
     for client in analysts {
         tasks.spawn(analysts::work(client, run.clone(), queries.clone(), rng()));
@@ -171,7 +181,7 @@ pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<R
         tokio::join!(working, run.samples.check_as_they_come(row_store.as_ref(), &run.tally));
 
     progress("Checking every acknowledged booking, and both views.");
-    run.samples.check_the_rest(row_store.as_ref(), &run.tally).await;
-    checks::at_the_end(&run, &loaded).await?;
+    let samples = run.samples.check_the_rest(row_store.as_ref(), &run.tally);
+    tokio::join!(samples, checks::at_the_end(&run, &loaded)).1?;
     Ok(Report::new(job, seed, &run, transactions.backlog(), roles, seconds))
 }

@@ -9,10 +9,10 @@ use tokio::time::sleep_until;
 
 use crate::analysts::QUERIES;
 use crate::tally::{Checks, Kind, Silence, Spread};
-use crate::usage::{RoleUsage, Usage};
+use crate::usage::{RoleUsage, Usage, stolen_seconds};
 use crate::{Job, Run};
 
-const HEADING: &str = "  p50 ms  p99 ms  queries  p95 ms  fresh ms  errors  wrong";
+const HEADING: &str = "  p50 ms  p99 ms  queries  p95 ms  fresh ms  errors  wrong  late ms  steal";
 const LINES_PER_HEADING: u64 = 30;
 const SECONDS_PER_USAGE_SAMPLE: u64 = 5;
 
@@ -23,10 +23,12 @@ pub struct Second {
     lookups: Spread,
     queries: Spread,
     commit_to_answer: Spread,
+    lateness: Spread,
+    stolen_cores: f64,
 }
 
 pub async fn each_second(run: &Run, usage: &mut Usage, progress: impl Fn(&str)) -> Vec<Second> {
-    let mut seconds = Vec::new();
+    let (mut seconds, mut stolen) = (Vec::new(), stolen_seconds());
     for second in 1..=(run.end - run.start).as_secs() {
         sleep_until(run.start + Duration::from_secs(second)).await;
         let (recent, checks) = (run.tally.take_recent(), run.tally.checks());
@@ -39,11 +41,14 @@ pub async fn each_second(run: &Run, usage: &mut Usage, progress: impl Fn(&str)) 
         };
         let queries = recent.spread(|kind| matches!(kind, Kind::Query(_)));
         let freshness = recent.spread(|kind| kind == Kind::CommitToAnswer);
+        let lateness = recent.spread(|kind| kind == Kind::Lateness);
+        let stolen_before = std::mem::replace(&mut stolen, stolen_seconds());
+        let stolen_cores = stolen - stolen_before;
         if second % LINES_PER_HEADING == 1 {
             progress(&format!("  time {name}/s{HEADING}"));
         }
         progress(&format!(
-            "{second:>5}s {:>9} {:>7.1} {:>7.1} {:>8} {:>7.0} {:>9.0} {:>7} {:>6}",
+            "{second:>5}s {:>9} {:>7.1} {:>7.1} {:>8} {:>7.0} {:>9.0} {:>7} {:>6} {:>8.1} {stolen_cores:>6.1}",
             counted.count,
             counted.p50_ms,
             counted.p99_ms,
@@ -51,9 +56,17 @@ pub async fn each_second(run: &Run, usage: &mut Usage, progress: impl Fn(&str)) 
             queries.p95_ms,
             freshness.max_ms,
             checks.errors.count,
-            checks.wrong.count
+            checks.wrong.count,
+            lateness.p99_ms
         ));
-        seconds.push(Second { writes, lookups, queries, commit_to_answer: freshness });
+        seconds.push(Second {
+            writes,
+            lookups,
+            queries,
+            commit_to_answer: freshness,
+            lateness,
+            stolen_cores,
+        });
         if second % SECONDS_PER_USAGE_SAMPLE == 0 {
             usage.sample();
         }
@@ -84,6 +97,10 @@ pub struct Report {
     queries: BTreeMap<&'static str, Spread>,
     freshness_wait: Spread,
     commit_to_answer: Spread,
+    /// The load's own share of the writers' latencies.
+    lateness: Spread,
+    /// The mean of what the host took from the machine that the load ran on.
+    stolen_cores: f64,
     checks: Checks,
     /// The job's limits that did not hold.
     pub(crate) missed: Vec<String>,
@@ -123,6 +140,9 @@ impl Report {
                 .collect(),
             freshness_wait: spread(Kind::FreshnessWait),
             commit_to_answer: spread(Kind::CommitToAnswer),
+            lateness: spread(Kind::Lateness),
+            stolen_cores: by_second.iter().map(|it| it.stolen_cores).sum::<f64>()
+                / seconds.max(1.0),
             checks: run.tally.checks(),
             missed: Vec::new(),
             roles,
@@ -198,6 +218,7 @@ impl fmt::Display for Report {
             .into_iter()
             .chain(queries)
             .chain(freshness)
+            .chain([("the load's own lateness", self.lateness)])
         {
             let Spread { count, p50_ms, p95_ms, p99_ms, max_ms } = spread;
             if count > 0 {
@@ -212,6 +233,7 @@ impl fmt::Display for Report {
         for (role, usage) in &self.roles {
             writeln!(f, "{role:<26}{:>10.2}{:>9}", usage.cores, usage.memory_mb)?;
         }
+        writeln!(f, "{:<26}{:>10.2}", "stolen by the host", self.stolen_cores)?;
 
         writeln!(
             f,

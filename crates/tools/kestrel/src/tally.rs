@@ -24,6 +24,9 @@ pub enum Kind {
     FreshnessWait,
     /// From a commit's acknowledgement to an answer that shows it.
     CommitToAnswer,
+    /// From when a transaction was due and had a free connection, to its start. This part of its
+    /// latency is the load's own fault.
+    Lateness,
 }
 
 /// In microseconds.

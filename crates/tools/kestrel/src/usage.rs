@@ -79,6 +79,13 @@ impl Usage {
     }
 }
 
+/// The time for which the machine's host has kept its cores waiting, as proc(5) counts it.
+pub fn stolen_seconds() -> f64 {
+    let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+    let ticks = stat.split_whitespace().nth(8).and_then(|field| field.parse::<f64>().ok());
+    ticks.unwrap_or_default() / TICKS_PER_SECOND
+}
+
 fn cpu_ticks(pid: u32) -> Option<u64> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // User time and system time, which proc(5) numbers 14 and 15.

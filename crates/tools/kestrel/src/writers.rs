@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Error, Statement};
 
@@ -139,6 +139,7 @@ pub fn script_names() -> [&'static str; 6] {
 }
 
 /// The scripts of one run.
+#[derive(Clone)]
 pub struct Mix(Vec<Share>);
 
 impl Mix {
@@ -184,7 +185,10 @@ impl Writer {
     }
 
     pub async fn work(mut self, run: Arc<Run>, schedule: Arc<Schedule>, mut rng: SmallRng) {
-        while let Some(due) = schedule.next().await {
+        loop {
+            let free_since = Instant::now();
+            let Some(due) = schedule.next().await else { return };
+            run.tally.record(Kind::Lateness, due.max(free_since).elapsed());
             let (_, effect, script) =
                 draw_weighted(&self.scripts, |(weight, ..)| *weight, &mut rng);
             let mut draw = Draw::new(&mut rng, run.bookings);
