@@ -1,6 +1,9 @@
 //! Kestrel's tables and their history.
 
+use std::sync::atomic::{AtomicI64, Ordering};
+
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use tokio_postgres::Client;
 
 use crate::Job;
@@ -17,6 +20,10 @@ pub const TABLES: [&str; 5] = ["kestrel_probe", "booking", "price", "sailing", "
 pub const MARK: &str = "Made by tidemark bench, which may change or drop it";
 
 pub const REVISIONS: &str = "SELECT coalesce(sum(revision), 0) FROM price";
+
+/// Small, so that the table stays in nearly the order of its history.
+const SLICE_ROWS: i64 = 10_000;
+const LOADERS_MAX: i64 = 8;
 
 pub struct Loaded {
     pub revisions: i64,
@@ -36,13 +43,9 @@ pub async fn load(oltp: &Endpoint, job: &Job, progress: impl Fn(&str)) -> Result
     }
     if !present.contains(&"booking") {
         progress(&format!("Loading {} bookings.", job.bookings));
-        // One at a time, because VACUUM cannot share a transaction.
-        for statement in SCHEMA.replace(":bookings", &job.bookings.to_string()).split(";\n") {
-            client
-                .batch_execute(&marked(statement))
-                .await
-                .context("cannot load Kestrel's tables; --reload drops them first")?;
-        }
+        create(oltp, &client, job.bookings)
+            .await
+            .context("cannot load Kestrel's tables; --reload drops them first")?;
     }
     if !present.contains(&"kestrel_probe") {
         client.batch_execute(&marked(PROBE_TABLE)).await?;
@@ -56,6 +59,48 @@ pub async fn load(oltp: &Endpoint, job: &Job, progress: impl Fn(&str)) -> Result
         bookings: value(&client, "SELECT count(*) FROM booking").await?,
         last_booking,
     })
+}
+
+async fn create(oltp: &Endpoint, client: &Client, bookings: i64) -> Result<()> {
+    client.batch_execute(&format!("SET max_parallel_maintenance_workers = {LOADERS_MAX}")).await?;
+    // One at a time, because VACUUM cannot share a transaction.
+    for statement in SCHEMA.split(";\n") {
+        if statement.contains("INSERT INTO booking") {
+            insert_history(oltp, statement, bookings).await?;
+            let restart = format!("ALTER TABLE booking ALTER id RESTART {}", bookings + 1);
+            client.batch_execute(&restart).await?;
+        } else {
+            client.batch_execute(&marked(statement)).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Runs the schema's `insert` in slices, on several connections. Each row gets the id that it would have had.
+async fn insert_history(oltp: &Endpoint, insert: &str, bookings: i64) -> Result<()> {
+    let insert = insert
+        .replacen("booking (", "booking (id, ", 1)
+        .replacen("SELECT ", "SELECT n, ", 1)
+        .replace("(1, :bookings)", "($1::bigint, $2::bigint)")
+        .replace(":bookings", &bookings.to_string());
+    let next = AtomicI64::new(1);
+    let load = async |_| {
+        let client = oltp.connect().await?;
+        client.batch_execute("BEGIN").await?;
+        let insert = client.prepare(&insert).await?;
+        loop {
+            let first = next.fetch_add(SLICE_ROWS, Ordering::Relaxed);
+            if first > bookings {
+                return anyhow::Ok(client);
+            }
+            client.execute(&insert, &[&first, &bookings.min(first + SLICE_ROWS - 1)]).await?;
+        }
+    };
+    let clients =
+        try_join_all((0..(bookings / SLICE_ROWS).clamp(1, LOADERS_MAX)).map(load)).await?;
+    // Only now, so that a load which is interrupted leaves no history with gaps.
+    try_join_all(clients.iter().map(|client| client.batch_execute("COMMIT"))).await?;
+    Ok(())
 }
 
 /// Those of the tables that exist. It fails if one of the names is taken by anything else, or another's.
