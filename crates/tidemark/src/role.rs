@@ -38,7 +38,7 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
     }
     tokio::select! {
         outcome = crate::preflight::guard(&config, serve(role, config.clone())) => outcome,
-        superseded = epoch::until_superseded(&config.cluster) => Err(superseded),
+        superseded = epoch::until_superseded(&config.cluster, role) => Err(superseded),
     }
 }
 

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail};
 use node::ClusterConfig;
 use quorum::{Gossip, Poll, Reply, Report, Request, Seat};
 use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until, timeout};
 use wire::{Credentials, Receiver, Sender};
 
@@ -53,6 +54,18 @@ impl Link {
         {
             Reply::Report(report) => Ok(report),
             _ => bail!("{} has answered a poll with no report", self.safekeeper.name),
+        }
+    }
+
+    /// Why the handshake fails, if what takes connections at the address may be this safekeeper.
+    pub async fn refusal(&self) -> Option<wire::Error> {
+        let address = &self.safekeeper.address;
+        timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await.ok()?.ok()?;
+        match wire::connect(address, &self.credentials, PROTOCOL).await.err()? {
+            // The kernel takes connections for a process that hangs.
+            wire::Error::HandshakeTimeout | wire::Error::OtherCluster { .. } => None,
+            wire::Error::OtherEpoch(epochs) if epochs.theirs < epochs.ours => None,
+            refusal => Some(refusal),
         }
     }
 

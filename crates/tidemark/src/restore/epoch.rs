@@ -3,33 +3,45 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use base::{Epoch, Term};
 use futures::StreamExt;
 use logclient::protocol::configured_seats;
 use logclient::signpost;
-use node::{ClusterConfig, NodeConfig};
+use node::{ClusterConfig, NodeConfig, Role};
 use pageserver::archive;
 use pageserver::restore::{Restore, Restores};
 use quorum::Seat;
 use safekeeper::Memory;
 use tokio::time::sleep;
 
-use super::ask_safekeepers;
+use super::{ask_safekeepers, fence};
 
-const WATCH_INTERVAL: Duration = Duration::from_secs(5);
+pub(super) const WATCH_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// Completes if the bucket has been restored behind this node's back. Nothing of the new epoch
 /// listens to such a node, but its peers from the old one would go on taking commits with it.
-pub async fn until_superseded(cluster: &ClusterConfig) -> anyhow::Error {
+///
+/// A primary stops as soon as a restore has begun. The others may yet be asked for their log.
+pub async fn until_superseded(cluster: &ClusterConfig, role: Role) -> anyhow::Error {
     let Ok(store) = node::bucket::open(&cluster.store) else { return std::future::pending().await };
     loop {
-        if let Ok(restores) = Restores::read(&*store).await
+        let must_stop = async {
+            role == Role::Primary && fence::is_closed(&*store, cluster).await.unwrap_or(false)
+        };
+        let (restores, must_stop) = tokio::join!(Restores::read(&*store), must_stop);
+        if let Ok(restores) = restores
             && let Err(other) = cluster.epoch.require("the bucket", restores.epoch())
             && other.theirs > other.ours
         {
             return other.into();
+        }
+        if must_stop {
+            return anyhow!(
+                "a restore has begun to end epoch {}; if it was interrupted, run \"tidemark restore\" again",
+                cluster.epoch
+            );
         }
         sleep(WATCH_INTERVAL).await;
     }

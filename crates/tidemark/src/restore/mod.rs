@@ -6,6 +6,7 @@ mod checks;
 pub mod clean_stop;
 mod copy;
 pub mod epoch;
+mod fence;
 pub mod voters;
 
 use std::path::PathBuf;
@@ -74,7 +75,8 @@ pub async fn restore(dir: &ClusterDir, options: RestoreOptions) -> Result<()> {
 
 async fn restore_elsewhere(cluster: &ClusterConfig, manner: Manner) -> Result<Lsn> {
     let survey = Survey::take_with_deleted(cluster).await?;
-    let (reach, roster) = reach_with_survivors(&survey, Roster::default(), Lsn::ZERO).await?;
+    let survivors = count_survivors(&survey, Roster::default(), Lsn::ZERO).await?;
+    let Survivors { reach, ref roster, .. } = survivors;
     let founders = Roster::of_founders(configured_seats(cluster));
     let members = founders.members().filter(|it| roster.duty(*it).is_some());
     // A restore begins the editions again.
@@ -84,11 +86,14 @@ async fn restore_elsewhere(cluster: &ClusterConfig, manner: Manner) -> Result<Ls
         "this file is from before most safekeepers were replaced; use one that names those of now, \
          at whatever addresses: {roster}"
     );
-    checks::all(&survey, reach, &roster, manner.accept_losses).await?;
+    checks::all(&survey, reach, roster, manner.accept_losses).await?;
     if manner.dry_run {
         return Ok(reach);
     }
-    let Restore { epoch, position, .. } = salvage(survey, reach, &roster).await?.restore().await?;
+    fence::close(&survey.cluster).await?;
+    fence::let_primaries_notice(&survey.cluster).await?;
+    let survey = salvage(survey, survivors, manner.accept_losses).await?;
+    let Restore { epoch, position, .. } = survey.restore().await?;
     let restored = ClusterConfig { epoch, ..cluster.clone() };
     // Its history is now that of this bucket.
     signpost::write(&restored, &founders, |_| async { Ok(()) }).await?;
@@ -102,8 +107,7 @@ async fn restore_elsewhere(cluster: &ClusterConfig, manner: Manner) -> Result<Ls
 async fn restore_here(dir: &ClusterDir, manner: Manner, started: &mut Vec<Started>) -> Result<Lsn> {
     let mut cluster = dir.load()?;
     let _lock = dir.lock().await?;
-    let disks = Disks::read(dir, &cluster);
-    disks.enter_members(dir, &mut cluster)?;
+    let disks = Disks::correct(dir, &mut cluster)?;
     let (is_all_here, mut seen) =
         (disks.roster.seats().iter().all(|(it, _)| cluster.member(&it.name).is_ok()), Lsn::ZERO);
     if disks.may_have_majority(dir, &cluster) {
@@ -123,11 +127,10 @@ async fn restore_here(dir: &ClusterDir, manner: Manner, started: &mut Vec<Starte
         seen = seen_by_witnesses(&survey).await;
         let refusal = "most safekeepers still have their disks, so nothing is lost; \"tidemark up\" resumes the cluster";
         let flushed = Disks::read(dir, &cluster).flushed;
-        // A restore that was cut short has fenced these disks, and rewound what showed them to be old.
-        let is_fenced = flushed > Lsn::ZERO && survey.newest_epoch() > cluster.epoch;
-        if !is_fenced {
+        // A restore that was cut short must be finished. It may have rewound what showed these disks to be old.
+        if flushed == Lsn::ZERO || !fence::has_begun(&survey, &cluster).await? {
             ensure!((Lsn(1)..seen).contains(&flushed) || !is_all_here, refusal);
-            let census = voters::census(&cluster, disks.roster.clone()).await;
+            let census = voters::census(&cluster, disks.roster.clone()).await?;
             ensure!(!voters::can_commit(&census) || voters::lack(&census, seen), refusal);
         }
         nodes::abandon(dir, started).await?;
@@ -135,7 +138,7 @@ async fn restore_here(dir: &ClusterDir, manner: Manner, started: &mut Vec<Starte
     if !manner.dry_run {
         processes::end(&dir.homes()).await?;
     }
-    let helpers = cluster.with_role(Role::Store).chain(survivors(dir, &cluster));
+    let helpers = cluster.with_role(Role::Store).chain(with_disks(dir, &cluster));
     nodes::start_missing(dir, &cluster, helpers, started).await?;
     for node in started.iter_mut() {
         match node.await_answer(&cluster).await {
@@ -146,12 +149,15 @@ async fn restore_here(dir: &ClusterDir, manner: Manner, started: &mut Vec<Starte
         }
     }
     let survey = Survey::take_with_deleted(&cluster).await?;
-    let (reach, roster) = reach_with_survivors(&survey, disks.roster, seen).await?;
-    checks::all(&survey, reach, &roster, manner.accept_losses || has_pages(dir, &cluster)).await?;
+    let survivors = count_survivors(&survey, disks.roster, seen).await?;
+    let accepts_losses = manner.accept_losses || has_pages(dir, &cluster);
+    checks::all(&survey, survivors.reach, &survivors.roster, accepts_losses).await?;
     if manner.dry_run {
-        return Ok(reach);
+        return Ok(survivors.reach);
     }
-    let position = begin_epoch(dir, &mut cluster, salvage(survey, reach, &roster).await?).await?;
+    fence::close(&survey.cluster).await?;
+    let survey = salvage(survey, survivors, accepts_losses).await?;
+    let position = begin_epoch(dir, &mut cluster, survey).await?;
     progress(format_args!("Restored to {position}. \"tidemark up\" starts the cluster."));
     Ok(position)
 }
@@ -162,9 +168,7 @@ pub async fn restore_if_lost(
     cluster: &mut ClusterConfig,
     started: &mut Vec<Started>,
 ) -> Result<()> {
-    let disks = Disks::read(dir, cluster);
-    disks.enter_members(dir, cluster)?;
-    if disks.may_have_majority(dir, cluster) {
+    if Disks::correct(dir, cluster)?.may_have_majority(dir, cluster) {
         return Ok(());
     }
     let refusal = |why: &str| {
@@ -221,7 +225,7 @@ async fn begin_epoch(dir: &ClusterDir, cluster: &mut ClusterConfig, survey: Surv
 }
 
 /// The safekeepers that may have some log. A damaged one is left to say so itself.
-fn survivors<'a>(dir: &ClusterDir, cluster: &'a ClusterConfig) -> Vec<&'a Member> {
+fn with_disks<'a>(dir: &ClusterDir, cluster: &'a ClusterConfig) -> Vec<&'a Member> {
     let is_left = |member: &&Member| {
         !matches!(safekeeper::memory(&dir.node_config(cluster, &member.name)), Ok(Memory::None))
     };
@@ -237,22 +241,29 @@ async fn seen_by_witnesses(survey: &Survey) -> Lsn {
     statuses.iter().flatten().filter_map(Status::seen).fold(survey.furthest().await, Lsn::max)
 }
 
-/// A safekeeper that is left may have committed log that the bucket lacks. Also gives the newest
-/// roster. The caller may know of a `roster`, and of log that was `seen`.
-async fn reach_with_survivors(survey: &Survey, roster: Roster, seen: Lsn) -> Result<(Lsn, Roster)> {
+/// The safekeepers that are left, which may have committed log that the bucket lacks.
+struct Survivors {
+    /// How far they and the bucket have the log.
+    reach: Lsn,
+    /// How far anybody has seen it committed.
+    seen: Lsn,
+    roster: Roster,
+}
+
+/// Fails if the log is not lost. The caller may know of a `roster`, and of log that was `seen`.
+async fn count_survivors(survey: &Survey, roster: Roster, seen: Lsn) -> Result<Survivors> {
     let cluster = &survey.cluster;
     let (listed, witnessed) = tokio::join!(signpost::roster(cluster), seen_by_witnesses(survey));
     let roster = std::cmp::max_by_key(roster, listed?, Roster::edition);
-    let (census, seen) = (voters::census(cluster, roster).await, seen.max(witnessed));
-    if voters::can_commit(&census) && survey.newest_epoch() == cluster.epoch {
+    let (census, seen) = (voters::census(cluster, roster).await?, seen.max(witnessed));
+    if voters::can_commit(&census) && !fence::has_begun(survey, cluster).await? {
         ensure!(
             voters::lack(&census, seen),
             "most safekeepers are up, so nothing is lost and there is nothing to restore"
         );
         progress(format_args!("The safekeepers' disks are old: the log had reached {seen}."));
     }
-    let members = census.roster.seats().iter().map(|(seat, _)| seat);
-    for seat in members.filter(|seat| !census.reports.contains_key(&seat.id)) {
+    for seat in voters::unheard(cluster, &census) {
         progress(format_args!("{} does not answer, so its log is not used.", seat.name));
     }
     let reach = census.reports.values().map(|it| it.commit.end).fold(survey.reach, Lsn::max);
@@ -260,15 +271,24 @@ async fn reach_with_survivors(survey: &Survey, roster: Roster, seen: Lsn) -> Res
     if reach > survey.reach {
         progress(format_args!("A safekeeper that is left has more, up to {reach}."));
     }
-    Ok((reach, census.roster))
+    Ok(Survivors { reach, seen, roster: census.roster })
 }
 
-/// Brings the bucket's log up to `reach`. It comes after [`checks::all`].
-async fn salvage(survey: Survey, reach: Lsn, roster: &Roster) -> Result<Survey> {
-    if reach == survey.reach {
+/// Stops the safekeepers, and puts all that they have committed by then in the bucket. It comes after
+/// [`checks::all`] and [`fence::close`].
+async fn salvage(mut survey: Survey, counted: Survivors, accepts_losses: bool) -> Result<Survey> {
+    let (committed, roster) =
+        fence::stop_safekeepers(&survey.cluster, counted.roster, counted.seen).await?;
+    if committed > counted.reach {
+        progress(format_args!("The safekeepers that answer now have the log up to {committed}."));
+        survey = Survey::take_with_deleted(&survey.cluster).await?;
+        checks::all(&survey, committed.max(survey.reach), &roster, accepts_losses).await?;
+    }
+    let reach = committed.max(counted.reach);
+    if reach <= survey.reach {
         return Ok(survey);
     }
-    with_survivors(&survey.cluster, roster, archive_log(&survey.cluster, survey.reach..reach))
+    with_survivors(&survey.cluster, &roster, archive_log(&survey.cluster, survey.reach..reach))
         .await?;
     Survey::take_with_deleted(&survey.cluster).await
 }

@@ -1,12 +1,13 @@
 //! Whether the log is lost. That is asked of the newest roster's voters, and never of those that a
-//! configuration file names: the file may be from before a change, or from the middle of one.
+//! configuration file names: the file may be from before a restore, a change of members or a new secret.
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use base::Lsn;
-use logclient::Census;
-use logclient::protocol::member_id;
+use futures::future::try_join_all;
+use logclient::protocol::{configured_seats, member_id};
+use logclient::{Census, Link};
 use node::{ClusterConfig, Member, NodeConfig, Role};
 use quorum::{Duty, Report, Roster, Seat, Standing};
 use safekeeper::Memory;
@@ -27,14 +28,29 @@ pub struct Disks {
 impl Disks {
     pub fn read(dir: &ClusterDir, cluster: &ClusterConfig) -> Disks {
         let mut disks = Disks { roster: Roster::default(), flushed: Lsn::ZERO };
-        for entry in std::fs::read_dir(dir.nodes()).into_iter().flatten().flatten() {
-            let config = dir.node_config(cluster, &entry.file_name().to_string_lossy());
+        for config in directories(dir, cluster) {
             if let Ok(Some((roster, flushed))) = safekeeper::last_known(&config) {
                 disks.roster = std::cmp::max_by_key(disks.roster, roster, Roster::edition);
                 disks.flushed = disks.flushed.max(flushed);
             }
         }
         disks
+    }
+
+    /// As [`Disks::read`], and brings an older `cluster.toml` up to date with what the disks say.
+    pub fn correct(dir: &ClusterDir, cluster: &mut ClusterConfig) -> Result<Disks> {
+        let epochs = directories(dir, cluster).filter_map(|it| safekeeper::epoch(&it).ok()?);
+        if let Some(epoch) = epochs.max().filter(|epoch| *epoch > cluster.epoch) {
+            progress(format_args!(
+                "{} is from before a restore. The epoch is now {epoch}.",
+                dir.cluster_file().display()
+            ));
+            cluster.epoch = epoch;
+            dir.save(cluster)?;
+        }
+        let disks = Disks::read(dir, cluster);
+        disks.enter_members(dir, cluster)?;
+        Ok(disks)
     }
 
     /// Whether most voters have their memory here, or may have it on other machines.
@@ -55,7 +71,7 @@ impl Disks {
     }
 
     /// Brings a file from before a change of members up to date, so that they are all started.
-    pub fn enter_members(&self, dir: &ClusterDir, cluster: &mut ClusterConfig) -> Result<()> {
+    fn enter_members(&self, dir: &ClusterDir, cluster: &mut ClusterConfig) -> Result<()> {
         // One that was added by its address has a configuration of its own, wherever its disk is.
         let is_forgotten = |Seat { name, address, .. }: &&Seat| {
             cluster.member(name).is_err()
@@ -86,8 +102,15 @@ impl Disks {
     }
 }
 
+fn directories(dir: &ClusterDir, cluster: &ClusterConfig) -> impl Iterator<Item = NodeConfig> {
+    let entries = std::fs::read_dir(dir.nodes()).into_iter().flatten().flatten();
+    entries.map(|entry| dir.node_config(cluster, &entry.file_name().to_string_lossy()))
+}
+
+/// Fails if a safekeeper turns this command away: only one that is silent may count as gone.
+///
 /// A safekeeper that starts in doubt takes a moment to learn from its peers whether its disk is an old one.
-pub async fn census(cluster: &ClusterConfig, roster: Roster) -> Census {
+pub async fn census(cluster: &ClusterConfig, roster: Roster) -> Result<Census> {
     let deadline = Instant::now() + cluster.lease * 2;
     let mut census = Census::take(cluster, roster).await;
     while census.reports.values().any(|it| it.standing == Standing::Starting)
@@ -96,7 +119,28 @@ pub async fn census(cluster: &ClusterConfig, roster: Roster) -> Census {
         sleep(POLL_INTERVAL).await;
         census = Census::take(cluster, census.roster).await;
     }
-    census
+    let require_silence = async |seat: Seat| {
+        let link = Link::to(cluster, &seat);
+        let Some(refusal) = link.refusal().await else { return Ok(()) };
+        bail!(
+            "{} may be up, since {} takes connections, but {refusal}; use the configuration that the \
+             nodes have now, or stop what listens there",
+            seat.name,
+            link.seat().address
+        )
+    };
+    try_join_all(unheard(cluster, &census).into_iter().map(require_silence)).await?;
+    Ok(census)
+}
+
+/// The members that have not answered, or the configured safekeepers if nobody has told of the members.
+pub fn unheard(cluster: &ClusterConfig, census: &Census) -> Vec<Seat> {
+    let mut seats = match census.roster.seats() {
+        [] => configured_seats(cluster),
+        members => members.iter().map(|(seat, _)| seat.clone()).collect(),
+    };
+    seats.retain(|seat| !census.reports.contains_key(&seat.id));
+    seats
 }
 
 pub fn can_commit(census: &Census) -> bool {

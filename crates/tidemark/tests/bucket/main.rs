@@ -4,6 +4,7 @@ mod cache;
 mod deletion;
 mod dry_runs;
 mod exchanges;
+mod fence;
 mod forks;
 mod manifests;
 mod old_disks;

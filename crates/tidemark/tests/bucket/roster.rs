@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use node::{Member, Role};
+use node::{Member, NodeConfig, Role, Secret};
 use testkit::Cluster;
 
 use crate::support::*;
@@ -106,4 +106,49 @@ async fn no_command_makes_a_roster_of_two() {
         let command = [&["safekeepers"], &change[..]].concat();
         assert_fails(cluster.try_tidemark(&command).await, "two safekeepers");
     }
+}
+
+#[tokio::test]
+async fn a_file_from_before_a_restore_gives_up_nothing() {
+    let cluster = Cluster::start().await;
+    let file = cluster.dir().join("cluster.toml");
+    let kept = fs::read(&file).unwrap();
+    cluster.down().await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    cluster.up(&[]).await;
+    cluster.tidemark(&["store-faults", "--stall"]).await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    wait_until_known(&cluster, "safekeeper-3").await;
+    cluster.tidemark(&["down", "--now"]).await;
+    for name in ["safekeeper-1", "safekeeper-2"] {
+        cluster.wipe(name).await;
+    }
+    fs::write(&file, &kept).unwrap();
+
+    cluster.tidemark(&["restore"]).await;
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(ROWS).await, "1");
+
+    cluster.tidemark(&["down", "--now"]).await;
+    fs::write(&file, &kept).unwrap();
+    cluster.up(&[]).await;
+    assert_eq!((cluster.psql(ROWS).await.as_str(), cluster.config().epoch.0), ("1", 2));
+}
+
+#[tokio::test]
+async fn safekeepers_that_refuse_a_files_secret_are_not_taken_for_gone() {
+    let cluster = Cluster::start().await;
+    let mut old = NodeConfig::load(&cluster.config_file("gateway-1")).unwrap();
+    old.cluster.secret = Secret::generate();
+    let file = cluster.dir().join("old.toml");
+    fs::write(&file, toml::to_string(&old).unwrap()).unwrap();
+    let elsewhere = ["restore", "--config", file.to_str().unwrap()];
+
+    assert_fails(cluster.try_tidemark(&elsewhere).await, "secret");
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    // Nor is the only one that is left.
+    for name in ["safekeeper-1", "safekeeper-2"] {
+        cluster.wipe(name).await;
+    }
+    assert_fails(cluster.try_tidemark(&elsewhere).await, "safekeeper-3 may be up");
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use node::Role;
-use testkit::{Cluster, psql, run};
+use testkit::{Cluster, psql, run, wait_until};
 use tokio::process::Command;
 
 const DATABASES: &str = "SELECT datname FROM pg_database WHERE datallowconn ORDER BY 1";
@@ -31,6 +31,13 @@ pub async fn checksums(cluster: &Cluster) -> Vec<String> {
 
 pub fn names(cluster: &Cluster, role: Role) -> Vec<String> {
     cluster.config().with_role(role).map(|member| member.name.clone()).collect()
+}
+
+/// Until the safekeeper knows all that is committed now.
+pub async fn wait_until_known(cluster: &Cluster, safekeeper: &str) {
+    let committed = Some(cluster.position().await);
+    let knows = async || cluster.status_of(safekeeper).await.commit >= committed;
+    wait_until("the commit to be known", knows).await;
 }
 
 pub fn bucket(cluster: &Cluster) -> PathBuf {

@@ -293,6 +293,12 @@ pub fn memory(config: &NodeConfig) -> Result<Memory> {
     })
 }
 
+/// None if the directory is empty, or not of this cluster.
+pub fn epoch(config: &NodeConfig) -> Result<Option<Epoch>> {
+    let control = files::load::<Control>(&config.dir.join("control"))?;
+    Ok(control.filter(|it| it.cluster == config.cluster.id).map(|it| it.epoch))
+}
+
 /// The roster that a directory has saved, and how far its log reaches at least. None if it is empty,
 /// or not of this cluster and epoch. The safekeeper may be running.
 pub fn last_known(config: &NodeConfig) -> Result<Option<(Roster, Lsn)>> {

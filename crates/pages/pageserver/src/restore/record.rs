@@ -3,6 +3,7 @@
 //! ```text
 //! epochs/restores      every restore so far; not there before the first
 //! epochs/N/NAME        that safekeeper has been made a founder of epoch N
+//! epochs/closed/N      a restore has begun to end epoch N
 //! epochs/expired/X     every shard has been published up to X, and the log before it is let go
 //! ```
 
