@@ -75,6 +75,9 @@ pub struct UpOptions {
     /// The limit on each query node's memory, for queries, caches and all else [default: 16GiB]
     #[arg(long, value_name = "SIZE")]
     query_memory: Option<ByteSize>,
+    /// The bound on each query node's cache of Parquet on local disk [default: 16GiB]
+    #[arg(long, value_name = "SIZE")]
+    query_cache: Option<ByteSize>,
     /// How many sessions at a time get a backend of their own; those beyond share [default: 32]
     #[arg(long, value_name = "N")]
     own_backends: Option<u32>,
@@ -307,6 +310,7 @@ impl UpOptions {
             (self.pageserver_memory, &mut cluster.pageserver.memory_bytes),
             (self.memory_table, &mut cluster.pageserver.memory_table_bytes),
             (self.query_memory, &mut cluster.query.memory_bytes),
+            (self.query_cache, &mut cluster.query.cache_bytes),
             (self.tail_memory, &mut cluster.query.tail_memory_bytes),
         ] {
             *bytes = asked.map_or(*bytes, |size| size.as_u64());

@@ -108,7 +108,8 @@ pub struct InFlight {
 
 impl InFlight {
     const BYTES: RangeInclusive<u64> = 32 << 20..=256 << 20;
-    const REQUESTS_MAX: u32 = 256;
+    /// About what a connection takes. So there are between 256 and 2,048 requests.
+    const REQUEST_BYTES: u64 = 128 << 10;
 
     /// With about so many bytes.
     pub fn new(bytes: u64) -> InFlight {
@@ -117,8 +118,7 @@ impl InFlight {
     }
 
     pub async fn admit(&self, bytes: u64) -> OwnedSemaphorePermit {
-        let least = self.bytes_max / InFlight::REQUESTS_MAX;
-        let weight = bytes.clamp(least.into(), self.bytes_max.into()) as u32;
+        let weight = bytes.clamp(InFlight::REQUEST_BYTES, self.bytes_max.into()) as u32;
         self.room.clone().acquire_many_owned(weight).await.expect("it is never closed")
     }
 }
@@ -162,7 +162,7 @@ pub async fn fetch(store: &dyn ObjectStore, extent: &Extent) -> Result<Bytes> {
         (Path::from(&*extent.key), |problem| Lost { key: extent.key.clone(), problem });
     let mut wrong = Vec::new();
     for _ in 0..FETCH_ATTEMPTS {
-        METRICS.fetches.inc();
+        METRICS.note_fetch(extent.bytes);
         match store.get_range(&path, extent.range()).await {
             Ok(contents) if extent.matches(&contents) => return Ok(contents),
             Ok(contents) => wrong.push(crc32c::crc32c(&contents)),

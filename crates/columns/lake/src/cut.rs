@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use base::{Lsn, Origin};
+use pageclient::STRIPE_BLOCKS;
 use pgformat::heap::HeapAddress;
 use roaring::RoaringBitmap;
 use rows::{Catalog, Column, Cursor, TableId, TableKind};
@@ -344,10 +345,12 @@ impl DataFile {
         self.rows() - self.deleted.as_ref().map_or(0, |vector| vector.rows)
     }
 
-    /// Those of the ascending `addresses` that may be in this file.
-    pub fn candidates<'a>(&self, addresses: &'a [HeapAddress]) -> &'a [HeapAddress] {
+    /// False only if it has no live row at any of the ascending `addresses`.
+    pub(crate) fn may_have_any(&self, addresses: &[HeapAddress]) -> bool {
         let rest = &addresses[addresses.partition_point(|address| *address < self.first_address)..];
-        &rest[..rest.partition_point(|address| *address <= self.last_address)]
+        let within = &rest[..rest.partition_point(|address| *address <= self.last_address)];
+        let stripe = |address: &HeapAddress| address.block / STRIPE_BLOCKS;
+        self.live.iter().any(|live| within.binary_search_by_key(&live.stripe, stripe).is_ok())
     }
 }
 

@@ -85,7 +85,7 @@ impl Lake {
     ) -> impl Stream<Item = Result<StoredRows>> + Send {
         let open = move |file: DataFile| {
             let lake = self.clone();
-            async move { lake.open_file(&file).await.map(Arc::new) }
+            async move { lake.open_whole_file(&file).await.map(Arc::new) }
         };
         let row_groups = |file: Arc<FileReader>| {
             stream::iter(0..file.row_groups().len()).map(move |it| anyhow::Ok((file.clone(), it)))
@@ -95,7 +95,7 @@ impl Lake {
             if rows.is_empty() {
                 return Ok(None);
             }
-            let chunks = file.chunks(row_group).await?;
+            let chunks = file.chunks(row_group, &Vec::from_iter(0..file.columns().len())).await?;
             Ok(Some(StoredRows { columns: file.columns().clone(), chunks, rows }))
         };
         let opened = stream::iter(files).map(open).buffer_unordered(OPENS_AT_ONCE);

@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::watch;
 
-use crate::cut::{Cut, Stamp};
+use crate::cut::{Cut, DataFile, Stamp};
 use crate::extent::Extent;
 use crate::reader::Lake;
 
@@ -19,12 +19,15 @@ const PREFETCHES_MAX: usize = 128;
 /// A file that is lost for good must fail the queries that need it, not hold back every later cut.
 const PREFETCH_ATTEMPTS: usize = 3;
 
+/// Of a larger table, a node that starts fetches no column until a query asks for it.
+const SMALL_TABLE_BYTES: u64 = 8 << 20;
+
 type Newest = watch::Sender<Option<Arc<Cut>>>;
 
 impl Lake {
     /// The newest cut that can be read without waiting for the store, as far as the cache has room.
-    /// It is `None` until the head has been read. The first cut is given at once and fetched
-    /// afterwards, since there is no other to read meanwhile.
+    /// It is `None` until the head has been read. The first cut is given at once, since there is no other
+    /// to read meanwhile, and only its indexes, deletion vectors and small tables are fetched.
     pub fn follow(self: &Arc<Self>) -> watch::Receiver<Option<Arc<Cut>>> {
         let (lake, newest) = (self.clone(), Newest::default());
         let receiver = newest.subscribe();
@@ -52,7 +55,7 @@ impl Lake {
             newest.send_replace(Some(cut.clone()));
         }
         let fetched = current.as_ref().map(|current| current.settled_stamp());
-        let wanted = self.worth_fetching(&cut, fetched.unwrap_or_default());
+        let wanted = self.worth_fetching(&cut, fetched);
         for _ in 0..PREFETCH_ATTEMPTS {
             match self.prefetch(&wanted).await {
                 Ok(()) => break,
@@ -67,11 +70,19 @@ impl Lake {
 
     /// What `cut` has added since `previous`, newest first, up to half of the cache. Queries that
     /// still read the previous cut need the other half.
-    fn worth_fetching(&self, cut: &Cut, previous: Stamp) -> Vec<Extent> {
+    fn worth_fetching(&self, cut: &Cut, previous: Option<Stamp>) -> Vec<Extent> {
         let vectors = cut.files().filter_map(|file| file.deleted.as_ref());
         let vectors = vectors.map(|vector| (vector.added, &vector.blob.extent));
-        let files = cut.files().map(|file| (file.added, &file.contents));
-        let mut new: Vec<_> = vectors.chain(files).filter(|(added, _)| *added > previous).collect();
+        let files = cut.tables.values().flat_map(|table| {
+            let bytes = || table.files().map(|file| file.contents.bytes).sum::<u64>();
+            let part: fn(&DataFile) -> &Extent = match previous {
+                None if bytes() > SMALL_TABLE_BYTES => |file| &file.index,
+                _ => |file| &file.contents,
+            };
+            table.files().map(move |file| (file.added, part(file)))
+        });
+        let is_new = |(added, _): &(Stamp, _)| Some(*added) > previous;
+        let mut new: Vec<_> = vectors.chain(files).filter(is_new).collect();
         new.sort_by_key(|(added, _)| Reverse(*added));
 
         let (mut seen, mut bytes) = (HashSet::new(), 0);

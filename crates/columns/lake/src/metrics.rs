@@ -22,7 +22,8 @@ pub struct Metrics {
     pub entered_images: IntCounter,
     pub merged_files: IntCounter,
 
-    pub fetches: IntCounter,
+    fetches: IntCounter,
+    fetched_bytes: IntCounter,
     pub lost_files: IntCounter,
     pub cache_bytes: IntGauge,
     pub cache_damaged: IntCounter,
@@ -49,10 +50,11 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     merged_files: counter("merged_files_total", "Small data files merged into larger ones"),
 
     fetches: counter("fetches_total", "Reads of unchanging objects from the bucket"),
+    fetched_bytes: counter("fetched_bytes_total", "Bytes that those reads asked for"),
     lost_files: counter("lost_files_total", "Reads that found an object missing or damaged"),
     cache_bytes: gauge("cache_bytes", "Files cached on local disk"),
     cache_damaged: counter("cache_damaged_total", "Cached files that had to be fetched again"),
-    memory_bytes: gauge("memory_bytes", "Parsed listings, footers, indexes and deletion vectors"),
+    memory_bytes: gauge("memory_bytes", "Parsed listings, indexes and deletion vectors"),
 });
 
 /// What the publisher's process has counted, for the pageserver that shows its metrics.
@@ -65,7 +67,12 @@ pub struct Counts {
 }
 
 impl Metrics {
-    fn counters(&self) -> [&IntCounter; 7] {
+    pub(crate) fn note_fetch(&self, bytes: u64) {
+        self.fetches.inc();
+        self.fetched_bytes.inc_by(bytes);
+    }
+
+    fn counters(&self) -> [&IntCounter; 8] {
         let Metrics { cuts, rewritten_tables, mismatches, entered_images, merged_files, .. } = self;
         [
             cuts,
@@ -75,6 +82,7 @@ impl Metrics {
             merged_files,
             &self.fetches,
             &self.lost_files,
+            &self.fetched_bytes,
         ]
     }
 

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::path::Path;
+use std::slice;
 use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result};
@@ -32,7 +33,7 @@ const DOUBT_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_milli
 #[derive(Clone, Copy, Debug)]
 pub struct CacheLimits {
     pub disk_bytes: u64,
-    /// For what is parsed from the files: listings, footers, indexes and deletion vectors. Files on
+    /// For what is parsed from the files: listings, indexes and deletion vectors. Files on
     /// their way from the bucket take up to as much again.
     pub memory_bytes: u64,
 }
@@ -269,18 +270,21 @@ impl Lake {
     }
 
     pub(crate) async fn file_index(&self, blob: &Blob) -> Result<Arc<FileIndex>> {
-        let parse = |sealed: Bytes| {
-            let index: FileIndex = unseal(&sealed)?;
-            let bytes = index.memory_bytes();
-            Ok((index, bytes))
+        self.parse(blob, parse_index).await
+    }
+
+    /// The same, but from the whole file if that is here.
+    pub(crate) async fn index_of(&self, file: &DataFile) -> Result<Arc<FileIndex>> {
+        let load = async {
+            let parts = self.cache.read_parts(&file.contents, slice::from_ref(&file.index)).await;
+            parse_index(parts?.remove(0)).with_context(|| format!("cannot use {}", file.index))
         };
-        self.parse(blob, parse).await
+        self.remember(&file.index.as_blob(), load).await
     }
 
     /// A file's index, if that takes no reading.
     pub fn index_in_memory(&self, file: &DataFile) -> Option<Arc<FileIndex>> {
-        let blob = Blob { extent: file.contents.clone(), range: file.index.range() };
-        self.parsed.get(&blob)?.value.downcast().ok()
+        self.parsed.get(&file.index.as_blob())?.value.downcast().ok()
     }
 
     pub(crate) async fn record<T>(&self, blob: &Blob) -> Result<Arc<T>>
@@ -316,6 +320,12 @@ impl Lake {
         let value = get_or_load(&self.parsed, blob, load).await?.value.downcast().ok();
         value.with_context(|| format!("{} is referred to as two different things", blob.extent))
     }
+}
+
+fn parse_index(sealed: Bytes) -> Result<(FileIndex, usize)> {
+    let index: FileIndex = unseal(&sealed)?;
+    let bytes = index.memory_bytes();
+    Ok((index, bytes))
 }
 
 /// Concurrent misses share one load, but not for long: it stands still if its caller's threads are held.

@@ -123,9 +123,7 @@ pub fn take_apart(
         let has_rows = file.row_groups() > 0;
         let data_file = has_rows.then(|| file.finish(keys.data_file, at)).transpose()?;
         let (chunks, contents) = match &data_file {
-            Some((file, it)) => {
-                (ColumnChunk::all(&file.contents.key, it, &table.columns, forms)?, it.clone())
-            }
+            Some((file, it)) => (ColumnChunk::all(file, it)?, it.clone()),
             None => Default::default(),
         };
         let descriptor =

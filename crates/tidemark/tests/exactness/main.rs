@@ -7,6 +7,7 @@
 
 mod catalogs;
 mod churn;
+mod cold_reads;
 mod comparisons;
 mod contents;
 mod cuts;

@@ -9,7 +9,6 @@ use futures::{StreamExt, TryStreamExt};
 use rows::{Batch, Column, HeapAddress};
 
 use crate::cut::DataFile;
-use crate::extent::Blob;
 use crate::reader::Lake;
 
 const BATCH_ROWS: usize = 8192;
@@ -25,10 +24,8 @@ impl Lake {
         mut take: impl FnMut(Batch, &[Lsn]) -> Result<()>,
     ) -> Result<()> {
         let open = |file: DataFile| async move {
-            let reader = self.open_file(&file).await?;
-            let index = Blob { extent: file.contents.clone(), range: file.index.range() };
-            let (index, deleted) =
-                (self.file_index(&index).await?, self.deleted_rows(&file).await?);
+            let reader = self.open_whole_file(&file).await?;
+            let (index, deleted) = (self.index_of(&file).await?, self.deleted_rows(&file).await?);
             anyhow::Ok((reader, index, deleted, file.position))
         };
         let mut opened =

@@ -8,19 +8,24 @@ use std::slice;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use arrow_array::ArrayRef;
+use arrow_array::{ArrayRef, BooleanArray};
+use arrow_buffer::BooleanBuffer;
 use bytes::Bytes;
-use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
+};
 use parquet::arrow::{ProjectionMask, arrow_reader::ArrowReaderMetadata};
 use parquet::file::metadata::{
-    ColumnChunkMetaData, FileMetaData, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
+    ColumnChunkMetaData, FileMetaData, ParquetMetaData, RowGroupMetaData,
 };
 use rows::Column;
 use serde::{Deserialize, Serialize};
 
 use super::layout::{Layout, Place};
-use super::{Form, Forms, ROW_GROUP_ROWS};
+use super::{FileIndex, Form, Forms, ROW_GROUP_ROWS};
+use crate::cut::DataFile;
 use crate::extent::Extent;
+use crate::sealed::unseal;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ColumnChunk {
@@ -40,36 +45,58 @@ pub struct Shape {
     form: Form,
 }
 
-impl Shape {
-    /// With the chunk's place in its file.
-    pub(super) fn of(group: &RowGroupMetaData, place: Place) -> (Shape, Range<u64>) {
-        let (rows, size) = (group.num_rows() as u64, |field| group.column(field).byte_range().1);
-        let nulls = |field| group.column(field).statistics()?.null_count_opt();
-        let place = place.with_overflow(place.overflow.and_then(nulls) != Some(rows));
-        let (start, value_bytes) = group.column(place.value).byte_range();
-        let detail_bytes = place.details.map_or(0, size);
-        let shape = Shape { rows: rows as u32, value_bytes, detail_bytes, form: place.form };
-        (shape, start..start + place.fields().map(size).sum::<u64>())
+/// A [`ColumnChunk`] of a file that is known.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChunkPlace {
+    range: Range<u64>,
+    checksum: u32,
+    pub shape: Shape,
+}
+
+/// For each row group of a data file, the chunk of each of its columns.
+pub type Chunks = Arc<[Vec<ChunkPlace>]>;
+
+impl ChunkPlace {
+    /// `checksum` gives that of a range of the file.
+    pub(super) fn all(
+        row_groups: &[RowGroupMetaData],
+        places: &[Place],
+        checksum: impl Fn(Range<usize>) -> u32,
+    ) -> Chunks {
+        let chunk = |group: &RowGroupMetaData, place: &Place| {
+            let (rows, size) =
+                (group.num_rows() as u64, |field| group.column(field).byte_range().1);
+            let nulls = |field| group.column(field).statistics()?.null_count_opt();
+            let place = place.with_overflow(place.overflow.and_then(nulls) != Some(rows));
+            let (start, value_bytes) = group.column(place.value).byte_range();
+            let end = start + place.fields().map(size).sum::<u64>();
+            let detail_bytes = place.details.map_or(0, size);
+            let shape = Shape { rows: rows as u32, value_bytes, detail_bytes, form: place.form };
+            ChunkPlace {
+                range: start..end,
+                checksum: checksum(start as usize..end as usize),
+                shape,
+            }
+        };
+        let of_group = |group| places.iter().map(|place| chunk(group, place)).collect();
+        row_groups.iter().map(of_group).collect()
+    }
+
+    pub(super) fn extent(&self, key: &Arc<str>) -> Extent {
+        let Range { start, end } = self.range;
+        let bytes = end.saturating_sub(start);
+        Extent { key: key.clone(), offset: start, bytes, checksum: self.checksum }
     }
 }
 
 impl ColumnChunk {
-    /// For each row group of a data file, the chunk of each of its columns.
-    pub fn all(
-        key: &Arc<str>,
-        contents: &Bytes,
-        columns: &[Column],
-        forms: &Forms,
-    ) -> Result<Vec<Vec<Self>>> {
-        let metadata = ParquetMetaDataReader::new().parse_and_finish(contents)?;
-        let places = Layout::new(columns, forms).places;
-        let chunk = |group: &RowGroupMetaData, place: &Place| {
-            let (shape, Range { start, end }) = Shape::of(group, *place);
-            let extent = Extent::part(key.clone(), start, &contents[start as usize..end as usize]);
-            ColumnChunk { extent, shape }
-        };
-        let of_group = |group| places.iter().map(|place| chunk(group, place)).collect();
-        Ok(metadata.row_groups().iter().map(of_group).collect())
+    /// For each row group of a data file that has just been written, the chunk of each of its columns.
+    pub fn all(file: &DataFile, contents: &[u8]) -> Result<Vec<Vec<Self>>> {
+        let Range { start, end } = file.index.range();
+        let index: FileIndex = unseal(&contents[start as usize..end as usize])?;
+        let key = &file.contents.key;
+        let chunk = |it: &ChunkPlace| ColumnChunk { extent: it.extent(key), shape: it.shape };
+        Ok(index.chunks.iter().map(|group| group.iter().map(chunk).collect()).collect())
     }
 
     /// The values as they were given to the writer. `bytes` are the extent's.
@@ -91,6 +118,25 @@ impl ChunkBytes {
     }
 
     pub fn decode(&self, column: &Column) -> Result<ArrayRef> {
+        let rows = self.shape.rows as usize;
+        self.decoder(column, rows)?.next(column, &BooleanBuffer::new_set(rows))
+    }
+
+    /// Those whose values are in the overflow field.
+    pub(super) fn overflowed_rows(&self, column: &Column) -> Result<Vec<u32>> {
+        const BATCH_ROWS: usize = 8192;
+        let ChunkDecoder { batches, place } = self.decoder(column, BATCH_ROWS)?;
+        let (mut rows, mut numbers) = (Vec::new(), 0..);
+        let Some(field) = place.overflow else { return Ok(rows) };
+        for batch in batches {
+            let texts = batch?.column(field).clone();
+            let numbered = (0..texts.len()).zip(&mut numbers);
+            rows.extend(numbered.filter(|(at, _)| texts.is_valid(*at)).map(|(_, row)| row));
+        }
+        Ok(rows)
+    }
+
+    pub(super) fn decoder(&self, column: &Column, batch_rows: usize) -> Result<ChunkDecoder> {
         let Shape { rows, value_bytes, detail_bytes, form } = self.shape;
         let (own_bytes, all_bytes) =
             (value_bytes.saturating_add(detail_bytes), self.bytes.len() as u64);
@@ -124,13 +170,29 @@ impl ChunkBytes {
         let options = ArrowReaderOptions::new().with_schema(layout.arrow);
         let footer = ArrowReaderMetadata::try_new(footer, options)?;
 
-        let mut batches =
+        let batches =
             ParquetRecordBatchReaderBuilder::new_with_metadata(self.bytes.clone(), footer)
                 .with_projection(ProjectionMask::roots(&schema, place.fields()))
-                .with_batch_size(rows as usize)
+                .with_batch_size(batch_rows)
                 .build()?;
-        let stored = batches.next().context("a column has no rows")??;
-        ensure!(stored.num_rows() == rows as usize, "a column has too few rows");
-        place.restore(column, |field| stored.column(field).clone())
+        Ok(ChunkDecoder { batches, place })
+    }
+}
+
+pub(super) struct ChunkDecoder {
+    batches: ParquetRecordBatchReader,
+    place: Place,
+}
+
+impl ChunkDecoder {
+    /// Those of the next batch's values that are `wanted`.
+    pub fn next(&mut self, column: &Column, wanted: &BooleanBuffer) -> Result<ArrayRef> {
+        let mut stored = self.batches.next().context("a column has too few rows")??;
+        ensure!(stored.num_rows() == wanted.len(), "a column has another number of rows");
+        if wanted.count_set_bits() < wanted.len() {
+            let wanted = BooleanArray::new(wanted.clone(), None);
+            stored = arrow_select::filter::filter_record_batch(&stored, &wanted)?;
+        }
+        self.place.restore(column, |field| stored.column(field).clone())
     }
 }

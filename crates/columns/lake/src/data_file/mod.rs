@@ -1,7 +1,8 @@
 //! Data files: Parquet that any Iceberg engine reads, with an index of ours before the footer.
 //!
 //! The index lies where Parquet's readers do not look. It shares the file's life, and the
-//! publisher can fetch it without the rows.
+//! publisher can fetch it without the rows. It says where each column chunk is, so a query fetches
+//! only those that it reads, and never the footer.
 
 mod batches;
 mod chunk;
@@ -27,6 +28,7 @@ use crate::addresses::AddressMap;
 use crate::cut::LiveInStripe;
 use crate::statistics::{ColumnStatistics, Statistics};
 pub use chunk::{ChunkBytes, ColumnChunk};
+use chunk::{ChunkPlace, Chunks};
 pub use form::{DECIMAL_DIGITS, Form, Forms, MONEY_DECIMAL};
 pub use reader::{FileReader, LiveRows, Values};
 pub use writer::{FileWriter, ROW_GROUP_ROWS, value_bytes};
@@ -43,6 +45,9 @@ pub struct FileIndex {
     pub positions: Vec<Lsn>,
     #[serde(deserialize_with = "types::added::since::<7, _, _>")]
     pub forms: Forms,
+    /// For each row group, those of each column. A file of a format before 7 has none here.
+    #[serde(deserialize_with = "types::added::since::<7, _, _>")]
+    pub chunks: Chunks,
 }
 
 impl FileIndex {
@@ -62,7 +67,7 @@ impl FileIndex {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let statistics = self.row_groups.len() * size_of::<ColumnStatistics>();
+        let statistics = self.row_groups.len() * size_of::<(ColumnStatistics, ChunkPlace)>();
         self.addresses.memory_bytes()
             + size_of_val(&self.positions[..])
             + self.columns.len() * (size_of::<Column>() + statistics)

@@ -3,23 +3,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use arrow_array::{ArrayRef, BooleanArray, RecordBatch};
+use anyhow::{Context, Result};
+use arrow_array::ArrayRef;
 use arrow_buffer::{BooleanBuffer, BooleanBufferBuilder};
-use bytes::{Buf, Bytes};
-use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{
-    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader,
-    ParquetRecordBatchReaderBuilder,
-};
-use parquet::errors::ParquetError;
+use bytes::Bytes;
 use parquet::file::metadata::ParquetMetaDataReader;
-use parquet::file::reader::{ChunkReader, Length};
 use roaring::RoaringBitmap;
 use rows::{Column, HeapAddress};
 
-use super::chunk::Shape;
-use super::layout::{Layout, Place};
+use super::chunk::{ChunkDecoder, ChunkPlace, Chunks};
+use super::layout::Layout;
 use super::{ChunkBytes, FileIndex};
 use crate::cut::DataFile;
 use crate::extent::{Blob, Extent};
@@ -30,13 +23,8 @@ pub struct FileReader {
     lake: Arc<Lake>,
     contents: Extent,
     index: Arc<FileIndex>,
-    footer: Arc<Footer>,
+    chunks: Chunks,
     deleted: Arc<RoaringBitmap>,
-}
-
-struct Footer {
-    metadata: ArrowReaderMetadata,
-    places: Vec<Place>,
 }
 
 /// Some rows: an array for each wanted column, of which there may be none.
@@ -46,27 +34,30 @@ pub struct Values {
 }
 
 impl Lake {
-    /// Waits for the store only if the file or its deletion vector is not in the cache.
+    /// Waits for the store only if the file's index or its deletion vector is not in the cache.
     pub async fn open_file(self: &Arc<Self>, file: &DataFile) -> Result<FileReader> {
-        let part = |range| Blob { extent: file.contents.clone(), range };
-        let index = part(file.index.range());
-        let (index, deleted) = tokio::try_join!(self.file_index(&index), self.deleted_rows(file))?;
-        let parse = |tail: Bytes| {
-            let metadata = ParquetMetaDataReader::new().parse_and_finish(&tail)?;
-            let (bytes, Layout { places, arrow, .. }) =
-                (metadata.memory_size(), Layout::new(&index.columns, &index.forms));
-            let options = ArrowReaderOptions::new().with_schema(arrow);
-            let metadata = ArrowReaderMetadata::try_new(Arc::new(metadata), options)?;
-            Ok((Footer { metadata, places }, bytes))
-        };
-        let footer = self.parse(&part(file.index.range().end..file.contents.bytes), parse).await?;
-        Ok(FileReader {
-            lake: self.clone(),
-            contents: file.contents.clone(),
-            index,
-            footer,
-            deleted,
-        })
+        let (index, deleted) = tokio::try_join!(self.index_of(file), self.deleted_rows(file))?;
+        let mut chunks = index.chunks.clone();
+        if chunks.is_empty() {
+            let parse = |footer: Bytes| {
+                let footer = ParquetMetaDataReader::new().parse_and_finish(&footer)?;
+                let places = Layout::new(&index.columns, &index.forms).places;
+                let chunks = ChunkPlace::all(footer.row_groups(), &places, |_| 0);
+                let bytes = chunks.len() * places.len() * size_of::<ChunkPlace>();
+                Ok((chunks, bytes))
+            };
+            let range = file.index.range().end..file.contents.bytes;
+            let footer = Blob { extent: file.contents.clone(), range };
+            chunks = Chunks::clone(&*self.parse(&footer, parse).await?);
+        }
+        let (lake, contents) = (self.clone(), file.contents.clone());
+        Ok(FileReader { lake, contents, index, chunks, deleted })
+    }
+
+    /// For a reader of all its columns, to whom one request is quicker than one for each row group.
+    pub(crate) async fn open_whole_file(self: &Arc<Self>, file: &DataFile) -> Result<FileReader> {
+        tokio::try_join!(self.cache.fetch(&file.contents), self.deleted_rows(file))?;
+        self.open_file(file).await
     }
 }
 
@@ -104,27 +95,47 @@ impl FileReader {
         live: BooleanBuffer,
         batch_rows: usize,
     ) -> Result<LiveRows> {
-        let mut fields = Vec::new();
-        let sources = wanted.iter().map(|column| self.source(column, row_group, &mut fields));
-        let sources = sources.collect();
-        fields.sort_unstable();
-        fields.dedup();
         let is_empty = live.count_set_bits() == 0;
-        let batches = match fields.is_empty() || is_empty {
-            true => None,
-            false => Some(self.decoder(row_group, &fields, batch_rows).await?),
+        let place = |wanted: &Column| self.place_of(wanted.number).filter(|_| !is_empty);
+        let places = Vec::from_iter(wanted.iter().map(place));
+        let present = Vec::from_iter(places.iter().flatten().copied());
+        let mut chunks = self.chunks(row_group, &present).await?.into_iter();
+        let mut source = |own: usize| {
+            let chunk = chunks.next().context("a column is not read")?;
+            anyhow::Ok((own, chunk.decoder(&self.columns()[own], batch_rows)?))
         };
+        let sources = places.into_iter().map(|own| own.map(&mut source).transpose());
         Ok(LiveRows {
             key: self.contents.key.clone(),
             own: self.index.columns.clone(),
             wanted: wanted.clone(),
             next_row: if is_empty { live.len() } else { 0 },
-            sources,
-            fields,
-            batches,
+            sources: sources.collect::<Result<_>>()?,
             batch_rows,
             live,
         })
+    }
+
+    /// Among its own columns, unless the file is older than the column with this number.
+    pub fn place_of(&self, column: i16) -> Option<usize> {
+        self.index.columns.binary_search_by_key(&column, |own| own.number).ok()
+    }
+
+    /// Brings these of its own columns to the cache, with few requests and side by side. A failure
+    /// is left for whoever reads them.
+    pub async fn prefetch(&self, row_group: usize, columns: &[usize]) {
+        if self.has_checksums() {
+            self.lake.cache.fetch_parts(&self.contents, &self.extents(row_group, columns)).await;
+        }
+    }
+
+    /// Without those of its chunks, a file is fetched and checked whole.
+    fn has_checksums(&self) -> bool {
+        !self.index.chunks.is_empty()
+    }
+
+    fn extents(&self, row_group: usize, columns: &[usize]) -> Vec<Extent> {
+        columns.iter().map(|own| self.chunks[row_group][*own].extent(self.key())).collect()
     }
 
     /// Which rows [`FileReader::read`] gives.
@@ -155,73 +166,38 @@ impl FileReader {
 
     /// The rows whose value of a column is in its overflow field, deleted or not.
     pub(crate) async fn overflowed_rows(&self, column: i16) -> Result<RoaringBitmap> {
-        const BATCH_ROWS: usize = 8192;
-        let own = self.index.columns.iter().position(|own| own.number == column);
-        let (field, mut rows) =
-            (own.and_then(|own| self.footer.places[own].overflow), RoaringBitmap::new());
+        let mut rows = RoaringBitmap::new();
         for (row_group, statistics) in self.row_groups().iter().enumerate() {
             let has_any = statistics.column(column).is_some_and(|it| it.overflowed > 0);
-            let Some(field) = field.filter(|_| has_any) else { continue };
-            let mut numbers = self.rows_of(row_group);
-            for batch in self.decoder(row_group, &[field], BATCH_ROWS).await? {
-                let texts = batch?.column(0).clone();
-                let numbered = (0..texts.len()).zip(&mut numbers);
-                rows.extend(numbered.filter(|(at, _)| texts.is_valid(*at)).map(|(_, row)| row));
-            }
+            let Some(own) = self.place_of(column).filter(|_| has_any) else { continue };
+            let (chunk, first) = (self.chunks(row_group, &[own]).await?, self.rows_of(row_group));
+            let found = chunk[0].overflowed_rows(&self.columns()[own])?;
+            rows.extend(found.into_iter().map(|row| first.start + row));
         }
         Ok(rows)
     }
 
-    /// Each column of a row group, not decoded.
-    pub(crate) async fn chunks(&self, row_group: usize) -> Result<Vec<ChunkBytes>> {
-        let group = self.footer.metadata.metadata().row_group(row_group);
-        let (shapes, ranges): (Vec<_>, Vec<_>) =
-            self.footer.places.iter().map(|place| Shape::of(group, *place)).unzip();
-        let all = self.lake.cache.read_ranges(&self.contents, &ranges).await?;
-        Ok(shapes.into_iter().zip(all).map(|(shape, bytes)| ChunkBytes { shape, bytes }).collect())
+    /// These of its own columns, not decoded.
+    pub(crate) async fn chunks(
+        &self,
+        row_group: usize,
+        columns: &[usize],
+    ) -> Result<Vec<ChunkBytes>> {
+        let (cache, extents) = (&self.lake.cache, self.extents(row_group, columns));
+        let all = if self.has_checksums() || extents.is_empty() {
+            cache.read_parts(&self.contents, &extents).await?
+        } else {
+            let ranges = Vec::from_iter(extents.iter().map(Extent::range));
+            cache.read_ranges(&self.contents, &ranges).await?
+        };
+        let shapes = columns.iter().map(|own| self.chunks[row_group][*own].shape);
+        Ok(shapes.zip(all).map(|(shape, bytes)| ChunkBytes { shape, bytes }).collect())
     }
 
     fn rows_of(&self, row_group: usize) -> Range<u32> {
         let start = self.row_groups()[..row_group].iter().map(|it| it.rows as u32).sum();
         start..start + self.row_groups()[row_group].rows as u32
     }
-
-    /// Where the file has a column, if it is not older than the column. Notes the fields to read.
-    fn source(&self, wanted: &Column, row_group: usize, fields: &mut Vec<usize>) -> Option<Source> {
-        let own = self.index.columns.iter().position(|own| own.number == wanted.number)?;
-        let statistics = self.row_groups()[row_group].column(wanted.number)?;
-        let place = self.footer.places[own].with_overflow(statistics.overflowed > 0);
-        fields.extend(place.fields());
-        Some(Source { own, place })
-    }
-
-    async fn decoder(
-        &self,
-        row_group: usize,
-        fields: &[usize],
-        batch_rows: usize,
-    ) -> Result<ParquetRecordBatchReader> {
-        let metadata = &self.footer.metadata;
-        let range = |field: &usize| {
-            let (start, bytes) =
-                metadata.metadata().row_group(row_group).column(*field).byte_range();
-            start..start + bytes
-        };
-        let ranges: Vec<_> = fields.iter().map(range).collect();
-        let chunks = self.lake.cache.read_ranges(&self.contents, &ranges).await?;
-        let chunks = Chunks(ranges.into_iter().zip(chunks).collect());
-        let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(chunks, metadata.clone())
-            .with_projection(ProjectionMask::roots(metadata.parquet_schema(), fields.to_vec()))
-            .with_row_groups(vec![row_group])
-            .with_batch_size(batch_rows);
-        Ok(builder.build()?)
-    }
-}
-
-struct Source {
-    /// Among the file's own columns.
-    own: usize,
-    place: Place,
 }
 
 /// Decodes as it is iterated, and needs no more I/O. A batch may be empty.
@@ -229,10 +205,8 @@ pub struct LiveRows {
     key: Arc<str>,
     own: Arc<[Column]>,
     wanted: Arc<[Column]>,
-    sources: Vec<Option<Source>>,
-    /// Those that `batches` has, in order.
-    fields: Vec<usize>,
-    batches: Option<ParquetRecordBatchReader>,
+    /// For each wanted column that the file has, its place in `own` and its values.
+    sources: Vec<Option<(usize, ChunkDecoder)>>,
     batch_rows: usize,
     live: BooleanBuffer,
     next_row: usize,
@@ -252,57 +226,15 @@ impl Iterator for LiveRows {
 impl LiveRows {
     fn decode(&mut self, live: BooleanBuffer) -> Result<Values> {
         let rows = live.count_set_bits();
-        let mut stored = RecordBatch::new_empty(Arc::new(arrow_schema::Schema::empty()));
-        if let Some(batches) = &mut self.batches {
-            stored = batches.next().context("it has too few rows")??;
-            ensure!(
-                stored.num_rows() == live.len(),
-                "it has another number of rows than its index"
-            );
-            let live = BooleanArray::new(live, None);
-            stored = arrow_select::filter::filter_record_batch(&stored, &live)?;
-        }
-        let field = |field| stored.column(self.fields.partition_point(|it| *it < field)).clone();
-        let array = |(source, wanted): (&Option<Source>, &Column)| {
-            let Some(Source { own, place }) = source else {
+        let array = |(source, wanted): (&mut Option<(usize, ChunkDecoder)>, &Column)| {
+            let Some((own, decoder)) = source else {
                 return Ok(rows::conform(None, wanted, rows)?);
             };
             let own = &self.own[*own];
-            let values = place.restore(own, field)?;
-            Ok(rows::conform(Some((own, &values)), wanted, rows)?)
+            Ok(rows::conform(Some((own, &decoder.next(own, &live)?)), wanted, rows)?)
         };
-        let arrays = self.sources.iter().zip(&*self.wanted).map(array).collect::<Result<_>>()?;
+        let arrays =
+            self.sources.iter_mut().zip(&*self.wanted).map(array).collect::<Result<_>>()?;
         Ok(Values { rows, arrays })
-    }
-}
-
-/// The column chunks that are being read, each with its place in the file.
-struct Chunks(Vec<(Range<u64>, Bytes)>);
-
-impl Chunks {
-    fn from(&self, start: u64) -> parquet::errors::Result<Bytes> {
-        let chunk = self.0.get(self.0.partition_point(|(range, _)| range.end <= start));
-        let rest = chunk.and_then(|(range, bytes)| {
-            Some(bytes.slice(start.checked_sub(range.start)? as usize..))
-        });
-        rest.ok_or_else(|| ParquetError::EOF(format!("no column chunk has byte {start}")))
-    }
-}
-
-impl Length for Chunks {
-    fn len(&self) -> u64 {
-        self.0.last().map_or(0, |(range, _)| range.end)
-    }
-}
-
-impl ChunkReader for Chunks {
-    type T = bytes::buf::Reader<Bytes>;
-
-    fn get_read(&self, start: u64) -> parquet::errors::Result<Self::T> {
-        Ok(self.from(start)?.reader())
-    }
-
-    fn get_bytes(&self, start: u64, length: usize) -> parquet::errors::Result<Bytes> {
-        self.from(start)?.get_bytes(0, length)
     }
 }

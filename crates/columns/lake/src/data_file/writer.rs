@@ -9,6 +9,7 @@ use bytes::Bytes;
 use parquet::file::metadata::KeyValue;
 use rows::{Batch, Column, HeapAddress};
 
+use super::chunk::ChunkPlace;
 use super::layout::Layout;
 use super::row_group::{File, RowGroupWriter};
 use super::{FileIndex, Forms, overflow};
@@ -43,8 +44,9 @@ impl FileWriter {
         let layout = Layout::new(&columns, &forms);
         let (schema, properties) = layout.parquet()?;
         let parquet = File::new(Vec::new(), schema.root_schema_ptr(), properties.into())?;
-        let (addresses, row_groups, positions) = Default::default();
-        let index = FileIndex { columns, addresses, row_groups, value_bytes: 0, positions, forms };
+        let (addresses, row_groups, positions, chunks) = Default::default();
+        let index =
+            FileIndex { columns, addresses, row_groups, value_bytes: 0, positions, forms, chunks };
         Ok(FileWriter {
             parquet,
             encoder: None,
@@ -146,6 +148,10 @@ impl FileWriter {
     /// `position` is where the rows are visible.
     pub fn finish(mut self, key: String, position: Lsn) -> Result<(DataFile, Bytes)> {
         self.end_row_group()?;
+        self.parquet.flush()?;
+        let (groups, written) = (self.parquet.flushed_row_groups(), self.parquet.inner());
+        let checksum = |range| crc32c::crc32c(&written[range]);
+        self.index.chunks = ChunkPlace::all(groups, &self.layout.places, checksum);
         let sealed = seal(&self.index);
         let index = Extent::part(key, self.parquet.bytes_written() as u64, &sealed);
         self.parquet.write_all(&sealed)?;

@@ -80,7 +80,7 @@ impl OlderFiles {
     /// Deletes the rows at these ascending addresses. An address is in many files, and in all but
     /// one of them its row is deleted already.
     pub async fn delete(&mut self, ended: &[HeapAddress], lake: &Lake) -> Result<()> {
-        let files = self.all().filter(|file| !file.candidates(ended).is_empty());
+        let files = self.all().filter(|file| file.may_have_any(ended));
         let mut opened = open(files.cloned().collect(), lake);
         let mut found = 0;
         while let Some(file) = opened.try_next().await? {

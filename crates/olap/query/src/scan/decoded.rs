@@ -55,6 +55,10 @@ impl Decoded {
         self.0.weight()
     }
 
+    pub fn has(&self, file: &FileReader, row_group: usize, own: usize) -> bool {
+        self.0.contains_key(&(file.key().clone(), row_group, own))
+    }
+
     pub async fn column(&self, file: &FileReader, row_group: usize, own: usize) -> Result<Batches> {
         let decode = async {
             METRICS.columns_decoded.inc();

@@ -21,9 +21,10 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties, StatisticsArgs,
 };
+use futures::future::join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use lake::{Condition, DataFile, Lake, ROW_GROUP_ROWS, Values};
+use lake::{Condition, DataFile, FileReader, Lake, ROW_GROUP_ROWS, Values};
 use rows::catalog::arrow_schema;
 
 use super::block::Block;
@@ -38,7 +39,7 @@ const PARTITION_ROWS_MIN: usize = 64 << 10;
 /// What DataFusion too supposes of a filter that it knows nothing about.
 const ROWS_FOR_EACH_PASSING: usize = 5;
 
-/// Files that a partition opens ahead, so that cold ones come from the store side by side.
+/// Shares that a partition opens ahead, so that cold ones come from the store side by side.
 const OPEN_AHEAD: usize = 16;
 
 /// Of the withheld values of one row, once they are decoded. That takes about a second, in which
@@ -178,10 +179,22 @@ impl ShareReader {
                     Arc::new(quota::shared(self.table.files_from.lake.open_file(&file)).await?);
                 let own = candidates(file.row_groups(), &self.condition);
                 let own = own.filter(|(_, rows)| share.contains(&rows.start));
-                own.map(|(number, _)| Block::RowGroup(file.clone(), number)).collect()
+                let own = Vec::from_iter(own.map(|(number, _)| number));
+                quota::shared(join_all(own.iter().map(|number| self.prefetch(&file, *number))))
+                    .await;
+                own.into_iter().map(|number| Block::RowGroup(file.clone(), number)).collect()
             }
             Share::Tail(part) => vec![Block::Tail(part)],
         })
+    }
+
+    /// A block reads its columns one after another, and each would wait for the store by itself.
+    async fn prefetch(&self, file: &FileReader, row_group: usize) {
+        let filtered = self.filters.iter().flat_map(|filter| filter.columns.iter());
+        let own =
+            self.table.columns.iter().chain(filtered).filter_map(|it| file.place_of(it.number));
+        let cold = own.filter(|own| !self.table.files_from.decoded.has(file, row_group, *own));
+        file.prefetch(row_group, &Vec::from_iter(cold)).await;
     }
 
     async fn read(

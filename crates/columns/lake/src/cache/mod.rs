@@ -4,6 +4,8 @@
 //! restart. That pass leaves a checksum of each block in memory, against which every later read is
 //! checked. So nothing needs an fsync, and a damaged file only costs fetching it again.
 
+mod parts;
+
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -105,7 +107,6 @@ impl Cache {
         self.bytes_max
     }
 
-    #[cfg(test)]
     fn contains(&self, extent: &Extent) -> bool {
         self.files.lock().by_name.contains_key(&*file_name(extent))
     }
@@ -202,19 +203,22 @@ impl Cache {
     async fn load(self: &Arc<Self>, extent: &Extent) -> Result<Option<Bytes>> {
         let start = || {
             let (cache, extent) = (self.clone(), extent.clone());
-            let home = self.home.clone().unwrap_or_else(tokio::runtime::Handle::current);
-            let task = home.spawn(async move {
+            self.start(async move {
                 let contents = cache.recover_or_fetch(&extent).await;
                 cache.loads.lock().remove(&extent);
                 contents
-            });
-            async move { task.await? }.map(|loaded| loaded.map_err(Arc::new)).boxed().shared()
+            })
         };
         let load = self.loads.lock().entry(extent.clone()).or_insert_with(start).clone();
         load.await.map_err(|error| match error.downcast_ref::<Lost>() {
             Some(lost) => lost.clone().into(),
             None => bucket::Unavailable(format!("{error:#}")).into(),
         })
+    }
+
+    fn start(&self, load: impl Future<Output = Result<Option<Bytes>>> + Send + 'static) -> Load {
+        let task = self.home.clone().unwrap_or_else(tokio::runtime::Handle::current).spawn(load);
+        async move { task.await? }.map(|loaded| loaded.map_err(Arc::new)).boxed().shared()
     }
 
     async fn recover_or_fetch(self: &Arc<Self>, extent: &Extent) -> Result<Option<Bytes>> {
@@ -247,7 +251,7 @@ impl Cache {
 
     /// Writes an extent to its file as it arrives, unchecked.
     async fn download(&self, extent: &Extent) -> Result<()> {
-        METRICS.fetches.inc();
+        METRICS.note_fetch(extent.bytes);
         let options = GetOptions { range: Some(extent.range().into()), ..GetOptions::default() };
         let mut pieces = self.store.get_opts(&(*extent.key).into(), options).await?.into_stream();
         let (file, path) = tempfile::NamedTempFile::new_in(&self.dir)?.into_parts();
