@@ -123,7 +123,6 @@ struct ConfigQuery {
     warehouse: Option<String>,
 }
 
-/// The prefix of all other routes is the database's oid, which needs no escaping.
 async fn config(State(catalog): Shared, Query(query): Query<ConfigQuery>) -> Answer {
     let name = query.warehouse.filter(|name| !name.is_empty());
     let name = name.as_deref().unwrap_or(DEFAULT_WAREHOUSE);
@@ -132,7 +131,7 @@ async fn config(State(catalog): Shared, Query(query): Query<ConfigQuery>) -> Ans
     let gets = [NAMESPACES, NAMESPACE, TABLES, TABLE].map(|route| format!("GET {route}"));
     let heads = [NAMESPACE, TABLE].map(|route| format!("HEAD {route}"));
     let endpoints = [&gets[..], &heads].concat();
-    let overrides = json!({"prefix": database.oid.to_string()});
+    let overrides = json!({"prefix": prefix_of(database)});
     Ok(Json(json!({"defaults": catalog.defaults, "overrides": overrides, "endpoints": endpoints})))
 }
 
@@ -279,8 +278,20 @@ fn unavailable(error: anyhow::Error) -> Refusal {
 }
 
 fn database<'a>(cut: &'a Cut, prefix: &str) -> Result<&'a Database, Refusal> {
-    let found = prefix.parse().ok().and_then(|oid| cut.catalog.databases.get(&oid));
-    found.map(Arc::as_ref).ok_or_else(|| no_such_warehouse(cut, prefix))
+    let oid = prefix.split('-').next().and_then(|oid| oid.parse().ok());
+    let found = oid.and_then(|oid| cut.catalog.databases.get(&oid));
+    let found = found.ok_or_else(|| no_such_warehouse(cut, prefix))?;
+    if prefix.contains('-') && prefix != prefix_of(found) {
+        let why = format!("the database has been renamed to {}; attach it again", found.name);
+        return Err(Refusal(StatusCode::BAD_REQUEST, "BadRequestException", why));
+    }
+    Ok(found)
+}
+
+/// Of all routes but the first. It needs no escaping, and is good only while the database keeps its
+/// name: a client would otherwise go on reading it under one that another may have taken.
+fn prefix_of(database: &Database) -> String {
+    format!("{}-{:08x}", database.oid, crc32c::crc32c(database.name.as_bytes()))
 }
 
 fn database_with_schema<'a>(

@@ -134,3 +134,22 @@ async fn names_are_not_taken_for_others() {
     assert!(load("public", "a+b").await.contains("space"));
     assert!(load("public%1Fpair", "snapshots").await.contains("NoSuchTableException"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_warehouse_is_not_read_under_a_name_that_it_has_lost() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    cluster.psql("CREATE DATABASE app").await;
+    cluster.checkpoint().await;
+    let (status, client) = (cluster.status().await, reqwest::Client::builder().no_proxy());
+    let (url, client) = (status.catalog_url.as_ref().unwrap(), client.build().unwrap());
+    let get = async |path: &str| {
+        let request = client.get(format!("{url}/v1/{path}")).bearer_auth(&status.catalog_token);
+        request.send().await.unwrap().text().await.unwrap()
+    };
+    let config: serde_json::Value = get("config?warehouse=app").await.parse().unwrap();
+    let schemas = format!("{}/namespaces", config["overrides"]["prefix"].as_str().unwrap());
+    assert!(get(&schemas).await.contains("public"));
+    cluster.psql("ALTER DATABASE app RENAME TO retired").await;
+    cluster.checkpoint().await;
+    assert!(get(&schemas).await.contains("renamed to retired"));
+}
