@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use node::bucket::retry;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
@@ -15,8 +16,6 @@ use tokio::task::JoinSet;
 
 use crate::extent::Extent;
 use crate::metrics::METRICS;
-
-pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// Bytes may be damaged on the way, so one wrong checksum does not condemn an object.
 pub const FETCH_ATTEMPTS: usize = 3;
@@ -71,7 +70,7 @@ impl Request {
 /// requests, and gives its key. A store that is slow or away never ends this wait.
 pub async fn unreadable_object(store: &dyn ObjectStore) -> String {
     loop {
-        tokio::time::sleep(RETRY_PAUSE).await;
+        retry::pause().await;
         let refused = REQUESTS.lock().iter().filter_map(Weak::upgrade).find(|it| it.refusals() > 0);
         let Some((mut seen, request)) = refused.map(|it| (it.refusals(), Arc::downgrade(&it)))
         else {
@@ -81,7 +80,7 @@ pub async fn unreadable_object(store: &dyn ObjectStore) -> String {
         while let Ok(_) | Err(object_store::Error::NotFound { .. }) =
             store.head(&crate::head::KEY.into()).await
         {
-            tokio::time::sleep(RETRY_PAUSE).await;
+            retry::pause().await;
             let Some(request) = request.upgrade() else { break };
             let before = std::mem::replace(&mut seen, request.refusals());
             (answers, refusals) = (answers + 1, refusals + usize::from(seen > before));
@@ -209,10 +208,8 @@ impl Uploads {
         }
         self.tasks.spawn(async move {
             let _under_way = (Request::begin(path.as_ref()), awaited);
-            while let Err(error) = store.put(&path, contents.clone().into()).await {
-                tracing::warn!("cannot upload {path} yet: {error}");
-                tokio::time::sleep(RETRY_PAUSE).await;
-            }
+            let put = || store.put(&path, contents.clone().into());
+            retry::persist(put, |error| tracing::warn!("cannot upload {path} yet: {error}")).await;
             let kind = path.extension().unwrap_or_default();
             METRICS.files_written.with_label_values(&[kind]).inc();
             METRICS.bytes_written.with_label_values(&[kind]).inc_by(contents.len() as u64);

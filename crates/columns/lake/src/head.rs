@@ -7,10 +7,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use base::{Epoch, Lsn, Origin};
 use bytes::Bytes;
+use node::bucket::retry;
 use object_store::{GetOptions, ObjectStore, PutMode, UpdateVersion};
 use serde::{Deserialize, Serialize};
 
-use crate::bucket::{RETRY_PAUSE, Request};
+use crate::bucket::Request;
 use crate::cut::Stamp;
 use crate::extent::Extent;
 use crate::sealed::{is_intact, seal_root, unseal_root};
@@ -197,7 +198,7 @@ impl StoredHead {
                 Err(_) => {}
             }
             tracing::warn!("cannot write {KEY} yet: {error}");
-            tokio::time::sleep(RETRY_PAUSE).await;
+            retry::pause().await;
         }
     }
 }

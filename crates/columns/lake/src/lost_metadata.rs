@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::StreamExt;
-use object_store::{Error, ObjectStoreExt};
+use node::bucket::retry;
+use object_store::ObjectStoreExt;
 use rows::TableId;
 use tokio::time::sleep;
 
-use crate::bucket::{FETCH_ATTEMPTS, RETRY_PAUSE, Request};
+use crate::bucket::{FETCH_ATTEMPTS, Request};
 use crate::cut::{Cut, Group, Table};
 use crate::head;
 use crate::iceberg::Snapshot;
@@ -132,22 +133,19 @@ impl Lake {
         let mut answered = 0;
         while answered < OTHER_ANSWERS {
             answered = self.store.head(&head::KEY.into()).await.map_or(0, |_| answered + 1);
-            sleep(RETRY_PAUSE).await;
+            retry::pause().await;
         }
     }
 
     /// Tries until the store gives an answer.
     async fn has_metadata(&self, key: &str) -> bool {
-        let (_under_way, mut wrong) = (Request::begin(key), 0);
-        while wrong < FETCH_ATTEMPTS {
-            match async { self.store.get(&key.into()).await?.bytes().await }.await {
-                Ok(contents) if is_intact(key, &contents) => return true,
-                Ok(_) => wrong += 1,
-                Err(Error::NotFound { .. }) => break,
-                Err(error) => {
-                    tracing::warn!("cannot read {key} yet: {error}");
-                    sleep(RETRY_PAUSE).await;
-                }
+        let (_under_way, path) = (Request::begin(key), key.into());
+        for _ in 0..FETCH_ATTEMPTS {
+            let read = || node::bucket::get(&*self.store, &path);
+            match retry::persist(read, |it| tracing::warn!("cannot read {key} yet: {it}")).await {
+                Some(contents) if is_intact(key, &contents) => return true,
+                Some(_) => {}
+                None => break,
             }
         }
         false

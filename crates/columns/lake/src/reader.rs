@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use rows::TableId;
 
-use crate::bucket::{Lost, RETRY_PAUSE, Request, Uploads};
+use crate::bucket::{Lost, Request, Uploads};
 use crate::cache::Cache;
 use crate::cut::{Cut, DataFile, Stamp};
 use crate::data_file::FileIndex;
@@ -229,7 +229,7 @@ impl Lake {
                 Err(Ok(lost)) => return Err(lost),
                 Err(Err(error)) => tracing::warn!("{error:#}"),
             }
-            tokio::time::sleep(RETRY_PAUSE).await;
+            node::bucket::retry::pause().await;
         }
     }
 

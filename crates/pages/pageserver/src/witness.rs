@@ -2,7 +2,6 @@
 //! back when the nodes are restored from a snapshot, so no election may adopt less.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::routing::get;
 use axum::{Json, Router};
@@ -10,13 +9,12 @@ use base::{Epoch, Lsn};
 use futures::future::join_all;
 use logclient::testimony::{self, Testimony};
 use node::ClusterConfig;
+use node::bucket::retry;
 use object_store::{Error, ObjectStore};
 
 use crate::archive::{self, Run};
 use crate::health::{Concern, Health};
 use crate::remote::Bucket;
-
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// Reads the bucket now, and whenever a candidate asks.
 pub fn start(cluster: ClusterConfig, shard: u32, bucket: Bucket, health: Arc<Health>) -> Router {
@@ -44,17 +42,10 @@ pub fn start(cluster: ClusterConfig, shard: u32, bucket: Bucket, health: Arc<Hea
 
 /// Puts the bucket's position in the status, as soon as the store answers.
 async fn look(cluster: ClusterConfig, bucket: Bucket, health: Arc<Health>) {
-    let runs = async {
-        loop {
-            match archive::list(bucket.store()).await {
-                Ok(runs) => return runs,
-                Err(error) => {
-                    health.report(Concern::Store, format!("the object store is failing: {error:#}"))
-                }
-            }
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
+    let failed = |error: &anyhow::Error| {
+        health.report(Concern::Store, format!("the object store is failing: {error:#}"))
     };
+    let runs = retry::persist(|| archive::list(bucket.store()), failed);
     // One that cannot be read is no witness, and is reported by whoever needs it.
     let manifests = join_all((0..cluster.shards).map(|shard| bucket.manifest(shard)));
     let (runs, manifests, cut) =
@@ -78,6 +69,6 @@ pub async fn newest_cut(store: &dyn ObjectStore, epoch: Epoch) -> Lsn {
             }
             found => return found.unwrap_or_default(),
         }
-        tokio::time::sleep(RETRY_PAUSE).await;
+        retry::pause().await;
     }
 }

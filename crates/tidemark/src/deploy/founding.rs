@@ -17,7 +17,6 @@ use safekeeper::Memory;
 
 use crate::restore::epoch::until_elected;
 
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Formats the safekeeper's directory if it is a founder that has never been one.
@@ -71,6 +70,6 @@ async fn await_genesis(store: &dyn ObjectStore) -> Genesis {
                 reported = Some(Instant::now());
             }
         }
-        tokio::time::sleep(RETRY_PAUSE).await;
+        node::bucket::retry::pause().await;
     }
 }
