@@ -1,6 +1,6 @@
 # L23: the bucket is exchanged under a request
 
-**Mended for the uploader's log and notes. Mended for deletions in the local store, and open for those in others.** It is what is left of [L21](bug-L21-a-change-that-was-under-way.md).
+**Mended for the uploader's log and notes. Mended for deletions in the local store. In others, [a restore takes them back](91-deleting-only-what-can-be-undeleted.md), which came after the rest of this entry.** It is what is left of [L21](bug-L21-a-change-that-was-under-way.md).
 
 **How it showed.** `storage/bucket_is_exchanged_under_a_request` renames the directory of a running store of 3 s, after the uploader has looked at the manifest. The other history got the run of log that followed.
 `storage/bucket_is_exchanged_under_a_deletion` does so with an older copy, which loses a run. Either can happen too if the uploader is paused between the look and the request.
