@@ -174,6 +174,9 @@ struct FaultOptions {
     /// The share of requests that fail, such as 5%. Half of them take effect first
     #[arg(long, value_name = "PERCENT", value_parser = options::parse_percent)]
     errors: Option<f64>,
+    /// How many bytes cross in a second, each way, such as 100MB
+    #[arg(long, value_name = "SIZE")]
+    bandwidth: Option<bytesize::ByteSize>,
     /// Answer nothing until cleared
     #[arg(long)]
     stall: bool,
@@ -284,11 +287,13 @@ async fn store_faults(dir: &ClusterDir, options: FaultOptions) -> Result<()> {
         "{0} is down; \"tidemark node start {0}\" starts it",
         member.name
     );
+    let bandwidth = options.bandwidth.map(|it| it.as_u64().try_into());
     let change = store::FaultChange {
         clear: options.clear,
         latency: options.latency.map(|latency| (latency.min, latency.max)),
         error_share: options.errors,
         stall: options.stall,
+        bytes_per_second: bandwidth.transpose().context("--bandwidth must be more than 0")?,
     };
     store::change_faults(&cluster.store, &change).await
 }

@@ -14,6 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
 use tokio_util::io::ReaderStream;
 
 use crate::bucket::{self, Bucket, Condition, Version};
+use crate::link::Link;
 use crate::listing::Query;
 use crate::uploads::Uploads;
 
@@ -25,6 +26,8 @@ pub struct Api {
     pub bucket_name: String,
     pub bucket: Arc<Bucket>,
     pub uploads: Uploads,
+    pub received: Link,
+    pub sent: Link,
     /// The bucket's, if it has an owner.
     pub directory: Option<Arc<Directory>>,
 }
@@ -89,6 +92,7 @@ impl Api {
         while let Some(chunk) =
             body.try_next().await.map_err(|error| s3_error!(IncompleteBody, "{error}"))?
         {
+            self.received.carry(chunk.len()).await;
             writer.write_all(&chunk).await.map_err(disk_error)?;
         }
         writer.flush().await.map_err(disk_error)?;
@@ -230,6 +234,14 @@ impl S3 for Api {
         file.seek(SeekFrom::Start(part.start)).map_err(disk_error)?;
         let body =
             ReaderStream::with_capacity(tokio::fs::File::from_std(file).take(length), CHUNK_BYTES);
+        let link = self.sent.clone();
+        let body = body.and_then(move |chunk| {
+            let link = link.clone();
+            async move {
+                link.carry(chunk.len()).await;
+                Ok(chunk)
+            }
+        });
         Ok(S3Response::new(dto::GetObjectOutput {
             body: Some(StreamingBlob::wrap(body)),
             content_length: Some(length.cast_signed()),

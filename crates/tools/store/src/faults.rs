@@ -1,5 +1,6 @@
 //! The ways in which the store can be made to misbehave, and the signed request that sets them.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -24,6 +25,7 @@ pub(crate) struct Faults {
     pub latency: (Duration, Duration),
     pub error_share: f64,
     pub stalled: bool,
+    pub bytes_per_second: Option<NonZeroU64>,
 }
 
 /// What becomes of one request.
@@ -60,6 +62,7 @@ impl Faults {
         }
         self.latency = change.latency.unwrap_or(self.latency);
         self.error_share = change.error_share.unwrap_or(self.error_share);
+        self.bytes_per_second = change.bytes_per_second.or(self.bytes_per_second);
         self.stalled |= change.stall;
     }
 }
@@ -76,6 +79,9 @@ pub struct FaultChange {
     pub error_share: Option<f64>,
     /// Answer nothing until cleared.
     pub stall: bool,
+    /// Of all uploads together, and as much again of all downloads.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bytes_per_second: Option<NonZeroU64>,
 }
 
 impl FaultChange {

@@ -3,6 +3,7 @@
 mod api;
 mod bucket;
 mod faults;
+mod link;
 mod listing;
 mod server;
 mod uploads;

@@ -24,6 +24,7 @@ use tokio::sync::watch;
 use crate::api::Api;
 use crate::bucket::Bucket;
 use crate::faults::{self, ControlRoute, Failure, Faults};
+use crate::link::Link;
 use crate::uploads::Uploads;
 
 static REQUESTS: LazyLock<IntCounterVec> = LazyLock::new(|| {
@@ -57,6 +58,8 @@ impl Server {
             bucket_name: config.bucket.clone(),
             bucket: Arc::new(bucket),
             uploads: Uploads::default(),
+            received: Link::new("in", faults.subscribe()),
+            sent: Link::new("out", faults.subscribe()),
             directory: Directory::of(config).map(Arc::new),
         });
         s3.set_auth(SimpleAuth::from_single(access_key, secret_key.reveal()));

@@ -343,3 +343,28 @@ async fn a_deletion_that_names_a_witness_needs_it() {
     assert!(!store.file("log/run").exists());
     assert!(store.file("witness").exists());
 }
+
+#[tokio::test]
+async fn requests_share_a_narrow_link_whose_bytes_are_counted() {
+    const BYTES: usize = 500_000;
+    let fixture = Fixture::start().await;
+    let narrow = FaultChange {
+        bytes_per_second: std::num::NonZeroU64::new(2_000_000),
+        ..Default::default()
+    };
+    store::change_faults(&fixture.config, &narrow).await.unwrap();
+    let (text, began) = ("x".repeat(BYTES), Instant::now());
+    for put in join_all(["a", "b"].map(|key| fixture.put(key, &text, PutMode::Create))).await {
+        put.unwrap();
+    }
+    for got in join_all(["a", "b"].map(|key| fixture.get(key))).await {
+        assert!(got.unwrap().0 == text);
+    }
+    assert!(began.elapsed() > Duration::from_millis(950));
+    let metrics = prometheus::TextEncoder.encode_to_string(&prometheus::gather()).unwrap();
+    for direction in ["in", "out"] {
+        let series = format!("tidemark_store_bytes_total{{direction=\"{direction}\"}} ");
+        let count = metrics.lines().find_map(|line| line.strip_prefix(&series)).unwrap();
+        assert!(count.parse::<usize>().unwrap() >= 2 * BYTES);
+    }
+}
