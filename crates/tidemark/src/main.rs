@@ -1,11 +1,13 @@
 //! The `tidemark` command: its arguments, and which module answers each.
 
+mod backup;
 mod bench;
 mod cluster_dir;
 mod create;
 mod deploy;
 mod import;
 mod maintenance;
+mod meter;
 mod nodes;
 mod operator;
 mod options;
@@ -103,7 +105,9 @@ enum Command {
         #[arg(long)]
         compact: bool,
     },
-    /// Go on from what the object store holds, when most safekeepers have lost their disks
+    /// Copy the cluster to a directory or a bucket, or bring an earlier copy up to date
+    Backup(backup::BackupOptions),
+    /// Go on from the object store when most safekeepers' disks are lost, or make a cluster from a backup
     Restore(restore::RestoreOptions),
     /// Run a read-only PostgreSQL at a position in the log, until interrupted
     RowsAt {
@@ -249,6 +253,7 @@ async fn run(arguments: Arguments) -> Result<()> {
         Command::Restart { unlogged } => maintenance::restart(&dir()?, unlogged).await,
         Command::Safekeepers(options) => safekeepers::run(&dir()?, options).await,
         Command::Checkpoint { compact } => positions::checkpoint(&dir()?, compact).await,
+        Command::Backup(options) => backup::backup(&dir()?, options).await,
         Command::Restore(options) => restore::restore(&dir()?, options).await,
         Command::RowsAt { lsn } => positions::rows_at(&dir()?, lsn).await,
         Command::Verify { at } => verify::verify(&dir()?, at, None).await,

@@ -423,6 +423,12 @@ impl From<BucketUrl> for StoreConfig {
     }
 }
 
+impl std::fmt::Display for BucketUrl {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "s3://{}/{}", self.bucket, self.prefix)
+    }
+}
+
 impl FromStr for BucketUrl {
     type Err = anyhow::Error;
 

@@ -24,7 +24,14 @@ pub async fn reset(dir: &ClusterDir, options: ClusterOptions) -> Result<()> {
         "the password in the configuration is empty, or has a character that a login may drop or \
          replace, such as a soft hyphen or a ligature; choose another there"
     );
-    tokio::time::timeout(TIME_MAX, set_password(&cluster))
+    set(&cluster).await?;
+    let superuser = &cluster.postgres.superuser;
+    output(format_args!("{superuser} has the password that \"tidemark status\" shows."))
+}
+
+/// Gives the superuser the password in the configuration.
+pub async fn set(cluster: &ClusterConfig) -> Result<()> {
+    tokio::time::timeout(TIME_MAX, set_password(cluster))
         .await
         .context("the primary has not confirmed the new password; see \"tidemark status\"")?
 }
@@ -54,6 +61,5 @@ async fn set_password(cluster: &ClusterConfig) -> Result<()> {
     let verifier = escape_literal(&kept.unwrap_or_else(|| scram_sha_256(password)));
     let reset =
         format!("{verb} ROLE {role} SUPERUSER LOGIN PASSWORD {verifier} VALID UNTIL 'infinity'");
-    client.batch_execute(&reset).await.context("cannot set the password")?;
-    output(format_args!("{} has the password that \"tidemark status\" shows.", postgres.superuser))
+    client.batch_execute(&reset).await.context("cannot set the password")
 }

@@ -18,21 +18,26 @@ const OUTAGE_MAX: Duration = Duration::from_secs(15);
 pub async fn checkpoint(dir: &ClusterDir, compact: bool) -> Result<()> {
     start_logging("error");
     let cluster = dir.load()?;
-    let position = status::committed_position(&cluster).await?;
-    progress(format_args!("Waiting for the object store to hold all up to {position}."));
-    let pages = PageClient::new(&cluster);
-    let checkpoint = async {
-        pages.checkpoint(position, compact).await?;
-        if compact { reclaim(&cluster, &pages).await } else { Ok(()) }
-    };
-    tokio::select! {
-        outcome = checkpoint => outcome?,
-        error = lasting_outage(&cluster) => return Err(error),
-    }
+    let position = until_stored(&cluster, compact).await?;
     for table in status::ask_all(&cluster).await.iter().flat_map(|status| &status.held_back) {
         progress(format_args!("Note: {table}."));
     }
     output(position)
+}
+
+/// Gives a position that includes every commit so far, once the bucket has it.
+pub async fn until_stored(cluster: &ClusterConfig, compact: bool) -> Result<Lsn> {
+    let position = status::committed_position(cluster).await?;
+    progress(format_args!("Waiting for the object store to hold all up to {position}."));
+    let pages = PageClient::new(cluster);
+    let checkpoint = async {
+        pages.checkpoint(position, compact).await?;
+        if compact { reclaim(cluster, &pages).await } else { Ok(()) }
+    };
+    tokio::select! {
+        outcome = checkpoint => outcome.map(|()| position),
+        error = lasting_outage(cluster) => Err(error),
+    }
 }
 
 async fn reclaim(cluster: &ClusterConfig, pages: &PageClient) -> Result<()> {

@@ -15,7 +15,7 @@ use node::{ClusterConfig, Member, Role, State, Status, Tls};
 use quorum::Roster;
 use tokio::time::{sleep, timeout};
 
-use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir, remove_dir};
+use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir, remove_dir, remove_file};
 use crate::maintenance::Unlogged;
 use crate::nodes::{self, POLL_EVERY, Started};
 use crate::options::UpOptions;
@@ -99,7 +99,12 @@ async fn bring_up(
     nodes::start_missing(dir, &cluster, cluster.members.iter(), started).await?;
     drop(lock);
 
-    await_endpoints(&cluster, started).await
+    let url = await_endpoints(&cluster, started).await?;
+    if dir.new_password_file().exists() {
+        crate::password::set(&cluster).await?;
+        remove_file(&dir.new_password_file())?;
+    }
+    Ok(url)
 }
 
 /// Returns the URL for applications.

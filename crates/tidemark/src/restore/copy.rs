@@ -1,12 +1,11 @@
-//! `tidemark restore --to`: a new cluster with the database as it was. The old one is left as it is.
+//! `tidemark restore --to` and `--from`: a new cluster with the database as it was. The old one is left as it is.
 
-use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use base::{Lsn, Owner};
-use clap::{Args, value_parser};
-use node::ClusterConfig;
+use clap::{ArgGroup, Args, value_parser};
+use node::{ClusterConfig, Secret};
 use pageclient::Holder;
 use pageserver::restore::{Survey, Target};
 use pgformat::state::Timestamp;
@@ -14,25 +13,58 @@ use types::time::Zone;
 use types::{PgType, Value};
 
 use super::{Manner, begin_epoch, checks, start_store};
-use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir, remove_dir};
+use crate::backup::{self, Place};
+use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir, remove_dir, write_private};
+use crate::meter::Meter;
 use crate::nodes::{self, Started};
 use crate::options::{BucketUrl, UpOptions};
 use crate::{create, progress};
 
 #[derive(Args)]
+#[command(group = ArgGroup::new("new").multiple(true))]
 pub struct CopyOptions {
+    /// Make a new cluster from a backup, in a directory or at s3://BUCKET/PREFIX
+    #[arg(long, value_name = "BACKUP", group = "new")]
+    from: Option<Place>,
     /// Make a new cluster, with the database as it was at a position or a time (UTC unless it says)
-    #[arg(long, value_name = "LSN|TIME", value_parser = parse_target, requires = "into")]
-    pub to: Option<Target>,
-    /// The new cluster's directory
-    #[arg(long, value_name = "DIR", requires = "to")]
+    #[arg(long, value_name = "LSN|TIME", value_parser = parse_target, group = "new")]
+    to: Option<Target>,
+    /// The new cluster's directory [default for a backup: --dir]
+    #[arg(long, value_name = "DIR", requires = "new")]
     into: Option<PathBuf>,
     /// The new cluster uses the ports BASE to BASE+99 [default: 7500]
-    #[arg(long, value_name = "BASE", value_parser = value_parser!(u16).range(1..=65436), requires = "to")]
+    #[arg(long, value_name = "BASE", value_parser = value_parser!(u16).range(1..=65436), requires = "new")]
     port: Option<u16>,
     /// The new cluster's bucket [default: a local store]
-    #[arg(long, value_name = "s3://BUCKET/PREFIX", requires = "to")]
+    #[arg(long, value_name = "s3://BUCKET/PREFIX", requires = "new")]
     store: Option<BucketUrl>,
+}
+
+impl CopyOptions {
+    pub fn is_asked_for(&self) -> bool {
+        self.from.is_some() || self.to.is_some()
+    }
+}
+
+enum Source {
+    /// It may be running, and deleting what has expired.
+    Cluster(ClusterConfig),
+    Backup(Survey),
+}
+
+impl Source {
+    async fn survey(&self) -> Result<Survey> {
+        match self {
+            Source::Cluster(cluster) => Survey::take_with_deleted(cluster).await,
+            Source::Backup(survey) => Ok(survey.clone()),
+        }
+    }
+
+    fn cluster(&self) -> &ClusterConfig {
+        match self {
+            Source::Cluster(cluster) | Source::Backup(Survey { cluster, .. }) => cluster,
+        }
+    }
 }
 
 /// Beside a cluster that has the default ports.
@@ -46,26 +78,38 @@ fn parse_target(text: &str) -> Result<Target> {
     }
 }
 
-/// The source is the cluster in `dir`, unless one is given.
+/// The old cluster is the one in `dir`, unless one is given. A backup does without it.
 pub(super) async fn run(
     dir: &ClusterDir,
-    source: Option<ClusterConfig>,
-    target: Target,
+    old: Option<ClusterConfig>,
     options: CopyOptions,
     manner: Manner,
 ) -> Result<Lsn> {
-    let into = ClusterDir::at(options.into.as_ref().context("--to needs --into")?)?;
+    let default = options.from.as_ref().map(|_| dir.root());
+    let into = ClusterDir::at(options.into.as_deref().or(default).context("--to needs --into")?)?;
     let (mut old_store, mut new_store) = (Vec::new(), Vec::new());
     let copy = async {
-        let source = match source {
-            Some(source) => source,
-            None => {
-                let (source, _lock) = (dir.load()?, dir.lock().await?);
-                start_store(dir, &source, &mut old_store).await?;
-                source
+        let source = match (&options.from, old) {
+            (Some(place), old) => {
+                let mut survey = backup::survey(place).await?;
+                let old = old.or_else(|| dir.load().ok()).filter(|it| it.id == survey.cluster.id);
+                if let Some(old) = old {
+                    survey.cluster.postgres.password = old.postgres.password;
+                }
+                Source::Backup(survey)
+            }
+            (None, Some(old)) => Source::Cluster(old),
+            (None, None) => {
+                let (old, _lock) = (dir.load()?, dir.lock().await?);
+                start_store(dir, &old, &mut old_store).await?;
+                Source::Cluster(old)
             }
         };
-        let position = Survey::take_with_deleted(&source).await?.position_of(target).await?;
+        let survey = source.survey().await?;
+        let position = match options.to {
+            Some(target) => survey.position_of(target).await?,
+            None => survey.reach,
+        };
         make_cluster(&into, &source, position, options, manner, &mut new_store).await?;
         Ok(position)
     };
@@ -77,7 +121,7 @@ pub(super) async fn run(
 
 async fn make_cluster(
     dir: &ClusterDir,
-    source: &ClusterConfig,
+    source: &Source,
     position: Lsn,
     options: CopyOptions,
     manner: Manner,
@@ -85,13 +129,17 @@ async fn make_cluster(
 ) -> Result<()> {
     let name = dir.root().display();
     let check_vacancy = || {
-        ensure!(dir.load_if_created()?.is_none(), "there is a cluster in {name} already");
+        ensure!(
+            dir.load_if_created()?.is_none(),
+            "there is a cluster in {name} already; give --into another directory"
+        );
         create::check_vacancy(dir)
     };
     if manner.dry_run {
         check_vacancy()?;
         if let Some(url) = options.store {
-            let owner = create::saved_mark(dir)?.map(|mark| Owner { cluster: source.id, mark });
+            let owner =
+                create::saved_mark(dir)?.map(|mark| Owner { cluster: source.cluster().id, mark });
             node::deed::check_claim(&url.into(), owner).await?;
         }
         return copy(source, position, None, manner).await;
@@ -101,7 +149,13 @@ async fn make_cluster(
     check_vacancy()?;
     create::begin(dir).await?;
     let port = options.port.or(Some(PORT_BASE));
-    let mut cluster = UpOptions::cluster_like(source, dir, port, options.store)?;
+    let mut cluster = UpOptions::cluster_like(source.cluster(), dir, port, options.store)?;
+    // A backup has none.
+    if cluster.postgres.password.reveal().is_empty() {
+        cluster.postgres.password = Secret::generate();
+        write_private(&dir.new_password_file(), b"")?;
+        progress("The superuser gets a new password, which \"tidemark status\" shows.");
+    }
     start_store(dir, &cluster, started).await?;
     copy(source, position, Some(&cluster), manner).await?;
 
@@ -115,24 +169,20 @@ async fn make_cluster(
 }
 
 async fn copy(
-    source: &ClusterConfig,
+    source: &Source,
     position: Lsn,
     to: Option<&ClusterConfig>,
     manner: Manner,
 ) -> Result<()> {
-    // The source may be running, and deleting what has expired.
-    let holder = Holder::start(source);
+    let holder = Holder::start(source.cluster());
     let _hold = holder.lasting(position);
     holder.confirm().await;
     let verb = if to.is_some() { "Copying" } else { "Reading" };
     progress(format_args!("{verb} the database at {position}."));
-    let report = |copied, all| {
-        if std::io::stderr().is_terminal() {
-            progress(format_args!("{copied} of {all} objects\x1b[F"));
-        }
-    };
+    let mut meter = Meter::start();
+    let report = |copied, all| meter.show(copied, all);
     let lost = |lost| checks::decide(lost, manner.accept_losses);
-    Survey::take_with_deleted(source).await?.copy(position, to, lost, report).await?;
+    source.survey().await?.copy(position, to, lost, report).await?;
     holder.release().await;
     Ok(())
 }

@@ -51,6 +51,8 @@ struct Manner {
     #[arg(long)]
     dry_run: bool,
     /// Go on although objects are lost. The pages that need them cannot be read
+    // It gains a database where there would be none, and is off so that nobody takes that for whole. It is
+    // for an object that is gone for good, or is on a pageserver elsewhere. See journal/bug-W56.
     #[arg(long)]
     accept_losses: bool,
 }
@@ -58,12 +60,10 @@ struct Manner {
 pub async fn restore(dir: &ClusterDir, options: RestoreOptions) -> Result<()> {
     start_logging("error");
     let elsewhere = options.config.map(|file| NodeConfig::load(&file)).transpose()?;
-    let position = match (elsewhere.map(|node| node.cluster), options.copy.to) {
-        (source, Some(target)) => {
-            copy::run(dir, source, target, options.copy, options.manner).await?
-        }
-        (Some(cluster), None) => restore_elsewhere(&cluster, options.manner).await?,
-        (None, None) => {
+    let position = match (elsewhere.map(|node| node.cluster), options.copy.is_asked_for()) {
+        (source, true) => copy::run(dir, source, options.copy, options.manner).await?,
+        (Some(cluster), false) => restore_elsewhere(&cluster, options.manner).await?,
+        (None, false) => {
             let mut started = Vec::new();
             let outcome = restore_here(dir, options.manner, &mut started).await;
             nodes::abandon(dir, &mut started).await?;
@@ -197,7 +197,7 @@ fn has_pages(dir: &ClusterDir, cluster: &ClusterConfig) -> bool {
     cluster.with_role(Role::Pageserver).any(is_used)
 }
 
-async fn start_store(
+pub async fn start_store(
     dir: &ClusterDir,
     cluster: &ClusterConfig,
     started: &mut Vec<Started>,

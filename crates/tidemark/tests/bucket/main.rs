@@ -1,5 +1,6 @@
 //! The bucket alone holds the database, and no more of it than retention needs.
 
+mod backups;
 mod cache;
 mod deletion;
 mod dry_runs;

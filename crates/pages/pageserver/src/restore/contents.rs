@@ -9,6 +9,7 @@ use lake::Extent;
 use object_store::ObjectStore;
 use object_store::path::Path;
 
+use crate::archive::Run;
 use crate::layer::Layer;
 use crate::manifest::Manifest;
 use crate::remote::Bucket;
@@ -21,6 +22,7 @@ pub enum Content {
     Layer(Arc<Layer>),
     /// Parts of a file of the lake.
     Extents(Vec<Extent>),
+    Run(Run),
     /// Its reader checks it.
     Sealed,
 }
@@ -59,6 +61,7 @@ impl Content {
         match self {
             Content::Layer(layer) => repair::is_object_of(layer, object),
             Content::Extents(extents) => extents.iter().all(has),
+            Content::Run(run) => run.is_intact(object),
             Content::Sealed => true,
         }
     }

@@ -210,7 +210,7 @@ impl Survey {
         position: Lsn,
         cluster: Option<&ClusterConfig>,
         lost: impl Fn(Lost) -> Result<()>,
-        report: impl Fn(usize, usize),
+        mut report: impl FnMut(usize, usize),
     ) -> Result<()> {
         let genesis = (self.genesis.end > Lsn::ZERO).then(|| Path::from(node::bucket::GENESIS));
         let mut objects = Contents::from_iter(genesis.map(|path| (path, Content::Sealed)));

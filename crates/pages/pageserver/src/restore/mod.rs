@@ -8,6 +8,7 @@
 mod checks;
 mod contents;
 mod copy;
+mod image;
 mod record;
 mod undelete;
 mod view;
@@ -33,13 +34,14 @@ use crate::remote::{Bucket, Deposed, Root, Stored, manifest_path};
 use crate::sealed::seal_manifest;
 use crate::{archive, witness};
 pub use checks::Missing;
-pub use contents::Lost;
+pub use contents::{Content, Lost};
 pub use copy::Target;
-pub use record::{Restore, Restores, take_founders_ticket};
+pub use image::Image;
+pub use record::{Restore, Restores, get as get_versioned, put as put_if, take_founders_ticket};
 pub(crate) use record::{expiries, note_expiry};
 
 /// An object is held in memory on its way.
-const TRANSFERS_MAX: usize = 16;
+pub const TRANSFERS_MAX: usize = 16;
 
 /// What was in the bucket a moment ago. Taking it changes nothing.
 #[derive(Clone)]

@@ -51,6 +51,11 @@ impl Restores {
         Ok(Restores { all, version: Some(version) })
     }
 
+    /// As it is stored, if there has been a restore.
+    pub(super) fn object(&self) -> Option<(Path, Bytes)> {
+        self.last().map(|_| (KEY.into(), seal(&self.all).into()))
+    }
+
     pub fn last(&self) -> Option<&Restore> {
         self.all.last()
     }

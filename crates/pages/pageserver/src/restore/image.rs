@@ -1,0 +1,104 @@
+//! What a backup holds: as much of a bucket as a restore needs, under the same names.
+//!
+//! It has no cuts, since Iceberg's metadata names its bucket. A restored cluster's first writes them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::Result;
+use base::{Epoch, Lsn};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use node::ClusterConfig;
+use node::bucket::{GENESIS, SAFEKEEPERS};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt};
+
+use super::Survey;
+use super::contents::{self, Content, Contents};
+use super::view::{Objects, View};
+use crate::archive;
+use crate::manifest::Manifest;
+use crate::remote::Stored;
+
+pub struct Image {
+    /// The manifests and the other small objects that a cluster replaces, as of one moment.
+    pub records: BTreeMap<Path, Bytes>,
+    /// Those that never change, which are to be read from the surveyed bucket.
+    pub contents: Contents,
+}
+
+impl Survey {
+    /// With every position that is retained.
+    pub async fn image(&self) -> Result<Image> {
+        let (mut contents, scratch) = (Contents::new(), Arc::new(InMemory::new()));
+        for (bucket, stored) in &self.shards {
+            contents.extend(contents::of_layers(bucket, &stored.manifest));
+            let manifest = Manifest::clone(&stored.manifest);
+            bucket.in_store(scratch.clone()).publish(&Stored::default(), manifest).await?;
+        }
+        let runs = archive::unbroken_runs(self.runs.clone(), self.shards[0].1.manifest.position);
+        let runs = runs.into_iter().filter(|run| run.range.end > self.oldest());
+        contents.extend(runs.map(|run| (run.path.clone(), Content::Run(run))));
+        contents.extend((self.genesis.end > Lsn::ZERO).then(|| (GENESIS.into(), Content::Sealed)));
+
+        let mut records = BTreeMap::from_iter(self.restores.object());
+        for path in scratch.list(None).map_ok(|it| it.location).try_collect::<Vec<_>>().await? {
+            records.insert(path.clone(), scratch.get(&path).await?.bytes().await?);
+        }
+        let [deed, seats] = [node::deed::KEY, SAFEKEEPERS].map(Path::from);
+        let get = |path| node::bucket::get(&*self.store, path);
+        let found = tokio::try_join!(get(&deed), get(&seats))?;
+        records.extend(Some(deed).zip(found.0).into_iter().chain(Some(seats).zip(found.1)));
+        Ok(Image { records, contents })
+    }
+
+    /// Of an image in `store`, whose other objects are left out of account. `sizes` are its contents'.
+    pub async fn of_image(
+        cluster: &ClusterConfig,
+        store: Arc<dyn ObjectStore>,
+        records: BTreeMap<Path, Bytes>,
+        mut sizes: BTreeMap<Path, u64>,
+    ) -> Result<Survey> {
+        let memory = InMemory::new();
+        for (path, bytes) in &records {
+            memory.put(path, bytes.clone().into()).await?;
+            sizes.remove(path);
+        }
+        Survey::of(cluster, Arc::new(View(Arc::new(Frozen { store, memory, sizes })))).await
+    }
+
+    pub fn store(&self) -> &dyn ObjectStore {
+        &*self.store
+    }
+
+    /// Whether the bucket has gone on from that position of that epoch.
+    pub fn follows(&self, epoch: Epoch, position: Lsn) -> bool {
+        epoch <= self.cluster.epoch && position <= self.restores.end_of(epoch).min(self.reach)
+    }
+}
+
+struct Frozen {
+    store: Arc<dyn ObjectStore>,
+    memory: InMemory,
+    sizes: BTreeMap<Path, u64>,
+}
+
+#[async_trait::async_trait]
+impl Objects for Frozen {
+    async fn get(&self, path: &Path, options: GetOptions) -> object_store::Result<GetResult> {
+        match self.sizes.contains_key(path) {
+            true => self.store.get_opts(path, options).await,
+            false => self.memory.get_opts(path, options).await,
+        }
+    }
+
+    async fn list(&self, directory: &Path) -> object_store::Result<Vec<(Path, u64)>> {
+        let records = self.memory.list(Some(directory)).map_ok(|it| (it.location, it.size));
+        let mut all: Vec<_> = records.try_collect().await?;
+        let contents = self.sizes.iter().filter(|(path, _)| path.prefix_matches(directory));
+        all.extend(contents.map(|(path, size)| (path.clone(), *size)));
+        Ok(all)
+    }
+}

@@ -1,0 +1,200 @@
+//! `tidemark backup`: a copy of what a restore needs, which the next backup brings up to date.
+//!
+//! Objects never change, so only new ones are copied. The [`index`] is replaced once they are all
+//! there and a restore from them has been rehearsed, and only then do the old ones go. So a backup that
+//! is interrupted leaves the last one whole.
+
+mod index;
+mod place;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use base::Lsn;
+use bytesize::ByteSize;
+use clap::Args;
+use futures::{StreamExt, TryStreamExt, stream};
+use node::{ClusterConfig, Role, State};
+use object_store::PutMode;
+use object_store::path::Path;
+use pageclient::Holder;
+use pageserver::restore::{Content, Image, Lost, Restores, Survey, TRANSFERS_MAX};
+
+use crate::cluster_dir::ClusterDir;
+use crate::meter::Meter;
+use crate::{nodes, output, positions, progress, restore, start_logging, status};
+use index::Index;
+use place::Destination;
+pub use place::Place;
+
+#[derive(Args)]
+pub struct BackupOptions {
+    /// An empty directory or s3://BUCKET/PREFIX, or one with an earlier backup of this cluster
+    destination: Place,
+    /// Back up a cluster on other machines, given any of its nodes' configuration
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+pub async fn backup(dir: &ClusterDir, options: BackupOptions) -> Result<()> {
+    start_logging("error");
+    let (cluster, place) = (dir.load_unless(options.config.as_deref())?, options.destination);
+    if let Place::Directory(path) = &place {
+        let path = ClusterDir::at(path)?;
+        let mut own = dir.homes().into_iter().chain([dir.bucket()]);
+        ensure!(!own.any(|it| path.root().starts_with(it)), "{place} is the cluster's own");
+    }
+    let destination = Destination::open(&place)?;
+    let earlier =
+        claim(&destination, &cluster).await.with_context(|| format!("cannot use {place}"))?;
+
+    let mut started = Vec::new();
+    let run = async {
+        let mut nodes = cluster.members.iter().zip(status::ask_all(&cluster).await);
+        let mut committed = Lsn::ZERO;
+        if nodes.any(|(member, it)| member.role != Role::Store && it.state != State::Down) {
+            committed = positions::until_stored(&cluster, false).await?;
+        } else {
+            progress("The cluster is not running, so the backup ends where its bucket does.");
+            if options.config.is_none() && !dir.is_deployed() {
+                let _lock = dir.lock().await?;
+                restore::start_store(dir, &cluster, &mut started).await?;
+            }
+        }
+        update(&cluster, committed, &destination, earlier).await
+    };
+    let position = run.await;
+    nodes::abandon(dir, &mut started).await?;
+    output(position?)
+}
+
+/// For `restore --from`.
+pub async fn survey(place: &Place) -> Result<Survey> {
+    let store = place.open()?;
+    let index = Index::read(&*store).await.with_context(|| format!("cannot use {place}"))?;
+    let (index, _) = index.with_context(|| format!("there is no backup in {place}"))?;
+    ensure!(index.position.is_some(), "the first backup to {place} has not been completed");
+    index.survey(store).await
+}
+
+/// What a destination held before this backup.
+struct Earlier {
+    index: Index,
+    condition: PutMode,
+    /// Listed before the cluster's bucket is surveyed, so what that does not name is of no later use.
+    objects: HashMap<Path, u64>,
+}
+
+/// A backup deletes what it no longer needs, so it goes nowhere that holds anything else.
+async fn claim(destination: &Destination, cluster: &ClusterConfig) -> Result<Earlier> {
+    let store = &*destination.store;
+    let found = match Index::read(store).await? {
+        Some(found) => found,
+        None => {
+            let is_empty = store.list(None).try_next().await?.is_none();
+            ensure!(is_empty, "it holds something other than a backup; give one that is empty");
+            let empty = Index::empty(cluster).encode();
+            destination.replace(&index::KEY.into(), empty, PutMode::Create).await?;
+            Index::read(store).await?.context("it does not keep what is written")?
+        }
+    };
+    let (index, condition) = found;
+    ensure!(index.cluster.owner() == cluster.owner(), "it holds a backup of another cluster");
+    let (restores, objects) = tokio::try_join!(Restores::read(store), destination.objects())?;
+    ensure!(restores.epoch() <= index.cluster.epoch, "it has become a cluster's bucket");
+    Ok(Earlier { index, condition, objects })
+}
+
+async fn update(
+    cluster: &ClusterConfig,
+    committed: Lsn,
+    to: &Destination,
+    earlier: Earlier,
+) -> Result<Lsn> {
+    let holder = Holder::start(cluster);
+    let (mut sizes, mut lost_before) = (earlier.index.sizes.clone(), HashSet::new());
+    sizes.retain(|key, size| earlier.objects.get(&Path::from(&**key)) == Some(size));
+    let (survey, image) = loop {
+        let _hold = holder.lasting(holder.confirm().await);
+        holder.confirm().await;
+        let survey = Survey::take(cluster).await?;
+        ensure!(survey.reach >= committed, "the bucket lacks the log from {}", survey.reach);
+        if let Some(position) = earlier.index.position {
+            ensure!(
+                survey.follows(earlier.index.cluster.epoch, position),
+                "the backup that is there reaches {position}, with commits that the cluster's \
+                 bucket lacks; keep it, and give another destination"
+            );
+        }
+        let image = survey.image().await?;
+        match copy(&survey, &image, to, &earlier, &mut sizes).await.map_err(|it| it.downcast()) {
+            Ok(()) => break (survey, image),
+            // It may have expired before the hold took effect. Then the next manifest does without it.
+            Err(Ok(Lost(path))) if lost_before.insert(path.clone()) => {}
+            Err(Ok(lost @ Lost(_))) => {
+                bail!(
+                    "{lost} in the cluster's bucket; \"tidemark checkpoint --compact\" may mend it"
+                )
+            }
+            Err(Err(error)) => return Err(error),
+        }
+    };
+    holder.release().await;
+
+    let mut index = Index::empty(&survey.cluster);
+    sizes.retain(|key, _| image.contents.contains_key(&Path::from(&**key)));
+    (index.position, index.sizes) = (Some(survey.reach), sizes);
+    index
+        .records
+        .extend(image.records.iter().map(|(path, it)| (path.to_string(), hex::encode(it))));
+    let rehearse = async { index.survey(to.store.clone()).await?.rehearse(survey.reach).await };
+    rehearse.await.context("the backup could not be restored")?;
+    to.replace(&index::KEY.into(), index.encode(), earlier.condition).await?;
+
+    // With these, the backup can also take the bucket's place.
+    let write = |(path, bytes): (_, &bytes::Bytes)| to.put(path, bytes.clone());
+    stream::iter(&image.records).map(Ok).try_for_each_concurrent(TRANSFERS_MAX, write).await?;
+    let is_old = |path: &Path| {
+        node::bucket::DIRECTORIES.iter().any(|it| path.prefix_matches(&Path::from(*it)))
+            && !image.contents.contains_key(path)
+            && !image.records.contains_key(path)
+    };
+    let old = Vec::from_iter(earlier.objects.into_keys().filter(is_old).map(Ok));
+    let deleted = to.store.delete_stream(stream::iter(old).boxed()).try_collect::<Vec<_>>().await;
+    deleted.context("the backup is complete, but what it has replaced cannot be deleted")?;
+    let bytes = ByteSize(index.sizes.values().sum());
+    progress(format_args!("The backup holds the database up to {}, in {bytes}.", survey.reach));
+    Ok(survey.reach)
+}
+
+/// Copies the objects that `sizes` lacks, and enters each there.
+async fn copy(
+    survey: &Survey,
+    image: &Image,
+    to: &Destination,
+    earlier: &Earlier,
+    sizes: &mut BTreeMap<String, u64>,
+) -> Result<()> {
+    let new = Vec::from_iter(image.contents.iter().filter(|it| !sizes.contains_key(it.0.as_ref())));
+    let kept = image.contents.len() - new.len();
+    progress(format_args!("Copying {} objects. The backup has {kept} already.", new.len()));
+    let copy = async |(path, content): (&Path, &Content)| {
+        // A backup that was interrupted may have brought it.
+        if earlier.objects.contains_key(path)
+            && !matches!(content, Content::Sealed)
+            && let Ok(bytes) = content.read(&*to.store, path).await
+        {
+            return Ok((path.to_string(), bytes.len() as u64));
+        }
+        let bytes = content.read(survey.store(), path).await?;
+        to.put(path, bytes.clone()).await.map(|()| (path.to_string(), bytes.len() as u64))
+    };
+    let (mut meter, count) = (Meter::start(), new.len());
+    let mut copies = stream::iter(new).map(copy).buffer_unordered(TRANSFERS_MAX).enumerate();
+    while let Some((done, copied)) = copies.next().await {
+        sizes.extend([copied?]);
+        meter.show(done + 1, count);
+    }
+    Ok(())
+}

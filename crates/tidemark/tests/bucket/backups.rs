@@ -1,0 +1,159 @@
+//! `tidemark backup`, and the ways back from one.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use testkit::{Cluster, wait_until};
+
+use crate::seaweed::Seaweed;
+use crate::support::*;
+
+const COUNT: &str = "SELECT count(*) FROM t";
+
+/// With nothing but the backup: the directory of the cluster that it came from is not named.
+async fn restore(from: &str, into: &Cluster, options: &[&str]) -> String {
+    let port = into.port().to_string();
+    let position =
+        into.tidemark(&[&["restore", "--from", from, "--port", &port], options].concat()).await;
+    into.up(&[]).await;
+    position
+}
+
+#[tokio::test]
+async fn a_backup_under_writes_and_deletions_holds_one_moment_and_every_earlier_commit() {
+    let options =
+        ["--shards=2", "--replicas=1", "--retention=1s", "--cut-interval=1s", "--lake-grace=1s"];
+    let cluster = Cluster::start_with(&options).await;
+    let backup = cluster.dir().join("backup");
+    let to = backup.to_str().unwrap();
+    cluster
+        .psql("CREATE TABLE t AS SELECT n, 0 AS v FROM generate_series(1, 20000) n; CREATE TABLE u ()")
+        .await;
+    let client = testkit::connect(&cluster.url()).await;
+    let write = async {
+        loop {
+            let step = "UPDATE t SET v = v + 1 WHERE n % 100 = 0; INSERT INTO u DEFAULT VALUES";
+            client.batch_execute(step).await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    let back_up = async {
+        cluster.tidemark(&["backup", to]).await;
+        let first = Vec::from_iter(files(&backup.join("log")).into_keys());
+        wait_until("the first backup's log has expired", async || {
+            cluster.compact().await;
+            first
+                .iter()
+                .all(|it| !bucket(&cluster).join(it.strip_prefix(&backup).unwrap()).exists())
+        })
+        .await;
+        let steps = cluster.psql("SELECT count(*) FROM u").await;
+        cluster.tidemark(&["backup", to]).await;
+        assert!(first.iter().all(|run| !run.exists()));
+        steps
+    };
+    let steps = tokio::select! { steps = back_up => steps, never = write => never };
+    let config = cluster.config();
+    let index = fs::read_to_string(backup.join("backup.json")).unwrap();
+    for secret in [&config.secret, &config.postgres.password, &config.store.secret_key.unwrap()] {
+        assert!(!index.contains(secret.reveal()));
+    }
+    assert!(!index.contains("PRIVATE KEY"));
+    cluster.tidemark(&["down", "--now"]).await;
+
+    let copy = cluster.prepare_another();
+    restore(to, &copy, &[]).await;
+    let is_whole = format!(
+        "SELECT count(*), sum(v) = 200 * (SELECT count(*) FROM u), max(v) >= {steps} FROM t"
+    );
+    assert_eq!([copy.psql(&is_whole).await, copy.olap(&is_whole).await], ["20000|t|t"; 2]);
+    copy.verify().await;
+}
+
+#[tokio::test]
+async fn a_backup_copies_only_what_is_new_and_can_take_the_buckets_place() {
+    let cluster = Cluster::start_with(&["--replicas=1"]).await;
+    let backup = cluster.dir().join("backup");
+    let to = backup.to_str().unwrap();
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    let first = cluster.tidemark(&["backup", to]).await;
+    let log = Vec::from_iter(files(&backup.join("log")).into_keys());
+    let inodes = || Vec::from_iter(log.iter().map(|run| run.metadata().unwrap().ino()));
+    let before = inodes();
+
+    // The next is of a later epoch, and of a cluster that is not running.
+    cluster.down().await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    cluster.up(&[]).await;
+    cluster.psql("INSERT INTO t VALUES (1)").await;
+    cluster.down().await;
+    let second = cluster.tidemark(&["backup", to]).await;
+    assert_eq!(inodes(), before);
+
+    let past = cluster.prepare_another();
+    assert_eq!(restore(to, &past, &["--to", &first]).await, first);
+    assert_eq!(past.psql(COUNT).await, "1");
+    assert_fails(past.try_tidemark(&["backup", to]).await, "another cluster");
+    drop(past);
+
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    copy_dir(&backup, &bucket(&cluster)).await;
+    assert_eq!(cluster.tidemark(&["restore"]).await, second);
+    cluster.up(&[]).await;
+    assert_eq!([cluster.psql(COUNT).await, cluster.olap(COUNT).await], ["2"; 2]);
+}
+
+#[tokio::test]
+async fn a_backup_destroys_nothing_and_copies_no_damage() {
+    let cluster = Cluster::start_with(&["--replicas=1", "--query-nodes=0"]).await;
+    let [backup, older, other] = ["1", "2", "3"].map(|it| cluster.dir().join(it));
+    let back_up = async |to: &Path| cluster.try_tidemark(&["backup", to.to_str().unwrap()]).await;
+    cluster.checkpoint().await;
+    cluster.down().await;
+    copy_dir(&bucket(&cluster), &older).await;
+    assert_fails(back_up(&older).await, "something other than a backup");
+    assert_fails(back_up(&bucket(&cluster).join("pages/x")).await, "the cluster's own");
+
+    cluster.up(&[]).await;
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    back_up(&backup).await.unwrap();
+    cluster.down().await;
+    let before = files(&backup);
+    copy_dir(&older, &bucket(&cluster)).await;
+    assert_fails(back_up(&backup).await, "commits that the cluster's bucket lacks");
+    assert_eq!(files(&backup), before);
+
+    let mut layers = files(&bucket(&cluster).join("pages")).into_keys();
+    let layer = layers.find(|it| it.to_string_lossy().contains("/images-")).unwrap();
+    fs::write(&layer, "damaged").unwrap();
+    assert_fails(back_up(&other).await, layer.file_name().unwrap().to_str().unwrap());
+    let restore = ["restore", "--dry-run", "--from", other.to_str().unwrap()];
+    assert_fails(cluster.prepare_another().try_tidemark(&restore).await, "not been completed");
+}
+
+#[tokio::test]
+async fn a_backup_in_a_bucket_outlasts_one_that_fails() {
+    let (store, cluster) = Seaweed::with_cluster(&["--query-nodes=0"]).await;
+    let to = "s3://lake/backup";
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    let first = cluster.tidemark(&["backup", to]).await;
+    cluster.psql("INSERT INTO t VALUES (1)").await;
+    store.meddle(|it| {
+        let is_index = it.method == "PUT" && it.uri.path().ends_with("/backup.json");
+        is_index.then(|| StatusCode::FORBIDDEN.into_response())
+    });
+    assert_fails(cluster.try_tidemark(&["backup", to]).await, "backup.json");
+
+    let mut copy = cluster.prepare_another();
+    store.introduce(&mut copy);
+    assert_eq!(copy.tidemark(&["restore", "--dry-run", "--from", to]).await, first);
+    store.meddle(|_| None);
+    let second = cluster.tidemark(&["backup", to]).await;
+    assert_fails(cluster.try_tidemark(&["backup", "s3://lake/main"]).await, "other than a backup");
+    cluster.tidemark(&["down", "--now"]).await;
+    assert_eq!(restore(to, &copy, &["--store", "s3://lake/copy"]).await, second);
+    assert_eq!(copy.psql(COUNT).await, "2");
+}
