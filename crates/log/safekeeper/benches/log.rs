@@ -14,6 +14,7 @@ use base::Lsn;
 use group::{Group, Writer};
 use logclient::{LogReader, campaign};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use node::admin::Method;
 use node::clock::BootTime;
 use pgformat::wal::segment_start;
 use tokio::sync::mpsc;
@@ -35,6 +36,7 @@ async fn main() {
         let group = Group::start_with(3, |config| config.cluster.ack_delay = delay).await;
         let (commits, reads) = load(&group, group.lead().await, rate).await;
         print_row(&format!("{rate}/s, +{delay_ms} ms"), commits, reads);
+        print_syncs(&group).await;
     }
     pauses(40_000).await;
     failover_and_catch_up().await;
@@ -66,6 +68,17 @@ async fn pauses(rate: u32) {
         };
         print_row(&format!("{rate}/s, {phase}"), of_phase(&commits), of_phase(&reads));
     }
+}
+
+async fn print_syncs(group: &Group) {
+    let request =
+        node::admin::request(&group.config.cluster, group.member(0), Method::GET, "/metrics");
+    let metrics = request.send().await.unwrap().text().await.unwrap();
+    let [groups, syncs] = ["sync_seconds_count", "syncs_total"].map(|name| {
+        let name = format!("tidemark_safekeeper_{name} ");
+        metrics.lines().find_map(|line| line.strip_prefix(&name)?.parse::<f64>().ok()).unwrap()
+    });
+    println!("  one member wrote {groups} groups, with {:.2} syncs for each", syncs / groups);
 }
 
 fn print_row(name: &str, commits: Vec<Duration>, reads: Vec<Duration>) {

@@ -9,6 +9,7 @@ use prometheus::{
 
 pub struct Metrics {
     pub sync_seconds: Histogram,
+    pub syncs: IntCounter,
     pub written_bytes: IntCounter,
     pub queued_events: IntGauge,
     pub retained_bytes: IntGauge,
@@ -25,6 +26,10 @@ fn register() -> prometheus::Result<Metrics> {
             "tidemark_safekeeper_sync_seconds",
             "Time to write and sync one group of appends",
             exponential_buckets(50e-6, 2.0, 16)?
+        )?,
+        syncs: register_int_counter!(
+            "tidemark_safekeeper_syncs_total",
+            "Syncs of the log's files and of its progress"
         )?,
         written_bytes: register_int_counter!(
             "tidemark_safekeeper_written_bytes_total",

@@ -92,6 +92,7 @@ impl NamedFile {
 
     /// A failure must end the process: the kernel drops the pages, and a retry would succeed.
     pub fn sync(&self) -> Result<()> {
+        crate::metrics::METRICS.syncs.inc();
         self.file.sync_data().with_context(|| format!("cannot sync {}", self.name))
     }
 }
