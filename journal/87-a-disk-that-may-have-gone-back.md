@@ -16,8 +16,9 @@ Each was another way for all witnesses to be absent, or not to be asked. More wi
 | **The imprint on tmpfs: promise, followed term, roster, incarnations, log end** | Taken. One `pwrite` of about 150 bytes for each group, and no sync. The mutations `ImprintHoldsLog` and `ImprintHoldsPromises` show that both halves are needed |
 
 The existing `Mark` would not do as the imprint: its position is zero between a vote and the new leader, and it lacks what a member has saved of the others' incarnations.
-The file's name has the member's name and address, and its content the directory. With the directory in the name, a member that is moved to a copy and
-later moved back would find an imprint that fits the old copy (`nor_does_an_old_copy_that_the_member_is_moved_back_to`).
+A member that is moved to a copy, and later moved back, must not find the imprint that fits the old copy (`nor_does_an_old_copy_that_the_member_is_moved_back_to`).
+So the file was first named by the member's address, and not by its directory. Copies of one cluster in separate network namespaces then took each other's imprints, and started in doubt:
+a benchmark and two tests hung that way. Now the directory names the file, and a start removes the imprints of other directories with the same address in the same namespace.
 
 **A disk that is behind its imprint is only in doubt,** though it is known to have gone back. Treating it as lost is stricter when two disks go back, but then putting back a copy of a whole
 stopped cluster, bucket and all, would leave three lost members and need a restore. It also keeps one path for both causes.

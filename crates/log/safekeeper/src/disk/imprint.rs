@@ -16,13 +16,33 @@ use super::files;
 
 const MEMORY: &str = "/dev/shm";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const NETWORK: &str = "/proc/self/ns/net";
 
-/// An imprint says nothing of another directory or epoch, nor after a reboot, should the file outlive one.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Subject {
+    /// An imprint says nothing after a reboot, should the file outlive one.
     boot_id: String,
     epoch: Epoch,
     dir: PathBuf,
+    /// Where the member listens. Copies of a cluster that run side by side differ in it.
+    place: String,
+}
+
+impl Subject {
+    fn of(config: &NodeConfig) -> Result<Subject> {
+        let cannot_read = |path| format!("cannot read {path}");
+        let network = fs::read_link(NETWORK).with_context(|| cannot_read(NETWORK))?;
+        Ok(Subject {
+            boot_id: fs::read_to_string(BOOT_ID).with_context(|| cannot_read(BOOT_ID))?,
+            epoch: config.cluster.epoch,
+            dir: std::path::absolute(&config.dir)?,
+            place: format!("{} {} {}", config.cluster.id, config.me()?.address, network.display()),
+        })
+    }
+
+    fn has_disk_of(&self, other: &Subject) -> bool {
+        (&self.boot_id, self.epoch, &self.dir) == (&other.boot_id, other.epoch, &other.dir)
+    }
 }
 
 pub struct ImprintFile {
@@ -32,25 +52,20 @@ pub struct ImprintFile {
 }
 
 impl ImprintFile {
-    /// The directory is no part of the name. A member that is moved must replace the imprint of the
-    /// directory that it leaves, or that would vouch for the old copy.
     pub fn path(config: &NodeConfig) -> Result<PathBuf> {
-        let member = crc32c::crc32c(format!("{} {}", config.name, config.me()?.address).as_bytes());
-        Ok(Path::new(MEMORY).join(format!("{}{}-{member:08x}", prefix(), config.cluster.id)))
+        let dir = crc32c::crc32c(std::path::absolute(&config.dir)?.as_os_str().as_encoded_bytes());
+        Ok(Path::new(MEMORY).join(format!("{}{}-{dir:08x}", prefix(), config.cluster.id)))
     }
 
     /// The caller holds the directory's lock.
     pub fn open(config: &NodeConfig) -> Result<(ImprintFile, Option<Imprint>)> {
-        let path = ImprintFile::path(config)?;
-        let boot_id =
-            fs::read_to_string(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}"))?;
-        let (epoch, dir) = (config.cluster.epoch, std::path::absolute(&config.dir)?);
-        let subject = Subject { boot_id, epoch, dir };
-        remove_orphans();
+        let (path, subject) = (ImprintFile::path(config)?, Subject::of(config)?);
+        remove_outdated(&subject)?;
         let file = open_own(&path, true).with_context(|| {
             format!("cannot open {}, by which a crash is told from a rollback", path.display())
         })?;
-        let found = read(&file).filter(|(of, _)| *of == subject).and_then(|(_, imprint)| imprint);
+        let found =
+            read(&file).filter(|(of, _)| of.has_disk_of(&subject)).and_then(|(_, imprint)| imprint);
         let file = ImprintFile { file, path, subject };
         file.write(found)?;
         Ok((file, found))
@@ -83,14 +98,20 @@ fn read(file: &File) -> Option<(Subject, Option<Imprint>)> {
     files::unseal(&bytes[..length]).ok()?
 }
 
-/// Those of clusters that have been deleted. To remove one too many only raises a doubt.
-fn remove_orphans() {
-    let entries = fs::read_dir(MEMORY).into_iter().flatten().flatten();
+/// That of a directory which this member has left would vouch for the old copy, should it be moved back.
+/// Those of deleted clusters go too. To remove one too many only raises a doubt.
+fn remove_outdated(new: &Subject) -> Result<()> {
+    let entries = fs::read_dir(MEMORY).with_context(|| format!("cannot list {MEMORY}"))?.flatten();
     for entry in entries.filter(|it| it.file_name().to_string_lossy().starts_with(&prefix())) {
-        if let Some((subject, _)) = open_own(&entry.path(), false).ok().as_ref().and_then(read)
-            && subject.dir.parent().is_some_and(|it| it.try_exists().is_ok_and(|exists| !exists))
-        {
+        let Some((old, _)) = open_own(&entry.path(), false).ok().as_ref().and_then(read) else {
+            continue;
+        };
+        let is_left = old.place == new.place && old.dir != new.dir;
+        let is_deleted = old.dir.parent().is_some_and(|it| matches!(it.try_exists(), Ok(false)));
+        if is_left || is_deleted {
+            // Another safekeeper may be doing the same.
             fs::remove_file(entry.path()).ok();
         }
     }
+    Ok(())
 }

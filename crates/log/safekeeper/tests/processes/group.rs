@@ -210,8 +210,7 @@ impl Group {
     }
 
     pub async fn lead(&self) -> Writer {
-        let leader = patiently("a term is won", campaign(&self.config)).await.unwrap();
-        Writer { encoder: Encoder::new(CLUSTER, leader.inherited()), leader, bytes: Vec::new() }
+        Writer::of(patiently("a term is won", campaign(&self.config)).await.unwrap())
     }
 
     pub async fn read(&self, from: Lsn, until: Lsn) -> Vec<u8> {
@@ -294,6 +293,10 @@ pub struct Writer {
 }
 
 impl Writer {
+    pub fn of(leader: Leader) -> Writer {
+        Writer { encoder: Encoder::new(CLUSTER, leader.inherited()), leader, bytes: Vec::new() }
+    }
+
     pub fn end(&self) -> Lsn {
         self.encoder.log_end().end
     }
