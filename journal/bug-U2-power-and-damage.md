@@ -5,7 +5,7 @@ flushing, and a bit flipped in a late record of another. Those two elected a pri
 
 **Cause.** `progress` tells damage from a torn tail, and was synced only every half second.
 
-**Fix.** It is synced after the log and before the acknowledgement, whenever the log has grown.
+**Fix.** It is synced after the log and before the acknowledgement, whenever the log has grown. [Journal 88](88-two-syncs-side-by-side.md) has since moved that sync beside the next group's.
 
 Two cheaper ways were considered and not built. With one sync for both, the disk after "synced, acknowledged, then damaged" can be the very disk after
 "torn, never acknowledged". A member could abstain whenever it finds a torn tail, but then an ordinary loss of power on all machines would stop the

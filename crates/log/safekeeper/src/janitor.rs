@@ -21,9 +21,6 @@ use crate::peers;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The most of the commit position and the peers' marks that a loss of power takes with it.
-const PROGRESS_SYNC_INTERVAL: Duration = Duration::from_millis(500);
-
 /// Archived log that is kept, so that a reader which is slightly behind need not go to the store.
 const SLACK_BYTES: u64 = SEGMENT_BYTES;
 
@@ -195,13 +192,5 @@ pub async fn prepare_segments(store: Arc<Store>) -> Result<()> {
         let store = store.clone();
         spawn_blocking(move || store.prepare_next_segment()).await??;
         switches.changed().await?;
-    }
-}
-
-pub async fn sync_progress(store: Arc<Store>) -> Result<()> {
-    loop {
-        sleep(PROGRESS_SYNC_INTERVAL).await;
-        let store = store.clone();
-        spawn_blocking(move || store.sync_progress_as_janitor()).await??;
     }
 }

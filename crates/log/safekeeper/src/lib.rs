@@ -67,7 +67,6 @@ async fn serve_until_failure(config: NodeConfig) -> Result<()> {
         engine::start(&config, disk, imprint, recovered, listener, chores.clone(), &mut tasks)?;
     tasks.spawn(Janitor::new(&config, store.clone(), chores.clone(), events).run());
     tasks.spawn(janitor::prepare_segments(store.clone()));
-    tasks.spawn(janitor::sync_progress(store.clone()));
     let me = member_id(&config.name);
     node::admin::serve(&config, move || status(me, &store, &chores)).await?;
     tasks.join_next().await.context("no task was started")??

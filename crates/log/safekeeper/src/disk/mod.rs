@@ -5,7 +5,7 @@
 //! | `control` | the promise, the term history, the roster, the incarnations | before each vote, new leader or new roster |
 //! | `start` | where the log begins | when it is trimmed |
 //! | `wal/` | the log, as PostgreSQL's segment files | and synced before each acknowledgement |
-//! | `progress` | how far the log was synced and committed, and the peers' marks, twice | and synced after the log, before each acknowledgement |
+//! | `progress` | how far the log was synced and committed, and the peers' marks, twice | after each sync of the log, and synced beside the next |
 //! | `epoch-N/` | all of those, from before a restore | never again, and not read |
 //!
 //! The [imprint](imprint) is not in the directory, so that it does not go back with it.
@@ -15,6 +15,7 @@ pub mod fuzz;
 mod imprint;
 mod segments;
 mod store;
+mod syncer;
 mod writer;
 
 use std::fs::{self, File};
@@ -29,8 +30,10 @@ use pgformat::wal::{LOG_PAGE_BYTES, ScanError, page_header, segment_start};
 use quorum::{Imprint, Marks, Recovered, Roster, Saved, Seat};
 use serde::{Deserialize, Serialize};
 
+use files::NamedFile;
 pub use imprint::ImprintFile;
 pub use store::{BATCH_BYTES, Records, Store, Unreadable, View};
+use syncer::Syncer;
 use writer::Writer;
 
 /// Where in its file each copy of the [`Progress`] is. They are overwritten in place, so they are
@@ -74,6 +77,8 @@ pub struct Disk {
     store: Arc<Store>,
     writer: Writer,
     progress: Progress,
+    progress_file: NamedFile,
+    syncer: Syncer,
     _lock: DirectoryLock,
 }
 
@@ -95,7 +100,7 @@ impl Disk {
         let (flushed, received) = disk.sync()?;
         ensure!(flushed.end == received, "the log's first bytes end inside a record");
         disk.note_progress(flushed, flushed.end, &disk.progress.marks.clone())?;
-        disk.store.sync_progress()?;
+        disk.syncer.sync()?;
         disk.save(Saved::founder(Roster::of_founders(founders)))?;
         let (file, found) = ImprintFile::open(config)?;
         file.write(found.or(Some(Imprint::of(&disk.control.saved, flushed.end))))
@@ -187,6 +192,8 @@ impl Disk {
                 commit: start.end,
                 marks: control.saved.known.marks.clone(),
             },
+            progress_file: NamedFile::open(&config.dir.join("progress"))?,
+            syncer: Syncer::start(NamedFile::open(&config.dir.join("progress"))?)?,
             control,
             control_path: config.dir.join("control"),
             writer: Writer::new(store.clone(), start),
@@ -223,7 +230,12 @@ impl Disk {
 
     /// Gives the end of the whole records on disk, and the end of the bytes.
     pub fn sync(&mut self) -> Result<(LogEnd, Lsn)> {
-        self.writer.sync()?;
+        if self.writer.pending_bytes() == 0 || self.is_only_voter() {
+            self.syncer.check()?;
+            self.writer.sync()?;
+        } else {
+            self.syncer.sync_beside(|| self.writer.sync())?;
+        }
         Ok((self.writer.log_end(), self.writer.received()))
     }
 
@@ -241,31 +253,35 @@ impl Disk {
         self.store.trim(start)
     }
 
-    /// A longer log costs a sync, after the log's own. Nothing else could tell, after a loss of
-    /// power, a damaged record that was acknowledged from one that was never written whole.
+    /// Until this is synced, a loss of power makes damage to the last group look like a torn tail. The
+    /// member is then in doubt, which is enough unless it has no peer.
     pub fn note_progress(&mut self, flushed: LogEnd, commit: Lsn, marks: &Marks) -> Result<()> {
         let noted = &self.progress;
         if (noted.flushed, noted.commit, &noted.marks) != (flushed, commit, marks) {
             let has_grown = flushed != noted.flushed;
             self.progress = Progress { flushed, commit, marks: marks.clone() };
             self.write_progress()?;
-            if has_grown {
-                self.store.sync_progress()?;
+            if has_grown && self.is_only_voter() {
+                self.syncer.sync()?;
             }
         }
         Ok(())
     }
 
+    fn is_only_voter(&self) -> bool {
+        self.control.saved.known.roster.voters().count() == 1
+    }
+
     fn write_progress(&self) -> Result<()> {
         let sealed = files::seal(&self.progress);
-        PROGRESS_OFFSETS.iter().try_for_each(|at| self.store.progress.write_at(*at as u64, &sealed))
+        PROGRESS_OFFSETS.iter().try_for_each(|at| self.progress_file.write_at(*at as u64, &sealed))
     }
 
     fn cut(&mut self, end: LogEnd, written: Lsn) -> Result<()> {
         // First, or after a crash the cut would be taken for damage.
         self.progress.flushed = end;
         self.write_progress()?;
-        self.store.sync_progress()?;
+        self.syncer.sync()?;
         self.store.cut(end, written)?;
         self.writer = Writer::new(self.store.clone(), end);
         Ok(())

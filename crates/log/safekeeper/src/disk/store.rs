@@ -54,9 +54,6 @@ pub struct Records {
 pub struct Store {
     pub(super) cluster: ClusterId,
     pub(super) segments: Segments,
-    pub(super) progress: NamedFile,
-    /// The kernel reports a failed write once for each opening, and the engine must not miss it.
-    progress_for_janitor: NamedFile,
     start_path: PathBuf,
     view: watch::Sender<View>,
     /// Held while segments are created, cut, patched or retired.
@@ -74,8 +71,6 @@ impl Store {
         Ok(Store {
             cluster: config.cluster.id,
             segments: Segments::open(config.cluster.id, &config.dir)?,
-            progress: NamedFile::open(&config.dir.join("progress"))?,
-            progress_for_janitor: NamedFile::open(&config.dir.join("progress"))?,
             start_path,
             view: watch::Sender::new(View {
                 start,
@@ -228,14 +223,6 @@ impl Store {
         let file = self.segments.install(next)?;
         *self.prepared.lock() = Some((next, file));
         Ok(())
-    }
-
-    pub(super) fn sync_progress(&self) -> Result<()> {
-        self.progress.sync()
-    }
-
-    pub fn sync_progress_as_janitor(&self) -> Result<()> {
-        self.progress_for_janitor.sync()
     }
 }
 

@@ -239,3 +239,37 @@ async fn damage_to_the_last_record_before_a_loss_of_power_is_not_taken_for_a_tor
     group.flip_bit(0, last + 500);
     assert_member_2_is_waited_for(&mut group, &written).await;
 }
+
+/// Commits one record, and damages it on member 0 after a loss of power that takes its imprint too.
+async fn damage_the_last_record_and_reboot(group: &mut Group, away: &[usize]) -> Written {
+    group.kill(0);
+    group.set_disk_fault(0, "power-will-fail", true);
+    group.run(0);
+    let mut writer = group.lead().await;
+    group.wait_until_all_are_level().await;
+    away.iter().for_each(|member| group.kill(*member));
+    let last = writer.end();
+    writer.commit(1, 1000).await;
+    group.shut_down(0);
+    group.lose_power(0);
+    group.flip_bit(0, last + 500);
+    writer.written()
+}
+
+#[tokio::test]
+async fn damage_to_the_last_record_loses_nothing_after_a_reboot_either() {
+    let mut group = Group::start(3).await;
+    let written = damage_the_last_record_and_reboot(&mut group, &[1]).await;
+    group.kill(2);
+    assert_member_2_is_waited_for(&mut group, &written).await;
+}
+
+#[tokio::test]
+async fn a_lone_member_does_not_cut_a_last_record_that_is_damaged() {
+    let mut group = Group::start(1).await;
+    let written = damage_the_last_record_and_reboot(&mut group, &[]).await;
+    group.run(0);
+    let flushed = wait_for("it answers", async || group.status(0).await.flushed).await;
+    assert_eq!(flushed, written.end());
+    group.wait_for_log(0, "the log is damaged after").await;
+}
