@@ -4,14 +4,18 @@
 //! anything. Nothing that a user has stored or created changes what their statements mean, and the
 //! shim, which knows them by their application's name, runs users' code only as its owner.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use base::Lsn;
 use feed::{FeedClient, ReadAt};
 use node::{ClusterConfig, Tls};
+use rows::Catalog;
 use shim::OPERATOR_APPLICATION;
 use shim::pooling::GATEWAY_KEY_PURPOSE;
 use tokio_postgres::config::Host;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config};
 
 use crate::maintenance::leader;
@@ -58,22 +62,49 @@ pub async fn on_leader(cluster: &ClusterConfig) -> Result<Config> {
         }
     };
     let mut config = config(cluster, &url, ROW_SESSION)?;
-    let catalog = async {
-        let now = ReadAt::at_least(status::committed_position(cluster).await?);
-        anyhow::Ok(FeedClient::new(cluster).catalog(now).await?.1)
-    };
-    let catalog = tokio::time::timeout(CATALOG_WAIT_MAX, catalog).await;
-    let catalog = catalog
-        .context("no pageserver gives the roles and databases; see \"tidemark status\"")??;
+    let now = ReadAt::at_least(status::committed_position(cluster).await?);
+    let catalog = catalog(cluster, now).await?;
 
+    config.user(superuser(cluster, &catalog)?);
+    let databases = catalog.databases.values().filter(|database| database.allows_connections);
+    let database = databases.min_by_key(|database| database.name != "postgres");
+    config.dbname(&database.context("no database takes connections")?.name);
+    Ok(config)
+}
+
+/// The founding superuser, or another if that one may not log in.
+pub fn superuser<'a>(cluster: &ClusterConfig, catalog: &'a Catalog) -> Result<&'a str> {
     let superusers = catalog.roles.iter().filter(|role| role.is_superuser && role.can_log_in);
     let superuser = superusers.min_by_key(|role| role.name != cluster.postgres.superuser).context(
         "no superuser may log in any more; \"tidemark restore --to\" gives the cluster as it was before",
     )?;
-    let databases = catalog.databases.values().filter(|database| database.allows_connections);
-    let database = databases.min_by_key(|database| database.name != "postgres");
-    config.user(&superuser.name).dbname(&database.context("no database takes connections")?.name);
-    Ok(config)
+    Ok(&superuser.name)
+}
+
+/// The `url` of the row store at `position`, with a superuser that could log in then.
+///
+/// The catalog is asked only if it must be, since the rows can be read without the transcoder.
+pub async fn admitted_at(cluster: &ClusterConfig, url: &str, position: Lsn) -> Result<String> {
+    let refusal =
+        node::sql::connect(&with_password_in(url, ROW_SESSION)?, &cluster.tls).await.err();
+    if refusal.is_none_or(|it| it.code() != Some(&SqlState::INVALID_AUTHORIZATION_SPECIFICATION)) {
+        return Ok(url.to_owned());
+    }
+    let catalog = catalog(cluster, ReadAt::exactly(position)).await?;
+    let login = |name: &str| format!("//{name}:");
+    let name = escaped(superuser(cluster, &catalog)?.as_bytes());
+    Ok(url.replacen(&login(&cluster.postgres.superuser), &login(&name), 1))
+}
+
+async fn catalog(cluster: &ClusterConfig, at: ReadAt) -> Result<Arc<Catalog>> {
+    let catalog =
+        tokio::time::timeout(CATALOG_WAIT_MAX, FeedClient::new(cluster).catalog(at)).await;
+    let silent = "no pageserver gives the roles and databases; see \"tidemark status\"";
+    Ok(catalog.context(silent)??.1)
+}
+
+fn escaped(bytes: &[u8]) -> String {
+    String::from_iter(bytes.iter().map(|byte| format!("%{byte:02X}")))
 }
 
 pub async fn connect(config: &Config, tls: &Tls) -> Result<Client> {
@@ -83,7 +114,6 @@ pub async fn connect(config: &Config, tls: &Tls) -> Result<Client> {
 
 /// The same login, for PostgreSQL's own programs.
 pub fn url(config: &Config) -> String {
-    let escaped = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("%{byte:02X}")));
     let text = |text: Option<&str>| escaped(text.unwrap_or_default().as_bytes());
     let (Some(Host::Tcp(host)), Some(port)) =
         (config.get_hosts().first(), config.get_ports().first())

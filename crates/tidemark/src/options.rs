@@ -255,9 +255,16 @@ impl UpOptions {
     ) -> Result<ClusterConfig> {
         let options =
             UpOptions { port, store, shards: Some(source.shards), ..UpOptions::default() };
-        let cluster = options.new_cluster(dir, source.id, source.postgres.password.clone())?;
-        let ClusterConfig { retention, postgres, pageserver, query, .. } = source.clone();
-        Ok(ClusterConfig { retention, postgres, pageserver, query, ..cluster })
+        let mut cluster = options.new_cluster(dir, source.id, source.postgres.password.clone())?;
+        // Its certificates are its own: the source's are for other addresses, and their keys are secrets.
+        if let (Some(own), Some(tls)) = (cluster.tls.config(), source.tls.config()) {
+            let TlsConfig { on_loopback, plain_clients, .. } = *tls;
+            let own = TlsConfig { on_loopback, plain_clients, ..own.clone() };
+            cluster.use_tls(Some(own).try_into()?);
+        }
+        let ClusterConfig { lease, retention, postgres, pageserver, query, gateway, .. } =
+            source.clone();
+        Ok(ClusterConfig { lease, retention, postgres, pageserver, query, gateway, ..cluster })
     }
 
     /// Applies the options that can change in a cluster's life, and refuses changes to the others.

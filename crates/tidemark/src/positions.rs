@@ -100,7 +100,14 @@ pub async fn rows_at(dir: &ClusterDir, position: Lsn) -> Result<()> {
         rows = primary::rows_at(&cluster, scratch.path(), position) => rows?,
         never = explain_wait(&cluster, position) => match never {},
     };
-    output(rows.url())?;
+    tokio::select! {
+        biased;
+        () = &mut interrupted => {
+            rows.stop().await;
+            return Ok(());
+        }
+        url = crate::operator::admitted_at(&cluster, rows.url(), position) => output(url?)?,
+    }
     progress(format_args!("Serving the rows at {position} until interrupted."));
     tokio::select! {
         biased;

@@ -3,10 +3,10 @@
 use std::fs::{self, File};
 
 use anyhow::{Context, Result};
-use logclient::Change;
-use logclient::protocol::{configured_seats, seat};
+use logclient::protocol::{configured_seats, member_id, seat};
+use logclient::{Census, Change};
 use node::{ClusterConfig, Member, processes};
-use quorum::{Duty, Roster, Seat};
+use quorum::{Duty, Mark, Marks, Roster, Seat};
 
 use crate::cluster_dir::{ClusterDir, remove_dir};
 use crate::{nodes, options, progress};
@@ -29,18 +29,19 @@ impl Local<'_> {
     pub async fn start_joiners(
         &self,
         count: usize,
-        roster: &Roster,
+        census: &Census,
         change: &Change,
     ) -> Result<Vec<Seat>> {
         let lock = self.dir.lock().await?;
         let mut cluster = self.dir.load()?;
+        let (roster, marks) = (&census.roster, census.known().marks);
         let mut seats = configured_seats(&cluster);
         seats.retain(|seat| !change.remove.contains(&seat.id));
         let with = |duty| seats.iter().filter(move |seat| roster.duty(seat.id) == duty).cloned();
         // A command that died may have made some that the leader never heard of.
         let mut new: Vec<_> = with(None).take(count).collect();
         while new.len() < count {
-            let member = self.new_member(&cluster)?;
+            let member = self.new_member(&cluster, &marks)?;
             new.push(seat(&member.name, &member.address));
             cluster.members.push(member);
         }
@@ -52,10 +53,14 @@ impl Local<'_> {
         Ok(new)
     }
 
-    /// A removed safekeeper leaves its log behind, which keeps its name from being used again.
-    fn new_member(&self, cluster: &ClusterConfig) -> Result<Member> {
-        let is_unused =
-            |name: &String| cluster.member(name).is_err() && !self.dir.log_file(name).exists();
+    /// No name is used twice, since running nodes keep its old address. The safekeepers have a mark for
+    /// each member of this epoch. One that never joined has left only its log file.
+    fn new_member(&self, cluster: &ClusterConfig, marks: &Marks) -> Result<Member> {
+        let is_unused = |name: &String| {
+            cluster.member(name).is_err()
+                && marks.of(member_id(name)) == Mark::default()
+                && !self.dir.log_file(name).exists()
+        };
         let name = (1..).map(|number| format!("safekeeper-{number}")).find(is_unused);
         let (address, admin_address) = options::free_addresses(cluster)?;
         let name = name.context("there is no name left")?;

@@ -110,7 +110,7 @@ pub async fn run(dir: &ClusterDir, options: Options) -> Result<()> {
         check_count(after.len() + more)?;
     }
     if let Some(local) = &local {
-        change.add.extend(local.start_joiners(more, &census.roster, &change).await?);
+        change.add.extend(local.start_joiners(more, &census, &change).await?);
     } else {
         ensure!(
             more == 0,

@@ -17,7 +17,7 @@ use feed::{FeedClient, ReadAt};
 use futures::future::join_all;
 use node::{ClusterConfig, Role};
 use pgformat::view::Unsupported;
-use rows::{Database, TableKind};
+use rows::{Catalog, Database, TableKind};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_postgres::{Client, Row};
@@ -75,7 +75,9 @@ struct Verification<'a> {
     cluster: &'a ClusterConfig,
     position: Lsn,
     rows_url: &'a str,
-    findings: Mutex<Findings>,
+    then: Arc<Catalog>,
+    now: Arc<Catalog>,
+    findings: &'a Mutex<Findings>,
 }
 
 struct Table {
@@ -119,13 +121,18 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
         rows = primary::rows_at(&cluster, scratch.path(), position) => rows?,
     };
     let (rows_url, findings) = (rows.url(), Mutex::default());
-    let verification = Verification { cluster: &cluster, position, rows_url, findings };
+    let verification = async {
+        let (cluster, findings, feed) = (&cluster, &findings, FeedClient::new(&cluster));
+        let (_, then) = feed.catalog(ReadAt::exactly(position)).await?;
+        let (_, now) = feed.catalog(ReadAt::at_least(position)).await?;
+        Verification { cluster, position, rows_url, then, now, findings }.databases(only).await
+    };
     let outcome = tokio::select! {
         () = &mut interrupted => Err(interruption()),
-        outcome = verification.databases(only) => outcome,
+        outcome = verification => outcome,
     };
     let Findings { tables, rows: row_count, different, unchecked } =
-        std::mem::take(&mut *verification.findings());
+        findings.into_inner().expect("nothing has panicked");
     rows.stop().await;
 
     outcome?;
@@ -157,9 +164,7 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
 
 impl Verification<'_> {
     async fn databases(&self, only: Option<&str>) -> Result<()> {
-        let feed = FeedClient::new(self.cluster);
-        let (_, then) = feed.catalog(ReadAt::exactly(self.position)).await?;
-        let (_, now) = feed.catalog(ReadAt::at_least(self.position)).await?;
+        let Verification { then, now, .. } = self;
         let entrance = then.databases.values().filter(|database| database.allows_connections);
         let entrance = entrance.min_by_key(|it| (it.failure.is_some(), it.name != "postgres"));
         let client = self.row_store(entrance.map_or("postgres", |database| &database.name)).await?;
@@ -271,6 +276,7 @@ impl Verification<'_> {
     async fn row_store(&self, database: &str) -> Result<Client> {
         let options = format!("{SESSION} {}", operator::ROW_SESSION);
         let mut config = operator::with_password_in(self.rows_url, &options)?;
+        config.user(operator::superuser(self.cluster, &self.then)?);
         let client = operator::connect(config.dbname(database), &self.cluster.tls).await;
         client.with_context(|| format!("cannot connect to {database} in the row store"))
     }
@@ -283,6 +289,7 @@ impl Verification<'_> {
         for node in self.cluster.with_role(Role::Query) {
             let url = self.cluster.postgres.url(&node.address);
             let mut config = operator::config(self.cluster, &url, &options)?;
+            config.user(operator::superuser(self.cluster, &self.now)?);
             match operator::connect(config.dbname(database), &self.cluster.tls).await {
                 Ok(client) => return Ok(client),
                 Err(error) => failure = error.context(format!("cannot connect to {}", node.name)),

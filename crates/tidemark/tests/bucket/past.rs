@@ -476,3 +476,15 @@ async fn a_new_cluster_is_made_from_a_position_or_a_time_and_the_old_one_goes_on
     copy.up(&[]).await;
     assert_eq!(copy.psql(ROWS).await, "1 2 3");
 }
+
+#[tokio::test]
+async fn a_copy_keeps_the_options_for_tls_and_for_the_gateway() {
+    let cluster = Cluster::start_with(&["--tls-on-loopback", "--own-backends", "5"]).await;
+    let (position, copy) = (cluster.tidemark(&["checkpoint"]).await, cluster.prepare_another());
+    restore(&cluster, &position, &copy).await.unwrap();
+    copy.up(&[]).await;
+    assert_eq!(copy.config().gateway.own_backends, 5);
+    let mut plain = testkit::postgres_program("psql");
+    let plain = plain.args([&copy.url(), "-c", "SELECT"]).env("PGSSLMODE", "disable");
+    assert_fails(testkit::try_run(plain).await, "only encrypted connections");
+}

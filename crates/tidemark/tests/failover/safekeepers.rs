@@ -160,3 +160,12 @@ async fn the_status_counts_no_safekeeper_without_a_vote_though_it_is_down() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_removed_members_name_is_not_used_again_once_its_log_file_is_gone() {
+    let cluster = Cluster::start().await;
+    change(&cluster, &["replace", "safekeeper-1"]).await;
+    fs::remove_file(cluster.dir().join("logs/safekeeper-1.log")).unwrap();
+    testkit::patiently("a replacement", change(&cluster, &["replace", "safekeeper-2"])).await;
+    assert_eq!(members(&cluster, &[]).await, "3 4 5");
+}

@@ -363,3 +363,16 @@ async fn an_old_position_takes_no_old_password() {
     }
     cluster.tidemark(&["verify"]).await;
 }
+
+#[tokio::test]
+async fn verify_and_rows_at_do_without_the_founding_superusers_login() {
+    let cluster = Cluster::start().await;
+    let client = cluster.connect().await;
+    let script = "CREATE TABLE t AS SELECT 1 AS n; CREATE ROLE \"the: admin\" SUPERUSER LOGIN;
+                  ALTER ROLE postgres NOLOGIN";
+    client.batch_execute(script).await.unwrap();
+    let position = client.query_one("SELECT pg_current_wal_lsn()::text", &[]).await.unwrap();
+    cluster.tidemark(&["verify"]).await;
+    let rows = cluster.rows_at(position.get::<_, &str>(0).parse().unwrap()).await;
+    assert_eq!(rows.psql("SELECT current_user, n FROM t").await, "the: admin|1");
+}

@@ -262,6 +262,30 @@ async fn no_role_of_the_source_gains_by_an_import() {
 }
 
 #[tokio::test]
+async fn partitions_by_an_enums_hash_come_in() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    let labels = Vec::from_iter((0..40).map(|n| format!("'s{n}'"))).join(", ");
+    let script = format!(
+        "ALTER ROLE ALL SET timezone = 'Asia/Tokyo'; CREATE DATABASE shop; \\connect shop
+         CREATE TYPE state AS ENUM ({labels});
+         CREATE TABLE hashed (k state, n int) PARTITION BY HASH (k);
+         CREATE TABLE even PARTITION OF hashed FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+         CREATE TABLE odd (n int, k state);
+         ALTER TABLE hashed ATTACH PARTITION odd FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+         INSERT INTO hashed SELECT * FROM unnest(enum_range(NULL::state)) WITH ORDINALITY"
+    );
+    psql(&source, &script).await;
+    let (source, copy) = (with_database(&source, "shop"), with_database(&cluster.url(), "shop"));
+
+    let said = cluster.command(&["import", &source]).output().await.unwrap();
+    let (has_succeeded, said) = (said.status.success(), String::from_utf8(said.stderr).unwrap());
+    assert!(has_succeeded && said.contains("ALTER ROLE ALL SET \"TimeZone\" is not"), "{said}");
+    let questions = "TABLE hashed ORDER BY n; SELECT n FROM hashed WHERE k = 's7'";
+    assert_eq!(psql(&copy, questions).await, psql(&source, questions).await);
+}
+
+#[tokio::test]
 async fn a_copy_answers_as_its_source_does() {
     let (cluster, ports) = (Cluster::start().await, Ports::reserve());
     let (_server, source) = stock_source(&ports).await;

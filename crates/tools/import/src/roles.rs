@@ -40,6 +40,10 @@ const ACCESS: &str = "
     SELECT has_table_privilege('pg_authid', 'SELECT') AS reads_passwords,
            to_regclass('pg_parameter_acl') IS NOT NULL AS has_grants_on_settings";
 
+const SETTINGS_OF_ALL: &str = "
+    SELECT quote_ident(split_part(entry, '=', 1)) AS name FROM pg_db_role_setting, unnest(setconfig) entry
+    WHERE setrole = 0 AND setdatabase = 0";
+
 const MEMBERSHIPS: &str = "
     SELECT pg_get_userbyid(roleid) AS role, pg_get_userbyid(member) AS member,
            format('GRANT %I TO %I%s;', pg_get_userbyid(roleid), pg_get_userbyid(member),
@@ -168,6 +172,11 @@ pub async fn copy(source: &Server, cluster: &Server, tell: &dyn Fn(&str)) -> Res
         let grants = source.query::<Grant>(GRANTS_ON_SETTINGS).await?.into_iter();
         let grants = grants.filter(|grant| grant.grantee.as_deref().is_none_or(is_new));
         script.extend(grants.map(|grant| grant.statement));
+    }
+    for Name { name } in source.query(SETTINGS_OF_ALL).await? {
+        tell(&format!(
+            "The source's ALTER ROLE ALL SET {name} is not copied, since it would change every database."
+        ));
     }
     if new.iter().any(|role| role.has_md5_password) {
         tell("Some roles have md5 passwords, and cannot log in until they are given new ones.");

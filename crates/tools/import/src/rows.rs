@@ -1,5 +1,6 @@
 //! Moving the rows, and reading them back.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 
 use anyhow::{Context, Result, ensure};
@@ -59,7 +60,8 @@ pub async fn copy(
             true => source.select(table, &select(table, &table.columns, &condition))?,
             false => source.read(table)?,
         };
-        let write = format!("COPY {} FROM STDIN ENCODING '{encoding}'", table.with_columns());
+        let destination = table.with_columns(table.destination());
+        let write = format!("COPY {destination} FROM STDIN ENCODING '{encoding}'");
         let mut writer = if table.is_view {
             // Nothing fills a view but its query, so it is a table for the length of this transaction.
             let make = |kind| {
@@ -95,10 +97,10 @@ pub async fn copy(
 }
 
 impl Copy {
-    /// Gives the number of rows, if each table has just those that were read from the source.
+    /// Gives the number of rows, if each destination has just those that were read from the source.
     pub async fn check(&self, target: &Server, jobs: usize) -> Result<u64> {
         let bar = bar(&self.tables);
-        let check = async |(table, sent): (&Table, &Digest)| {
+        let check = async |(index, table): (usize, &Table)| {
             let query = select(table, checked_columns(table), ALL_ROWS);
             let copy = format!("COPY ({query}) TO STDOUT ENCODING '{}'", self.encoding);
             let reader = target.psql(&[&copy])?;
@@ -106,17 +108,25 @@ impl Copy {
                 pass(reader, tokio::io::sink(), self.hasher.clone(), bar.clone(), table.bytes);
             let found = tokio::spawn(read).await?;
             let found = found.with_context(|| format!("cannot read {} back", table.name))?;
+            anyhow::Ok((index, found))
+        };
+        let mut totals = BTreeMap::<&str, (Digest, Digest)>::new();
+        let mut checked =
+            stream::iter(self.tables.iter().enumerate()).map(check).buffer_unordered(jobs);
+        while let Some((index, digest)) = checked.try_next().await? {
+            let (sent, found) = totals.entry(self.tables[index].destination()).or_default();
+            sent.add(self.digests[index]);
+            found.add(digest);
+        }
+        for (name, (sent, found)) in &totals {
             ensure!(
-                found == *sent,
-                "the copy of {} differs from the source: it has {} rows, and the source {}",
-                table.name,
+                found == sent,
+                "the copy of {name} differs from the source: it has {} rows, and the source {}",
                 found.rows,
                 sent.rows
             );
-            Ok(found.rows)
-        };
-        let checked = stream::iter(self.tables.iter().zip(&self.digests)).map(check);
-        checked.buffer_unordered(jobs).try_fold(0, async |sum, rows| Ok(sum + rows)).await
+        }
+        Ok(totals.values().map(|(_, found)| found.rows).sum())
     }
 }
 

@@ -62,30 +62,47 @@ fn unsafe_to_plan(trees: &str) -> String {
     )
 }
 
+/// The topmost table above `c` that is partitioned by a hash which may be of an enum, and so of its labels' OIDs.
+/// Those differ in the copy, where the rows belong in other partitions.
+///
+/// Whatever a row meets on its way runs as that table's owner, who must therefore own it all.
+const ROUTER: &str = "
+    SELECT p.oid, format('%I.%I', nspname, p.relname)
+    FROM pg_partition_ancestors(c.oid) WITH ORDINALITY above (relid, height)
+    JOIN pg_partitioned_table ON partrelid = above.relid AND partstrat = 'h'
+    JOIN pg_class p ON p.oid = partrelid JOIN pg_namespace home ON home.oid = p.relnamespace
+    WHERE EXISTS (SELECT FROM pg_opclass o JOIN pg_type t ON t.oid = opcintype
+                  WHERE o.oid = ANY (partclass::oid[]) AND typtype = 'p')
+      AND NOT EXISTS (SELECT FROM pg_partition_tree(p.oid) tree JOIN pg_class part ON part.oid = tree.relid
+                      WHERE part.relowner <> p.relowner OR part.relkind = 'f')
+    ORDER BY height DESC LIMIT 1";
+
 /// The tables that hold rows of their own. An extension says itself which of its rows are dumped.
 ///
 /// No row of a catalog is made into JSON, which would call a user's cast on a column's missing value.
 fn tables_query(version: u32) -> String {
     let is_given = if version >= 120000 { "attgenerated = ''" } else { "true" };
+    let router = if version >= 120000 { ROUTER } else { "SELECT NULL::oid, NULL::text" };
     let mut trees = "SELECT indrelid, concat(indexprs, indpred) FROM pg_index".to_owned();
     if version >= 140000 {
         trees += " UNION ALL SELECT stxrelid, concat(stxexprs) FROM pg_statistic_ext";
     }
     let unsafe_to_plan = unsafe_to_plan(&trees);
     format!(
-        "SELECT c.oid::bigint, format('%I.%I', nspname, relname) AS name,
+        "SELECT c.oid::bigint, format('%I.%I', nspname, relname) AS name, router,
            array_to_string(array(
                SELECT quote_ident(attname) FROM pg_attribute
-               WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND {is_given} ORDER BY attnum), ', ') AS columns,
+               WHERE attrelid = coalesce(router_oid, c.oid) AND attnum > 0 AND NOT attisdropped AND {is_given} ORDER BY attnum), ', ') AS columns,
            array_to_string(array(
                SELECT quote_ident(attname) FROM pg_attribute
-               WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum), ', ') AS all_columns,
+               WHERE attrelid = coalesce(router_oid, c.oid) AND attnum > 0 AND NOT attisdropped ORDER BY attnum), ', ') AS all_columns,
            relkind = 'm' AS is_view,
            c.oid NOT IN ({unsafe_to_plan}) AND ({IS_READERS} OR {CAN_ACT_AS_OWNER}) AS is_safe_to_plan,
            CASE WHEN NOT ({IS_READERS}) THEN quote_ident(pg_get_userbyid(relowner)) END AS planner,
            pg_table_size(c.oid) AS bytes,
            pg_relation_size(c.oid) / current_setting('block_size')::int AS pages
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    LEFT JOIN LATERAL ({router}) its (router_oid, router) ON true
     WHERE relkind IN ('r', 'm') AND relispopulated AND relpersistence <> 't' AND c.oid >= 16384 AND nspname <> 'information_schema'
       AND NOT EXISTS (SELECT FROM pg_depend
                       WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
@@ -120,6 +137,8 @@ pub struct Table {
     pub oid: u32,
     /// Quoted where it must be, with its schema.
     pub name: String,
+    /// See [`ROUTER`]. The columns are in its order.
+    router: Option<String>,
     /// Those that are stored as given, separated by commas.
     pub columns: String,
     /// With the generated ones.
@@ -135,11 +154,16 @@ pub struct Table {
 }
 
 impl Table {
-    /// As `COPY` takes it.
-    pub fn with_columns(&self) -> String {
+    /// The table of the copy into which its rows are written.
+    pub fn destination(&self) -> &str {
+        self.router.as_ref().unwrap_or(&self.name)
+    }
+
+    /// Its name or its destination's, as `COPY` takes it.
+    pub fn with_columns(&self, name: &str) -> String {
         match &*self.columns {
-            "" => self.name.clone(),
-            columns => format!("{} ({columns})", self.name),
+            "" => name.to_owned(),
+            columns => format!("{name} ({columns})"),
         }
     }
 }
@@ -234,7 +258,7 @@ impl Snapshot {
 
     /// A session that gives all of a table's rows in the snapshot. It plans nothing, and so runs nobody's code.
     pub fn read(&self, table: &Table) -> Result<Child> {
-        self.copy(table, &table.with_columns())
+        self.copy(table, &table.with_columns(&table.name))
     }
 
     /// One that gives the rows of a query on a table that is safe to plan.
