@@ -7,6 +7,7 @@ use std::time::Duration;
 use node::ClusterConfig;
 use node::lobby::{self, Visitor};
 use postgres_protocol::password::scram_sha_256;
+use rows::Catalog;
 use rows::catalog::Role;
 use shim::OPERATOR_APPLICATION;
 use shim::pooling::GATEWAY_KEY_PURPOSE;
@@ -24,7 +25,7 @@ use crate::protocol::frontend::{Body, Input, LOGIN_BYTES_MAX, violation};
 use crate::protocol::scram::{self, Exchange, Verifier};
 use crate::reading::{Reading, View};
 use crate::scan::Files;
-use crate::session::{Session, Settings};
+use crate::session::{Session, Settings, Stored};
 use crate::sessions::{Limits, Sessions};
 use crate::system_catalogs::SystemCatalogs;
 use crate::tables::Identity;
@@ -164,34 +165,30 @@ impl Server {
         }
         let past = match catalog.database(&database) {
             Some(_) => None,
-            None => self.past_asked_for(role, &parameters).await?,
+            None => self.past_asked_for(catalog, role, &parameters).await?,
         };
         let then = past.as_ref().map(|it| &*it.view.catalog);
         let mut identity = Identity::new(catalog, then, role, &database).map_err(unless_stale)?;
         identity.unconfirmed = staleness.and(role.verifier.clone()).filter(|_| key.is_none());
 
-        let cluster_wide =
-            self.cluster.postgres.settings.iter().map(|(name, value)| (&**name, &**value));
-        let stored = catalog.roles.settings(identity.role, identity.database);
-        let stored =
-            stored.map_err(|why| SqlState::PROGRAM_LIMIT_EXCEEDED.error(why.to_string()))?;
-        let owned = stored.iter().map(|&(name, value)| (name.to_owned(), value.to_owned()));
-        identity.doubtful_settings = is_too_old.then(|| owned.collect());
-        let stored = cluster_wide.chain(stored);
+        let stored = Stored::new(&self.cluster, catalog, identity.role, identity.database)?;
+        identity.doubtful_settings = is_too_old.then(|| stored.clone().into());
         let found = &then.unwrap_or(catalog).databases[&identity.database];
         let collation = &found.definitions.default_collation;
-        let settings = Settings::at_login(role, collation, self.version, stored, parameters)?;
+        let settings = Settings::at_login(role, collation, self.version, &stored, parameters)?;
         Ok((identity, settings))
     }
 
     /// If the login's own settings name an old position.
     async fn past_asked_for(
         &self,
+        catalog: &Catalog,
         role: &Role,
         parameters: &BTreeMap<String, String>,
     ) -> Result<Option<Reading>> {
-        let (collation, stored) = (Definitions::default().default_collation, std::iter::empty());
-        let asked = Settings::at_login(role, &collation, self.version, stored, parameters.clone());
+        let collation = Definitions::default().default_collation;
+        let stored = Stored::new(&self.cluster, catalog, role.oid, 0)?;
+        let asked = Settings::at_login(role, &collation, self.version, &stored, parameters.clone());
         match asked.map(|it| (it.read_at(), Instant::now() + it.max_wait())) {
             Ok((choice @ (Choice::Exactly(_) | Choice::AtTime(_)), deadline)) => {
                 self.positions.read(choice, deadline).await.map(Some)

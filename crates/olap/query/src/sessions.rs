@@ -183,15 +183,15 @@ pub fn shortened(query: &str) -> Arc<str> {
     query[..query.floor_char_boundary(QUERY_BYTES_MAX)].into()
 }
 
-/// Its name and type, whether anybody may see it, and its value.
+/// Its name and type, whether anybody may see it, and its value unless that is a name in the catalog.
 type ActivityColumn = (&'static str, PgType, bool, fn(&Occupant, &Activity) -> Value);
 
 static ACTIVITY_COLUMNS: [ActivityColumn; 17] = [
     ("datid", PgType::Oid, true, |who, _| Value::Oid(who.identity.database)),
-    ("datname", PgType::Name, true, |who, _| text(&who.identity.database_name)),
+    ("datname", PgType::Name, true, |_, _| Value::Null),
     ("pid", PgType::Int4, true, |who, _| Value::Int4(who.key.process.cast_signed())),
     ("usesysid", PgType::Oid, true, |who, _| Value::Oid(who.identity.role)),
-    ("usename", PgType::Name, true, |who, _| text(&who.identity.user_name)),
+    ("usename", PgType::Name, true, |_, _| Value::Null),
     ("application_name", PgType::Text, true, |_, what| text(&what.application)),
     ("client_addr", PgType::Text, false, |who, _| text(&who.client.ip().to_string())),
     ("client_port", PgType::Int4, false, |who, _| Value::Int4(who.client.port().into())),
@@ -227,6 +227,8 @@ impl Neighbours {
         let rows: Vec<_> = all.iter().map(row).collect();
         let array = |(name, ty, is_public, value): &ActivityColumn| {
             let value = |(who, what, is_seen): &(Arc<Occupant>, Activity, bool)| match *name {
+                "usename" => text(who.identity.names(&self.catalog).0),
+                "datname" => text(who.identity.names(&self.catalog).1),
                 _ if *is_seen || *is_public => value(who, what),
                 "query" => text("<insufficient privilege>"),
                 _ => Value::Null,

@@ -1,7 +1,7 @@
 //! The tables as one statement sees them: their shape and rows at its position, and its role's
 //! privileges as they are now.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -19,6 +19,7 @@ use types::{Definitions, Error, Result, SqlState};
 use crate::reading::Reading;
 use crate::rights::{Rights, denied};
 use crate::scan::{Files, TableScan, Tally};
+use crate::session::Stored;
 use crate::sessions::{ACTIVITY, Neighbours};
 
 const BOOTSTRAP_ROLE: u32 = 10;
@@ -33,7 +34,7 @@ pub struct Identity {
     /// The password's verifier, if it was accepted while the node was not known to be current.
     pub unconfirmed: Option<String>,
     /// The stored settings that the session began with, if the node may have missed a change of them by then.
-    pub doubtful_settings: Option<Arc<[(String, String)]>>,
+    pub doubtful_settings: Option<Arc<Stored>>,
 }
 
 impl Identity {
@@ -64,6 +65,12 @@ impl Identity {
             unconfirmed: None,
             doubtful_settings: None,
         })
+    }
+
+    /// The names that its role and its database have by now, or else those that it logged in with.
+    pub fn names<'a>(&'a self, now: &'a Catalog) -> (&'a String, &'a String) {
+        let user = now.roles.get(self.role).map_or(&self.user_name, |role| &role.name);
+        (user, now.databases.get(&self.database).map_or(&self.database_name, |it| &it.name))
     }
 
     /// The superuser that the cluster was created with. It alone is served by a node that cannot
@@ -104,6 +111,7 @@ pub struct Tables {
     is_in_present_view: bool,
     /// Tables that were asked for before they were loaded, and so were given without their rows.
     missing: Arc<Mutex<BTreeSet<TableId>>>,
+    looked_up: Arc<Mutex<BTreeMap<TableId, Arc<Table>>>>,
 }
 
 impl Tables {
@@ -152,6 +160,7 @@ impl Tables {
             reader: who.role,
             view_role: None,
             is_in_present_view: false,
+            looked_up: Arc::default(),
             missing: Arc::default(),
             neighbours,
         })
@@ -303,6 +312,7 @@ impl sql::Catalog for Tables {
                 self.check_usage(schema).map(|()| None)
             };
         };
+        self.looked_up.lock().insert(table.id, table.clone());
         let rights = self.rights_on(table)?;
         rights.check(table, &[])?;
         if let TableKind::View(view) = &table.kind {
@@ -331,6 +341,10 @@ impl sql::Catalog for Tables {
             parts,
             is_partitioned: table.kind == TableKind::Partitioned,
         }))
+    }
+
+    fn looked_up(&self) -> Vec<sql::Definition> {
+        self.looked_up.lock().values().map(|table| table.clone() as _).collect()
     }
 
     fn denies_table_oid(&self, schema: &str, name: &str) -> bool {

@@ -5,12 +5,20 @@ use std::sync::Arc;
 use datafusion::catalog::TableProvider;
 use types::{Collation, Definitions, PgType, Result};
 
+/// A relation's definition. It is the same object for as long as nothing in it has changed.
+pub type Definition = Arc<dyn Send + Sync + std::fmt::Debug>;
+
 /// One database at one position.
 pub trait Catalog: Send + Sync {
     /// Fails if the relation exists but cannot be read.
     fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>>;
 
     fn definitions(&self) -> &Definitions;
+
+    /// The relations that it has given so far, in a fixed order.
+    fn looked_up(&self) -> Vec<Definition> {
+        vec![]
+    }
 
     /// The oid, schema and name of each relation, in the order of the oids.
     fn relation_names(&self) -> Vec<(u32, &str, &str)> {

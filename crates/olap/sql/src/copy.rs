@@ -4,7 +4,6 @@ use datafusion::arrow::array::RecordBatch;
 use types::text::Encoding;
 use types::{Error, Result, SqlState, Zone};
 
-use crate::statement::is_on;
 use crate::{Field, Format, encode};
 
 #[derive(Clone, Debug)]
@@ -54,17 +53,55 @@ impl CopyFormat {
         let encoding = |name| {
             Encoding::named(name).ok_or_else(|| Error::unsupported(format!("the encoding {name}")))
         };
-        Ok(CopyFormat {
+        let header = match &*option("header").unwrap_or("off").to_lowercase() {
+            "true" | "on" | "1" => true,
+            "false" | "off" | "0" => false,
+            "match" => return Err(Error::unsupported("HEADER match in COPY TO")),
+            _ => return Err(SqlState::SYNTAX_ERROR.error("header requires a Boolean value")),
+        };
+        let encoding = option("encoding").map(encoding).transpose()?;
+        let copy = CopyFormat {
             format,
-            encoding: option("encoding").map(encoding).transpose()?,
+            encoding: encoding.filter(|_| format == Format::Text),
             csv,
-            header: option("header").is_some_and(is_on),
+            header,
             delimiter: byte("delimiter", if csv { b',' } else { b'\t' })?,
             quote,
             escape: byte("escape", quote)?,
             force_quote: option("force_quote").is_some(),
             null: option("null").unwrap_or(if csv { "" } else { "\\N" }).to_owned(),
-        })
+        };
+        copy.check(&Vec::from_iter(options.iter().map(|(name, _)| *name))).map(|()| copy)
+    }
+
+    /// Refuses what PostgreSQL does, most of which could not be read back.
+    fn check(&self, given: &[&str]) -> Result<()> {
+        use SqlState as Code;
+        let has = |names: &[&str]| given.iter().any(|name| names.contains(name));
+        let (is_binary, null) = (self.format == Format::Binary, self.null.as_bytes());
+        let is_repeated = |at: usize| given[..at].contains(&given[at]);
+        let begins_escape = matches!(self.delimiter, b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9');
+        let (code, problem) = match () {
+            _ if (0..given.len()).any(is_repeated) => (Code::SYNTAX_ERROR, "an option twice"),
+            _ if is_binary && has(&["delimiter", "null"]) => {
+                (Code::SYNTAX_ERROR, "DELIMITER or NULL in binary")
+            }
+            _ if null.iter().chain([&self.delimiter]).any(|byte| b"\r\n".contains(byte)) => {
+                (Code::INVALID_PARAMETER_VALUE, "a line's end in DELIMITER or NULL")
+            }
+            _ if if self.csv { self.delimiter == self.quote } else { begins_escape } => {
+                (Code::INVALID_PARAMETER_VALUE, "this DELIMITER")
+            }
+            _ if is_binary && self.header => (Code::FEATURE_NOT_SUPPORTED, "HEADER in binary"),
+            _ if !self.csv && has(&["quote", "escape", "force_quote"]) => {
+                (Code::FEATURE_NOT_SUPPORTED, "QUOTE, ESCAPE or FORCE_QUOTE other than in CSV")
+            }
+            _ if null.contains(&self.delimiter) || self.csv && null.contains(&self.quote) => {
+                (Code::FEATURE_NOT_SUPPORTED, "its DELIMITER or QUOTE within NULL")
+            }
+            _ => return Ok(()),
+        };
+        Err(code.error(format!("COPY cannot have {problem}")))
     }
 
     /// Appends what comes before the first row, if anything does.

@@ -17,11 +17,12 @@ mod lower;
 mod parser;
 mod physical;
 mod plan;
+mod prepared;
 mod query;
 mod session;
 mod statement;
 
-pub use catalog::{Catalog, Part, Relation, TableColumn};
+pub use catalog::{Catalog, Definition, Part, Relation, TableColumn};
 pub use copy::CopyFormat;
 pub use encode::{Format, decode, encode};
 pub use error::from_datafusion;

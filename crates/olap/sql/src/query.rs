@@ -8,7 +8,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::SelectStmt;
-use types::{Error, PgType, Result, Value, Zone};
+use types::{Error, PgType, Result, Value};
 
 use crate::bind::{Binder, Bound};
 use crate::error::from_planning;
@@ -16,13 +16,14 @@ use crate::functions::aggregate::is_row;
 use crate::introspection::has_system_schema;
 use crate::lower::Lowering;
 use crate::plan::{Named, bounds};
+use crate::prepared::LastAnalysis;
 use crate::{Catalog, Session};
 
 /// What turning a tree into text needs, for each byte of the encoded tree. The library copies it.
 const DEPARSING_BYTES_PER_BYTE: usize = 250;
 
 #[derive(Clone, Debug)]
-pub struct Query(Arc<SelectStmt>, Purpose);
+pub struct Query(Arc<SelectStmt>, Purpose, Option<LastAnalysis>);
 
 /// What a query's meaning depends on, apart from its text and its session.
 #[derive(Clone, Debug)]
@@ -30,8 +31,6 @@ enum Purpose {
     Plain,
     /// It is being prepared with a parameter whose type is named with `pg_catalog`.
     WithSystemType,
-    /// Its literals are read under the settings that it was prepared with.
-    Prepared(Zone),
     /// Its columns are assigned to parameters of these types.
     Arguments(Vec<PgType>),
     /// Its columns are for what we take to be PostgreSQL's `set_config`.
@@ -64,24 +63,25 @@ pub struct Plan {
 
 impl Query {
     pub(crate) fn new(tree: SelectStmt) -> Query {
-        Query(Arc::new(tree), Purpose::Plain)
+        Query(Arc::new(tree), Purpose::Plain, None)
     }
 
-    pub fn prepared_in(self, zone: Zone) -> Query {
-        Query(self.0, Purpose::Prepared(zone))
+    /// One that remembers how its literals were read, from when it is first described.
+    pub fn prepared(self) -> Query {
+        Query(self.0, self.1, Some(LastAnalysis::default()))
     }
 
     /// The arguments of an `EXECUTE`, as the types that its statement takes.
     pub fn assigned_to(self, types: Vec<PgType>) -> Query {
-        Query(self.0, Purpose::Arguments(types))
+        Query(self.0, Purpose::Arguments(types), None)
     }
 
     pub(crate) fn with_declared(self, types: &[pg_query::Node]) -> Query {
-        if has_system_schema(&types) { Query(self.0, Purpose::WithSystemType) } else { self }
+        if has_system_schema(&types) { Query(self.0, Purpose::WithSystemType, None) } else { self }
     }
 
     pub(crate) fn for_set_config(self, may_be_users: bool) -> Query {
-        Query(self.0, Purpose::SetConfig { may_be_users })
+        Query(self.0, Purpose::SetConfig { may_be_users }, None)
     }
 
     pub(crate) fn tree(&self) -> &SelectStmt {
@@ -135,6 +135,18 @@ impl Query {
     }
 
     fn bind(&self, binder: &mut Binder) -> Result<Bound> {
+        let Some(last) = &self.2 else { return self.bind_once(binder) };
+        let (catalog, session, fresh) = (binder.catalog, binder.session, binder.restarted());
+        binder.read_literals_in(&last.zone(session));
+        let bound = self.bind_once(binder)?;
+        if last.confirm(catalog, session, binder.has_read_otherwise)? {
+            return Ok(bound);
+        }
+        *binder = fresh;
+        self.bind_once(binder)
+    }
+
+    fn bind_once(&self, binder: &mut Binder) -> Result<Bound> {
         let is_qualified =
             matches!(self.1, Purpose::WithSystemType | Purpose::SetConfig { may_be_users: false });
         binder.check_system_schema().or_else(|denial| {
@@ -142,7 +154,6 @@ impl Query {
         })?;
         match &self.1 {
             Purpose::Plain | Purpose::WithSystemType => {}
-            Purpose::Prepared(zone) => binder.read_literals_in(zone),
             Purpose::Arguments(types) => return binder.arguments_of_execute(&self.0, types),
             Purpose::SetConfig { may_be_users } => {
                 binder.check_call("set_config", &[])?;

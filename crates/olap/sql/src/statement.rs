@@ -392,6 +392,6 @@ fn options(nodes: &[AstNode]) -> Result<Vec<(&str, String)>> {
     nodes.iter().map(option).collect()
 }
 
-pub(crate) fn is_on(value: &str) -> bool {
+fn is_on(value: &str) -> bool {
     ["true", "on", "1"].iter().any(|on| on.eq_ignore_ascii_case(value))
 }

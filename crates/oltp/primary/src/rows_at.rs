@@ -16,6 +16,7 @@ use shim::pooling::GATEWAY_KEY_PURPOSE;
 use crate::directory::{Directory, SocketDir};
 use crate::server::{self, Server, StartError};
 use crate::settings::Settings;
+use crate::stored;
 
 const POSITION_WAIT_MAX: Duration = Duration::from_secs(30);
 
@@ -46,6 +47,7 @@ pub async fn rows_at(cluster: &ClusterConfig, scratch_dir: &Path, position: Lsn)
         let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
         let mut settings =
             Settings::for_standby(&cluster.postgres, &address)?.with_gateway(&secret);
+        settings.left_out = stored::not_for_answers(cluster, standby.state.state.auto_conf());
         if cluster.tls.is_required_at(&address) {
             settings = settings.with_tls(&cluster.tls);
         }

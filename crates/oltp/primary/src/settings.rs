@@ -206,7 +206,6 @@ impl Settings {
     /// For a row store at an old position.
     pub fn for_standby(config: &PostgresConfig, address: &str) -> Result<Settings> {
         let mut settings = Settings::for_primary(config, address)?;
-        settings.ignore_stored = true;
         settings.set("hot_standby", "on");
         // The shim makes room for those that there are.
         settings.set(MAX_PREPARED_TRANSACTIONS, 0);
@@ -222,7 +221,7 @@ impl Settings {
         settings.pinned.retain(|(name, _)| *name != SOCKET_DIRECTORIES);
         settings.pinned.push((SOCKET_DIRECTORIES, "/proc/self/cwd".to_owned()));
         settings.pinned.push((CATALOGS_ONLY, "on".to_owned()));
-        settings.admission = OWN_SOCKET;
+        (settings.admission, settings.ignore_stored) = (OWN_SOCKET, true);
         PRIVATE.iter().for_each(|(name, value)| settings.set(name, value));
         Ok(settings)
     }

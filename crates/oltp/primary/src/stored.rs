@@ -28,6 +28,32 @@ const FIRST_REQUEST_AFTER: Duration = Duration::from_millis(20);
 
 const TRIAL_CACHE_BYTES: u64 = 64 << 20;
 
+/// PostgreSQL's own settings that bear on what a query answers. Any of an extension's may too.
+const CHANGING_ANSWERS: [&str; 22] = [
+    "array_nulls",
+    "backslash_quote",
+    "bytea_output",
+    "client_encoding",
+    "datestyle",
+    "default_text_search_config",
+    "extra_float_digits",
+    "gin_fuzzy_search_limit",
+    "intervalstyle",
+    "lc_monetary",
+    "lc_numeric",
+    "lc_time",
+    "quote_all_identifiers",
+    "restrict_nonsystem_relation_kind",
+    "row_security",
+    "search_path",
+    "standard_conforming_strings",
+    "timezone",
+    "timezone_abbreviations",
+    "transform_null_equals",
+    "xmlbinary",
+    "xmloption",
+];
+
 /// One for each setting, with its line's end. They need not be UTF-8.
 pub fn lines(file: &Bytes) -> Vec<Bytes> {
     let lines = file.split_inclusive(|&byte| byte == b'\n');
@@ -37,6 +63,18 @@ pub fn lines(file: &Bytes) -> Vec<Bytes> {
 pub fn are_all_ignored(cluster: &ClusterConfig) -> bool {
     let value = cluster.postgres.settings.get(IGNORE_ALL);
     value.is_some_and(|value| matches!(&*value.to_lowercase(), "on" | "true" | "yes" | "1"))
+}
+
+/// The lines that a row store at an old position leaves out. It must answer as the primary does, but
+/// the others would size it, load it or have it call somebody as if it were the primary.
+pub fn not_for_answers(cluster: &ClusterConfig, file: &Bytes) -> Vec<Bytes> {
+    let changes_answers = |line: &Bytes| {
+        let line = String::from_utf8_lossy(line).to_lowercase();
+        let name = line.split(' ').next().unwrap_or_default();
+        CHANGING_ANSWERS.contains(&name) || name.contains('.') && !name.starts_with("tidemark.")
+    };
+    let is_left_out = |line: &Bytes| are_all_ignored(cluster) || !changes_answers(line);
+    lines(file).into_iter().filter(is_left_out).collect()
 }
 
 /// For the status.

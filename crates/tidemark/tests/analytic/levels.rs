@@ -63,7 +63,7 @@ async fn replies(writer: &Client, url: &str, session: &str) -> Vec<Result<String
     replies.into_iter().map(|reply| reply.map_err(|(code, _)| code)).collect()
 }
 
-fn with_options(url: &str, options: &str) -> String {
+pub fn with_options(url: &str, options: &str) -> String {
     format!("{url}{}options={options}", if url.contains('?') { '&' } else { '?' })
 }
 

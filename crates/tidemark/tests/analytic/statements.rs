@@ -342,7 +342,7 @@ async fn a_prepared_statement_does_not_outlive_its_description() {
     python(&["-c", script, &cluster.url(), &cluster.olap_url()]).await;
 }
 
-async fn python(arguments: &[&str]) -> String {
+pub async fn python(arguments: &[&str]) -> String {
     let root = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
     let mut python = tokio::process::Command::new(format!("{root}/scripts/python"));
     testkit::patiently("Python", testkit::run(python.current_dir(root).args(arguments))).await

@@ -19,6 +19,9 @@ pub(super) const SETTINGS_BYTES_MAX: usize = 64 << 10;
 /// By database, where 0 stands for all. Each is `name=value`. `None` if they cannot be read.
 pub(super) type Settings = BTreeMap<Oid, Option<Vec<String>>>;
 
+/// Follows what `ALTER SYSTEM` has set, among the settings for every role in every database.
+pub(super) const END_OF_SYSTEM: &str = "";
+
 #[derive(Debug, thiserror::Error)]
 #[error(
     "the settings that are stored for this role or database cannot be read, or exceed {} kB: \
@@ -88,17 +91,19 @@ impl Roles {
         self.roles.values().map(|role| &**role)
     }
 
-    /// What `ALTER SYSTEM`, `ROLE` and `DATABASE` have set for a session. A later one overrides.
+    /// What `ALTER SYSTEM` has set, and what `ALTER ROLE` and `DATABASE` have for a session. A later
+    /// one overrides.
     pub fn settings(
         &self,
         role: Oid,
         database: Oid,
-    ) -> Result<Vec<(&str, &str)>, UnreadableSettings> {
+    ) -> Result<[Vec<(&str, &str)>; 2], UnreadableSettings> {
         let holders = [&*self.common].into_iter().chain(self.get(role).map(|role| &role.settings));
         let levels = holders.flat_map(|it| [it.get(&0), it.get(&database)]).flatten();
         let levels: Option<Vec<_>> = levels.map(Option::as_ref).collect();
-        let settings = levels.ok_or(UnreadableSettings)?.into_iter().flatten();
-        Ok(settings.filter_map(|setting| setting.split_once('=')).collect())
+        let all = Vec::from_iter(levels.ok_or(UnreadableSettings)?.into_iter().flatten());
+        let parts = all.split_at(all.iter().position(|it| *it == END_OF_SYSTEM).unwrap_or(0));
+        Ok([parts.0, parts.1].map(|part| part.iter().filter_map(|it| it.split_once('=')).collect()))
     }
 
     pub fn has_privileges_of(&self, role: Oid, other: Oid, database: &Database) -> bool {

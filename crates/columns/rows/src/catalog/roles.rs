@@ -7,7 +7,7 @@ use bytes::Bytes;
 use pgformat::catalog::{Packed, PgAuthId, PgAuthMembers, PgDatabase, PgDbRoleSetting};
 use pgformat::relation::Oid;
 
-use super::access::{SETTINGS_BYTES_MAX, Settings};
+use super::access::{END_OF_SYSTEM, SETTINGS_BYTES_MAX, Settings};
 use super::scan::{Kept, Scanner, Touched, Visit};
 use super::{Role, Roles};
 use crate::Error;
@@ -42,7 +42,8 @@ impl Shared {
             // What ALTER SYSTEM has set comes first, since all the others override it.
             if let Some(settings) = common.entry(ALL).or_insert(Some(Vec::new())) {
                 let system = String::from_utf8_lossy(auto_conf);
-                settings.splice(..0, system.lines().filter_map(system_setting));
+                let end = system.lines().find_map(system_setting).map(|_| END_OF_SYSTEM.to_owned());
+                settings.splice(..0, system.lines().filter_map(system_setting).chain(end));
             }
             (self.roles.common, self.auto_conf) = (common.into(), Some(auto_conf.clone()));
         }

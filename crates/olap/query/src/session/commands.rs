@@ -50,6 +50,7 @@ impl Session {
         match &mut portal.work {
             Work::Nothing => self.output.signal(Signal::EmptyQuery),
             Work::Rows(rows) => {
+                rows.check_settings(self.settings.zone())?;
                 let count = rows
                     .send(rows_max, &portal.formats, self.settings.zone(), &mut self.output)
                     .await?;
@@ -87,7 +88,7 @@ impl Session {
                 if *local {
                     self.warn_unless_in_block(name);
                 }
-                self.change_settings(*local, |settings| settings.set(name, value.as_deref()))?;
+                self.set(name, value.as_deref(), *local)?;
                 if value.is_some() { "SET" } else { "RESET" }
             }
             Statement::ResetAll => {
@@ -109,14 +110,14 @@ impl Session {
                 "DEALLOCATE ALL"
             }
             Statement::Declare { name, query, binary, hold } => {
-                if !hold {
+                if !hold && !self.has_several_statements {
                     self.block("DECLARE CURSOR")?;
                 }
                 self.check_new_portal(name)?;
                 let work = Work::Rows(self.start_query(query, parameters).await?);
                 let formats = Formats::all(if *binary { Format::Binary } else { Format::Text });
                 let life = if *hold { Life::UnlessRolledBack } else { Life::Transaction };
-                self.portals.insert(name.clone(), Portal { work, formats, life });
+                self.portals.insert(name.clone(), Portal { formats, life, ..Portal::new(work) });
                 "DECLARE CURSOR"
             }
             Statement::Fetch { name, count, discard } => {
@@ -160,6 +161,7 @@ impl Session {
         // It is put back only if all goes well, so one that was interrupted cannot skip rows.
         let mut cursor = self.portals.remove(name).ok_or_else(|| no_portal("cursor", name))?;
         let Work::Rows(rows) = &mut cursor.work else { return Err(no_portal("cursor", name)) };
+        rows.check_settings(self.settings.zone())?;
         let tag = match formats {
             Some(formats) => {
                 format!(
@@ -210,7 +212,7 @@ impl Session {
                 return Err(SqlState::NULL_NOT_ALLOWED.error("SET requires parameter name"));
             };
             let value = if let Value::Text(value) = value { Some(value.as_str()) } else { None };
-            self.change_settings(*is_local == Value::Bool(true), |it| it.set(name, value))?;
+            self.set(name, value, *is_local == Value::Bool(true))?;
             row.push(Value::Text(self.settings.get(name)?.to_owned()));
         }
         Rows::of_one(columns, &row)

@@ -78,13 +78,11 @@ impl Session {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(SqlState::DUPLICATE_STATEMENT.error(message));
         }
-        let (parameters, columns) = self.describe_statement(statement.as_ref(), types).await?;
         let statement = statement.map(|statement| match statement {
-            Statement::Query(query) => {
-                Statement::Query(query.prepared_in(self.settings.zone().clone()))
-            }
+            Statement::Query(query) => Statement::Query(query.prepared()),
             other => other,
         });
+        let (parameters, columns) = self.describe_statement(statement.as_ref(), types).await?;
         let text = self.seat.occupant.activity.lock().query.clone();
         let (statement, prepared_at) =
             (statement.map(Arc::new), self.statement_start.map(|(at, _)| at));

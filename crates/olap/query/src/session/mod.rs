@@ -5,6 +5,7 @@ mod extended;
 mod portal;
 mod queries;
 mod settings;
+mod stored;
 mod transaction;
 
 use std::collections::{BTreeMap, HashMap};
@@ -32,6 +33,7 @@ use crate::sessions::{Seat, shortened};
 use extended::Prepared;
 use portal::Portal;
 pub use settings::Settings;
+pub use stored::Stored;
 use transaction::Transaction;
 
 /// Of a session's prepared statements, of its portals, and of its savepoints.
@@ -184,7 +186,11 @@ impl Session {
                 self.close(&target);
                 Ok(())
             }
-            Message::Flush => self.output.flush().await,
+            // The client may pause here, before it sends a statement's next message.
+            Message::Flush => {
+                self.statement_start = None;
+                self.output.flush().await
+            }
             Message::FunctionCall => Err(Error::unsupported("a fast-path function call")),
             Message::Sync | Message::CopyInput | Message::Terminate => Ok(()),
         })
@@ -284,8 +290,8 @@ impl Session {
         &self,
         next: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
-        let limit =
-            self.settings.idle_in_transaction_timeout().filter(|_| self.transaction.is_some());
+        let is_in_block = self.status() != TransactionStatus::Idle;
+        let limit = self.settings.idle_in_transaction_timeout().filter(|_| is_in_block);
         async move {
             timeout(limit.unwrap_or(Duration::MAX), next).await.map_err(|_| {
                 SqlState::IDLE_IN_TRANSACTION

@@ -6,6 +6,8 @@ use datafusion::arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use sql::{CopyFormat, Field, Format, Statement};
+use tokio::time::Instant;
+use types::text::Style;
 use types::{ColumnBuilder, Error, PgType, Result, Value, Zone};
 
 use crate::metrics::METRICS;
@@ -18,6 +20,7 @@ pub struct Portal {
     pub work: Work,
     pub formats: Formats,
     pub life: Life,
+    pub opened_at: Instant,
 }
 
 pub enum Work {
@@ -37,7 +40,12 @@ pub enum Life {
 
 impl Portal {
     pub fn new(work: Work) -> Portal {
-        Portal { work, formats: Formats::default(), life: Life::Transaction }
+        Portal {
+            work,
+            formats: Formats::default(),
+            life: Life::Transaction,
+            opened_at: Instant::now(),
+        }
     }
 
     /// The cursor whose rows it gives, if it is a `FETCH`.
@@ -47,9 +55,13 @@ impl Portal {
         Some(name)
     }
 
-    pub fn outlives_transaction(&mut self, is_commit: bool) -> bool {
+    pub fn outlives_transaction(&mut self, is_commit: bool, zone: &Zone) -> bool {
         if self.life == Life::UnlessRolledBack && is_commit {
             self.life = Life::Session;
+            // PostgreSQL computes the rest now, so later settings change only how it is printed.
+            if let Work::Rows(rows) = &mut self.work {
+                rows.computed_in.take_if(|then| computes_alike(then, zone));
+            }
         }
         self.life == Life::Session
     }
@@ -60,6 +72,8 @@ pub struct Rows {
     pub columns: Vec<Field>,
     /// The command's name, unless it is a query.
     pub command: Option<&'static str>,
+    /// The settings that a plan goes on computing under.
+    pub computed_in: Option<Zone>,
     batches: BoxStream<'static, Result<RecordBatch>>,
     /// Taken from the stream and not yet sent.
     rest: Option<RecordBatch>,
@@ -67,7 +81,13 @@ pub struct Rows {
 
 impl Rows {
     pub fn new(columns: Vec<Field>, batches: BoxStream<'static, Result<RecordBatch>>) -> Rows {
-        Rows { columns, command: None, batches: batches.fuse().boxed(), rest: None }
+        Rows {
+            columns,
+            command: None,
+            computed_in: None,
+            batches: batches.fuse().boxed(),
+            rest: None,
+        }
     }
 
     /// What a command prints, column by column.
@@ -88,6 +108,16 @@ impl Rows {
         let arrays = columns.iter().zip(row).map(array).collect::<Result<Vec<_>>>()?;
         let batch = RecordBatch::try_from_iter(arrays).map_err(Error::internal);
         Ok(Rows::new(columns, futures::stream::iter([batch]).boxed()))
+    }
+
+    /// PostgreSQL would compute some of the rest under the new settings, and its plan decides which.
+    pub fn check_settings(&self, zone: &Zone) -> Result<()> {
+        match self.computed_in.as_ref().is_none_or(|then| computes_alike(then, zone)) {
+            true => Ok(()),
+            false => {
+                Err(Error::unsupported("reading a cursor after a change of time zone or style"))
+            }
+        }
     }
 
     /// At most so many rows, or `None` at the end.
@@ -189,6 +219,10 @@ impl Rows {
         output.signal(Signal::CopyDone);
         Ok(count)
     }
+}
+
+fn computes_alike(a: &Zone, b: &Zone) -> bool {
+    a.name() == b.name() && a.style == Style { encoding: a.style.encoding, ..b.style }
 }
 
 pub fn text_column(name: &str) -> Field {

@@ -15,9 +15,9 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use types::{Error, PgType, Result, SqlState, Value};
 
-use super::Session;
 use super::portal::{Rows, text_column};
 use super::transaction::Progress;
+use super::{Session, Stored};
 use crate::choice::Choice;
 use crate::engine::work::apart;
 use crate::metrics::METRICS;
@@ -178,7 +178,10 @@ impl Session {
                 on_turn(wait)
             },
         );
-        Rows::new(columns, reading.hold_during(batches, self.server.positions.clone()).boxed())
+        let batches = reading.hold_during(batches, self.server.positions.clone()).boxed();
+        let mut rows = Rows::new(columns, batches);
+        rows.computed_in = Some(self.settings.zone().clone());
+        rows
     }
 
     /// Chooses a query's position, and plans it there. It waits for the tables that it reads, and no
@@ -268,8 +271,13 @@ impl Session {
             return Ok(());
         };
         let is_current = self.settings.read_at() == Choice::Latest || positions.lease.is_held();
-        let (newest, given) = (positions.available()?, given.iter().map(|it| (&*it.0, &*it.1)));
-        if !newest.catalog.roles.settings(who.role, who.database).is_ok_and(|now| given.eq(now)) {
+        let now = Stored::new(
+            &self.server.cluster,
+            &positions.available()?.catalog,
+            who.role,
+            who.database,
+        );
+        if !now.is_ok_and(|now| now == **given) {
             return Err(SqlState::NOT_IN_PREREQUISITE_STATE.error(
                 "this session began on a node that was behind, with stored settings that have \
                  been changed: connect again",
@@ -289,7 +297,9 @@ impl Session {
             catalog: server.positions.available()?.catalog.clone(),
         });
         let tables = Tables::new(server.files.clone(), reading, neighbours.clone())?;
-        let mut search_path = self.settings.search_path(&who.user_name);
+        let (user, database) = who.names(&neighbours.catalog);
+        let (user, database) = (user.clone(), database.clone());
+        let mut search_path = self.settings.search_path(&user);
         search_path.retain(|schema| tables.may_search(schema));
         let statement_start =
             self.statement_start.map_or_else(super::now, |(_, timestamp)| timestamp);
@@ -298,8 +308,8 @@ impl Session {
             collation: sql::Catalog::definitions(&tables).default_collation.clone(),
             ties: Default::default(),
             search_path,
-            user: who.user_name.clone(),
-            database: who.database_name.clone(),
+            user,
+            database,
             process: self.seat.occupant.key.process.cast_signed(),
             backends: Some(neighbours),
             transaction_start: self.transaction.as_ref().map_or(statement_start, |it| it.start),

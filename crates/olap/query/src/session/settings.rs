@@ -10,6 +10,7 @@ use types::definitions::Provider;
 use types::text::{Encoding, IntervalStyle, Style};
 use types::{Collation, Error, Result, SqlState, Zone};
 
+use super::Stored;
 use crate::choice::Choice;
 
 pub const READ_AT: &str = "tidemark.read_at";
@@ -36,6 +37,7 @@ enum Kind {
     Exceeded,
     Isolation,
     Text,
+    Names,
     Time,
     Zone,
     /// It is part of the style that values are printed in.
@@ -57,7 +59,7 @@ static KNOWN: &[(&str, &str, Kind)] = &[
     (LAST_WAIT, "", Kind::Fixed),
     (STATEMENT_TIMEOUT, "0", Kind::Time),
     (IDLE_TIMEOUT, "0", Kind::Time),
-    (SEARCH_PATH, "\"$user\", public", Kind::Text),
+    (SEARCH_PATH, "\"$user\", public", Kind::Names),
     ("TimeZone", "UTC", Kind::Zone),
     ("application_name", "", Kind::Text),
     ("array_nulls", "on", ON),
@@ -156,13 +158,12 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// `stored` are those of the cluster, the database and the role, most of which are for the
-    /// primary alone. `asked` are in the client's first packet.
-    pub fn at_login<'a>(
+    /// `asked` are in the client's first packet.
+    pub fn at_login(
         role: &Role,
         collation: &Collation,
         (major_version, minor_version): (Version, u32),
-        stored: impl Iterator<Item = (&'a str, &'a str)>,
+        stored: &Stored,
         mut asked: BTreeMap<String, String>,
     ) -> Result<Settings> {
         let defaults = KNOWN.iter().map(|(name, default, _)| (*name, *default));
@@ -193,19 +194,21 @@ impl Settings {
         settings.zone.style.version = major_version;
         let options = parse_options(&asked.remove("options").unwrap_or_default())?;
         let asked = Vec::from_iter(options.into_iter().chain(asked));
-        let asks_for_role = asked.iter().any(|(name, _)| name == "role");
-        for (name, value) in stored.filter(|(name, _)| *name != "role" || !asks_for_role) {
+        let is_asked = |name: &str| asked.iter().any(|(own, _)| own.eq_ignore_ascii_case(name));
+        let of_session = stored.session.iter().filter(|(name, _)| !is_asked(name));
+        let of_server = stored.server.iter().filter(|(name, _)| *name != "role" || !is_asked(name));
+        let all = of_server.chain(of_session).map(|(name, value)| (name, value, true));
+        let mut all = Vec::from_iter(all.chain(asked.iter().map(|it| (&it.0, &it.1, false))));
+        // It may be a time, which is read in the zone and the style that the login ends up with.
+        all.sort_by_key(|(name, ..)| name.eq_ignore_ascii_case(READ_AT));
+        for (name, value, is_stored) in all {
             match (settings.set(name, Some(value)), known(name)) {
-                (Err(error), _) if name == "role" => return Err(error),
+                (Err(error), _) if !is_stored || name == "role" => return Err(error),
                 (Err(_), Some((_, _, Kind::Only(_) | Kind::Style | Kind::Zone))) => {
-                    Arc::make_mut(&mut settings.unhonoured)
-                        .insert(name.to_lowercase(), value.into());
+                    Arc::make_mut(&mut settings.unhonoured).insert(name.clone(), value.clone());
                 }
                 _ => {}
             }
-        }
-        for (name, value) in asked {
-            settings.set(&name, Some(&value))?;
         }
         let (at_login, unhonoured_at_login) =
             (settings.values.clone(), settings.unhonoured.clone());
@@ -235,6 +238,12 @@ impl Settings {
         }
         Arc::make_mut(&mut self.values).insert(key, value);
         Ok(())
+    }
+
+    /// A value with the parts that it leaves out, as they are now.
+    pub fn completed(&self, name: &str, value: &str) -> String {
+        let dates = name.eq_ignore_ascii_case("datestyle").then_some(self.zone.style.dates);
+        dates.and_then(|it| it.changed(value)).map_or(value.to_owned(), |it| it.to_string())
     }
 
     /// Fails while the transaction endpoint would read or print a value in another way.
@@ -320,7 +329,7 @@ impl Settings {
     }
 
     pub fn search_path(&self, user: &str) -> Vec<String> {
-        let schemas = parse_names(&self.values[SEARCH_PATH]).into_iter();
+        let schemas = parse_names(&self.values[SEARCH_PATH]).into_iter().flatten();
         let mut seen = BTreeSet::new();
         let schemas =
             schemas.map(|schema| if schema == "$user" { user.to_owned() } else { schema });
@@ -364,7 +373,12 @@ fn checked(name: &str, value: &str, current: Option<&String>, zone: &Zone) -> Re
         }
         Kind::Text | Kind::Style => Ok(value.to_owned()),
         Kind::Time => parse_milliseconds(value).map(print_milliseconds).ok_or_else(invalid),
-        Kind::Zone => Ok(Zone::from_setting(value)?.name().to_owned()),
+        Kind::Names => parse_names(value).map(|_| value.to_owned()).ok_or_else(invalid),
+        Kind::Zone => match Zone::from_setting(value) {
+            // It may be one of POSIX's rules, which allow almost any name.
+            Err(_) if value.contains(|it: char| it.is_ascii_digit()) => Err(unsupported()),
+            zone => Ok(zone?.name().to_owned()),
+        },
         Kind::Position => Ok(Choice::parse(value, zone).ok_or_else(invalid)?.to_string()),
     }
 }
@@ -383,6 +397,9 @@ fn restyle(style: &mut Style, name: &str, value: String) -> Result<String> {
             let unsupported = || Error::unsupported(format!("the client encoding \"{value}\""));
             style.encoding = Encoding::named(&value).ok_or_else(unsupported)?;
             style.encoding.name.to_owned()
+        }
+        "datestyle" if value.to_lowercase().contains("default") => {
+            return Err(Error::unsupported("the word DEFAULT within a DateStyle"));
         }
         "datestyle" => {
             style.dates = style.dates.changed(&value).ok_or_else(invalid)?;
@@ -428,21 +445,30 @@ fn print_milliseconds(milliseconds: u64) -> String {
     }
 }
 
-/// Identifiers with commas between them.
-fn parse_names(list: &str) -> Vec<String> {
-    let (mut names, mut name, mut is_quoted) = (Vec::new(), String::new(), false);
-    let mut characters = list.chars().peekable();
-    while let Some(character) = characters.next() {
-        match character {
-            '"' if is_quoted && characters.next_if_eq(&'"').is_some() => name.push('"'),
-            '"' => is_quoted = !is_quoted,
-            _ if is_quoted => name.push(character),
-            ',' => names.push(std::mem::take(&mut name)),
-            _ if types::is_space(character) => {}
-            _ => name.push(character.to_ascii_lowercase()),
+/// Identifiers with commas between them. `None` if it is not such a list.
+fn parse_names(list: &str) -> Option<Vec<String>> {
+    let (mut names, mut rest) = (Vec::new(), list.trim_matches(types::is_space));
+    while !rest.is_empty() {
+        if !names.is_empty() {
+            rest = rest.strip_prefix(',')?.trim_start_matches(types::is_space);
         }
+        let mut parts = Vec::new();
+        while let Some(quoted) = rest.strip_prefix('"') {
+            let (part, after) = quoted.split_once('"')?;
+            parts.push(part);
+            rest = after;
+        }
+        names.push(if parts.is_empty() {
+            let end = rest.find(|it| it == ',' || types::is_space(it)).unwrap_or(rest.len());
+            let name = rest.split_at(end);
+            rest = name.1;
+            Some(name.0.to_ascii_lowercase()).filter(|name| !name.is_empty())?
+        } else {
+            parts.join("\"")
+        });
+        rest = rest.trim_start_matches(types::is_space);
     }
-    names.into_iter().chain([name]).filter(|name| !name.is_empty()).collect()
+    Some(names.into_iter().filter(|name| !name.is_empty()).collect())
 }
 
 /// libpq's `options`: `-c name=value` or `--name=value`, with a backslash before a value's spaces.
@@ -485,9 +511,10 @@ mod tests {
     #[test]
     fn lists_and_options_are_taken_apart() {
         assert_eq!(
-            parse_names(r#" "$user", Public,"A, ""b""","" "#),
+            parse_names(r#" "$user", Public,"A, ""b""","" "#).unwrap(),
             ["$user", "public", r#"A, "b""#]
         );
+        assert!([r#""a"#, "a,", ",a", "a b"].iter().all(|list| parse_names(list).is_none()));
         let options = parse_options(r"-c a=1 -cb=x\ y  --c-d=2").unwrap();
         let options: Vec<_> =
             options.iter().map(|(name, value)| format!("{name}:{value}")).collect();

@@ -4,6 +4,7 @@
 //! A position is what a snapshot is in PostgreSQL. Under `READ COMMITTED` each statement takes its
 //! own, and under `REPEATABLE READ` and `SERIALIZABLE` all keep the first.
 
+use tokio::time::Instant;
 use types::{Error, Result, SqlState};
 
 use super::settings::{ISOLATION, READ_AT};
@@ -39,7 +40,7 @@ struct Savepoint {
     name: String,
     settings: Settings,
     settings_after: Settings,
-    portals: Vec<String>,
+    set_at: Instant,
 }
 
 impl Transaction {
@@ -105,6 +106,12 @@ impl Session {
             && self.is_bound_to_position()
     }
 
+    /// `None` resets it.
+    pub(super) fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
+        let value = value.map(|value| self.settings.completed(name, value));
+        self.change_settings(is_local, |settings| settings.set(name, value.as_deref()))
+    }
+
     pub(super) fn change_settings(
         &mut self,
         is_local: bool,
@@ -146,7 +153,7 @@ impl Session {
             self.output.report(Severity::Warning, &warning);
         }
         if isolation.is_some() {
-            self.change_settings(true, |settings| settings.set(ISOLATION, isolation))?;
+            self.set(ISOLATION, isolation, true)?;
         }
         self.transaction.iter_mut().for_each(|it| it.status = TransactionStatus::InBlock);
         Ok(())
@@ -194,8 +201,8 @@ impl Session {
 
     fn end_transaction(&mut self, commit: bool) {
         let Some(ended) = self.transaction.take() else { return };
+        self.portals.retain(|_, portal| portal.outlives_transaction(commit, self.settings.zone()));
         self.settings.restore(if commit { ended.settings_after } else { ended.settings_before });
-        self.portals.retain(|_, portal| portal.outlives_transaction(commit));
     }
 
     pub(super) fn block(&mut self, command: &str) -> Result<&mut Transaction> {
@@ -204,11 +211,11 @@ impl Session {
     }
 
     pub(super) fn set_savepoint(&mut self, name: &str) -> Result<()> {
-        let (settings, portals) = (self.settings.clone(), self.portals.keys().cloned().collect());
+        let (settings, set_at) = (self.settings.clone(), Instant::now());
         let block = self.block("SAVEPOINT")?;
         check_room(block.savepoints.len(), "savepoints")?;
         let (name, settings_after) = (name.to_owned(), block.settings_after.clone());
-        block.savepoints.push(Savepoint { name, settings, settings_after, portals });
+        block.savepoints.push(Savepoint { name, settings, settings_after, set_at });
         Ok(())
     }
 
@@ -230,11 +237,11 @@ impl Session {
         }
         block.savepoints.truncate(index + 1);
         let savepoint = &block.savepoints[index];
-        let (settings, portals) = (savepoint.settings.clone(), savepoint.portals.clone());
+        let (settings, set_at) = (savepoint.settings.clone(), savepoint.set_at);
         block.settings_after = savepoint.settings_after.clone();
         block.status = TransactionStatus::InBlock;
         self.settings.restore(settings);
-        self.portals.retain(|name, _| portals.contains(name));
+        self.portals.retain(|_, portal| portal.opened_at <= set_at);
         Ok(())
     }
 }

@@ -120,7 +120,13 @@ impl Binder<'_> {
                 if let PgType::Interval(Some(_)) = to {
                     value = cast::convert(value.relabel(PgType::INTERVAL), to)?;
                 }
+                let now = self.session_at_prepare.is_some().then(|| value.clone());
                 fold(&mut value, self.session_at_prepare.as_ref().unwrap_or(self.session))?;
+                if let Some(mut now) = now {
+                    // As values, no two NaNs are equal.
+                    self.has_read_otherwise |= fold(&mut now, self.session).is_err()
+                        || format!("{:?}", now.value()) != format!("{:?}", value.value());
+                }
                 Ok(value.value().map_or(value.clone(), |constant| literal(constant.clone(), to)))
             }
             _ => cast::convert(value, to),

@@ -43,11 +43,13 @@ use crate::{Catalog, Session};
 const DEPTH_MAX: usize = 500;
 
 pub struct Binder<'a> {
-    catalog: &'a dyn Catalog,
+    pub catalog: &'a dyn Catalog,
     definitions: &'a Definitions,
-    session: &'a Session,
+    pub session: &'a Session,
     /// What literals are read under, if it is not the session as it is now.
     session_at_prepare: Option<Session>,
+    /// Whether that has made a difference.
+    pub has_read_otherwise: bool,
     /// The types of `$1` and on, `Unknown` until a use settles them.
     pub parameter_types: Vec<PgType>,
     /// `None` while a statement is only described.
@@ -110,11 +112,19 @@ impl<'a> Binder<'a> {
             mixes_literal_rows: false.into(),
             subquery_names: Default::default(),
             session_at_prepare: None,
+            has_read_otherwise: false,
             is_in_view: false,
             names_default_collation: false,
             are_operators_ours: false,
             depth: 0,
         }
+    }
+
+    /// Of one that has not begun: another like it.
+    pub fn restarted(&self) -> Binder<'a> {
+        let types = self.parameter_types.clone();
+        let fresh = Binder::new(self.catalog, self.session, types, self.parameter_values);
+        Binder { infers_types: self.infers_types, ..fresh }
     }
 
     pub fn read_literals_in(&mut self, zone: &Zone) {

@@ -1,0 +1,56 @@
+//! Which time zone and `DateStyle` a prepared statement's literals are read under.
+//!
+//! PostgreSQL reads them when it analyses the statement: at first, and again after a change of the
+//! search path or of one of its tables. An `ANALYZE` is such a change too, but one that we do not see.
+
+use std::sync::{Arc, Mutex, PoisonError};
+
+use types::{Error, Result, Zone};
+
+use crate::{Catalog, Definition, Session};
+
+/// All copies of a statement share it.
+#[derive(Clone, Debug, Default)]
+pub struct LastAnalysis(Arc<Mutex<Option<Analysis>>>);
+
+#[derive(Debug)]
+struct Analysis {
+    zone: Zone,
+    search_path: Vec<String>,
+    relations: Vec<Definition>,
+}
+
+impl LastAnalysis {
+    /// To read the literals under, unless the relations turn out to have changed.
+    pub fn zone(&self, session: &Session) -> Zone {
+        let last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let last = last.as_ref().filter(|it| it.search_path == session.search_path);
+        last.map_or(&session.zone, |it| &it.zone).clone()
+    }
+
+    /// After the statement has been bound so, with some literal `read_otherwise` than it would be
+    /// now. Gives whether that stands. If not, it must be bound again.
+    pub fn confirm(
+        &self,
+        catalog: &dyn Catalog,
+        session: &Session,
+        read_otherwise: bool,
+    ) -> Result<bool> {
+        let (relations, search_path) = (catalog.looked_up(), session.search_path.clone());
+        let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let holds = last.as_ref().is_some_and(|it| {
+            let mut pairs = it.relations.iter().zip(&relations);
+            (&it.search_path, it.relations.len()) == (&search_path, relations.len())
+                && pairs.all(|(then, now)| Arc::ptr_eq(then, now))
+        });
+        if !holds {
+            *last = Some(Analysis { zone: session.zone.clone(), search_path, relations });
+        } else if read_otherwise && !relations.is_empty() {
+            return Err(Error::unsupported(
+                "a literal that has changed its meaning since its statement was prepared, under \
+                 another time zone or DateStyle (prepare it again),",
+            ));
+        }
+        Ok(holds || !read_otherwise)
+    }
+}
