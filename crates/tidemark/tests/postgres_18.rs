@@ -113,13 +113,17 @@ async fn what_is_new_is_answered_as_by_the_primary_or_refused() {
         ("SELECT builtin FROM words ORDER BY 1", "built-in provider"),
         ("SELECT upper(builtin) FROM words", "built-in provider"),
         ("SELECT ruled FROM words ORDER BY 1", "ICU rules"),
+        ("SELECT * FROM (SELECT 1)", "alias"),
+        ("SELECT any_value(a) FROM unchecked", "any_value"),
     ] {
         assert_refused(&analytic, sql, "0A000", words).await;
     }
     cluster.tidemark(&["checkpoint", "--compact"]).await;
-    cluster.tidemark(&["verify"]).await;
+    let said = cluster.try_tidemark(&["verify"]).await.unwrap_err();
+    assert!(said.contains("but postgres.public.spans could not be compared"), "{said}");
     assert_refused(&analytic, "SELECT span FROM spans", "0A000", "infinite interval").await;
     cluster.psql("ALTER TABLE virtual DROP b; DELETE FROM spans WHERE id = 2").await;
+    cluster.tidemark(&["verify"]).await;
     assert_eq!(ask(&analytic, "SELECT a, span FROM virtual, spans").await.unwrap(), "1|1 day");
 
     let trigger = "CREATE EVENT TRIGGER greet ON login EXECUTE FUNCTION greet()";
@@ -177,6 +181,17 @@ async fn the_gateway_speaks_protocol_3_2() {
     let mut answer = [0; 14];
     socket.read_exact(&mut answer).await.unwrap();
     assert_eq!(&answer, b"v\0\0\0\x0c\0\x03\0\0\0\0\0\0R");
+}
+
+#[tokio::test]
+async fn a_database_is_imported_from_15_but_not_from_18() {
+    let (old, new) = tokio::join!(Cluster::start_with(&["--postgres", "15"]), start(&[]));
+    old.psql("CREATE ROLE ann; CREATE TABLE t (a int PRIMARY KEY); INSERT INTO t VALUES (7); GRANT ALL ON t TO ann").await;
+    let refusal = old.try_tidemark(&["import", &new.url()]).await.unwrap_err();
+    assert!(refusal.contains("the source is PostgreSQL 18"), "{refusal}");
+    let said = new.tidemark(&["import", &old.url()]).await;
+    assert!(said.contains("equals its source") && said.contains("views agree"), "{said}");
+    assert_eq!(new.psql("SET ROLE ann; TABLE t").await, "7");
 }
 
 #[tokio::test]

@@ -41,8 +41,9 @@ const RESULT_BYTES_MAX: usize = 64 << 20;
 
 /// How the names begin of catalogs that hold secrets or tables' values, or that would describe the
 /// server that answers and not the cluster.
-const CLOSED_RELATIONS: [&str; 21] = [
+const CLOSED_RELATIONS: [&str; 22] = [
     "_pg_user_mapping",
+    "pg_aios",
     "pg_authid",
     "pg_backend_",
     "pg_config",
@@ -67,13 +68,15 @@ const CLOSED_RELATIONS: [&str; 21] = [
 const TABLE_STATISTICS: &str = "pg_statistic";
 
 /// How the names begin of functions that would describe the server that answers.
-const CLOSED_FUNCTIONS: [&str; 12] = [
+const CLOSED_FUNCTIONS: [&str; 14] = [
     "inet_client_",
     "inet_server_",
     "pg_backend_",
     "pg_config",
     "pg_current_",
     "pg_cursor",
+    "pg_get_aios",
+    "pg_get_loaded_modules",
     "pg_is_in_",
     "pg_postmaster_",
     "pg_prepared_",

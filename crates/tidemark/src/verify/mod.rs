@@ -53,6 +53,8 @@ const TABLES: &str = "
            CASE WHEN c.relkind = 'f' THEN 'it is a foreign table'
                 WHEN c.relpersistence = 'u' THEN 'it is unlogged'
                 WHEN NOT c.relispopulated THEN 'it has not been populated'
+                WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v'
+                             AND NOT attisdropped) THEN 'it has a virtual generated column'
                 WHEN am.amname <> 'heap' THEN 'its access method is not heap' END
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace LEFT JOIN pg_am am ON am.oid = c.relam
     WHERE c.relkind IN ('r', 'm', 'f') AND c.relpersistence <> 't' AND c.oid >= 16384

@@ -336,6 +336,20 @@ async fn corners_of_sql_get_postgresqls_answer_or_are_refused() {
 }
 
 #[tokio::test]
+async fn a_deferrable_key_does_not_determine_the_other_columns() {
+    let cluster = Cluster::start().await;
+    cluster
+        .psql(
+            "CREATE TABLE immediate (id int PRIMARY KEY, v int); INSERT INTO immediate VALUES (1, 2);
+             CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE, v int)",
+        )
+        .await;
+    let reader = cluster.connect_olap().await;
+    assert_eq!(answer(&reader, "SELECT v FROM immediate GROUP BY id").await, "2");
+    assert_eq!(refusal(&reader, "SELECT v FROM deferred GROUP BY id").await, "42803");
+}
+
+#[tokio::test]
 async fn a_prepared_statement_does_not_outlive_its_description() {
     let cluster = Cluster::start().await;
     let script = include_str!("prepared.py");

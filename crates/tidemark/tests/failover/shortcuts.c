@@ -7,6 +7,10 @@
 #include "storage/lwlock.h"
 #include "utils/inval.h"
 
+#if PG_MAJORVERSION_NUM > 15
+#define ShmemVariableCache TransamVariables
+#endif
+
 PG_MODULE_MAGIC;
 PG_FUNCTION_INFO_V1(use_up_ids);
 PG_FUNCTION_INFO_V1(invalidate);

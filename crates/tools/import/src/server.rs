@@ -59,7 +59,7 @@ impl Server {
             url,
             password: password.as_deref().map(password_file).transpose()?,
             encoding: "UTF8",
-            programs: Postgres::find()?.program(""),
+            programs: programs()?.program(""),
         })
     }
 
@@ -112,6 +112,11 @@ impl Server {
     pub async fn query<Row: DeserializeOwned>(&self, query: &str) -> Result<Vec<Row>> {
         Ok(serde_json::from_slice(&self.execute(&as_json(query)).await?)?)
     }
+}
+
+/// Those of the newest version that is imported. 18.6's `pg_dump` copies an internal option of 15.20's columns.
+fn programs() -> Result<Postgres> {
+    Postgres::with_version("15".parse()?).or_else(|_| Postgres::find())
 }
 
 fn password_file(password: &str) -> Result<Arc<File>> {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use tokio::process::Child;
 
@@ -209,6 +209,9 @@ impl Snapshot {
     pub async fn take(mut server: Server) -> Result<Snapshot> {
         let version = server.query::<Version>(VERSION).await?.pop();
         let version = version.context("the source did not describe itself")?.number;
+        // From 16 on, grants of roles and databases' locales have options that are not copied.
+        let major = version / 10000;
+        ensure!(major <= 15, "the source is PostgreSQL {major}; only 15 and older can be imported");
         let listing = tables_query(version);
         // A table that is truncated or rewritten after a snapshot looks empty to it. So the locks
         // come first, which takes knowing the tables before.

@@ -218,6 +218,12 @@ impl Settings {
     /// `None` resets it.
     pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
         let key = name.to_lowercase();
+        let is_never_reset = self.zone.style.version >= Version::V18
+            && [ISOLATION, "transaction_read_only", "transaction_deferrable"].contains(&&*key);
+        if value.is_none() && is_never_reset {
+            let message = format!("parameter \"{key}\" cannot be reset");
+            return Err(SqlState::FEATURE_NOT_SUPPORTED.error(message));
+        }
         let returning = self.unhonoured_at_login.get(&key).filter(|_| value.is_none()).cloned();
         let value = match value {
             Some(value) => checked(&key, value, self.values.get(&key), &self.zone)?,

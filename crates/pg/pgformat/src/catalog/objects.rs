@@ -273,6 +273,7 @@ impl CatalogRow for PgInherits {
 pub struct PgIndex {
     pub index: Oid,
     pub table: Oid,
+    /// Neither holds of a deferrable constraint, whose key may have duplicates.
     pub is_unique: bool,
     pub is_primary: bool,
     pub is_valid: bool,
@@ -287,11 +288,13 @@ impl CatalogRow for PgIndex {
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
         let (index, table, key_count) =
             (row.oid("indexrelid")?, row.oid("indrelid")?, row.int2("indnkeyatts")?);
+        let (is_unique, is_primary, is_immediate) =
+            (row.bool("indisunique")?, row.bool("indisprimary")?, row.bool("indimmediate")?);
         Ok(PgIndex {
             index,
             table,
-            is_unique: row.bool("indisunique")?,
-            is_primary: row.bool("indisprimary")?,
+            is_unique: is_unique && is_immediate,
+            is_primary: is_primary && is_immediate,
             is_valid: row.bool("indisvalid")?,
             key: row.int2_vector("indkey")?.into_iter().take(key_count as usize).collect(),
         })
