@@ -307,6 +307,34 @@ async fn sequences_never_repeat_a_value_that_a_client_saw() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_last_value_that_a_client_saw_is_not_drawn_again() -> Result<()> {
+    let cluster = Cluster::start_with(&["--set", "wal_writer_delay=10s"]).await;
+    cluster.psql("CREATE TABLE t (id bigint GENERATED ALWAYS AS IDENTITY)").await;
+    let insert = "INSERT INTO t SELECT FROM generate_series(1, 40)";
+    for look in ["SELECT last_value FROM t_id_seq", "SELECT last_value FROM pg_sequences"] {
+        let (writer, reader) = (cluster.connect().await, cluster.connect().await);
+        let (leader, prepared) = (cluster.leader().await, reader.prepare(look).await?);
+        writer.batch_execute(insert).await?;
+        reader.query_one(&prepared, &[]).await?;
+        writer.batch_execute("BEGIN").await?;
+        writer.batch_execute(insert).await?;
+        let seen: i64 = reader.query_one(&prepared, &[]).await?.get(0);
+        // At once, since any flush of the log would save the value.
+        for pid in &leader.pids {
+            let _ = nix::sys::signal::kill(
+                nix::unistd::Pid::from_raw(pid.cast_signed()),
+                nix::sys::signal::SIGKILL,
+            );
+        }
+        cluster.leader_after(&leader).await;
+        cluster.start_node(&leader.name).await;
+        let next: i64 = cluster.psql("SELECT nextval('t_id_seq')").await.parse()?;
+        assert!(next > seen, "{next} was drawn after {look} gave {seen}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_sequence_that_got_a_new_file_does_not_repeat_a_value() -> Result<()> {
     let cluster = Cluster::start().await;
     let draw = "INSERT INTO t SELECT FROM generate_series(1, 10)";

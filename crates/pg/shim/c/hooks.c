@@ -164,6 +164,10 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
     case F_NEXTVAL:
     case F_CURRVAL:
     case F_LASTVAL:
+    case F_PG_SEQUENCE_LAST_VALUE:
+#ifdef F_PG_GET_SEQUENCE_DATA
+    case F_PG_GET_SEQUENCE_DATA:
+#endif
         gate_note_sequence();
         break;
     case F_SETVAL_REGCLASS_INT8_BOOL:

@@ -116,7 +116,7 @@ void withdrawals_note_record(XLogRecPtr end)
     awaited = end;
 }
 
-/* A superuser can do the same by writing to the catalogs. */
+/* A superuser can do the same by writing to the catalogs. The gate learns here too that a sequence is read. */
 static bool on_permissions(PERMISSIONS_PARAMETERS)
 {
     ListCell *cell;
@@ -126,6 +126,8 @@ static bool on_permissions(PERMISSIONS_PARAMETERS)
 
         withdraws |= entry->rtekind == RTE_RELATION && entry->relkind == RELKIND_RELATION &&
                      entry->relid < FirstNormalObjectId && (permissions_field(entry, requiredPerms) & (ACL_UPDATE | ACL_DELETE));
+        if (entry->rtekind == RTE_RELATION && entry->relkind == RELKIND_SEQUENCE)
+            gate_note_sequence();
     }
     return next_permissions_hook == NULL || next_permissions_hook(PERMISSIONS_ARGUMENTS);
 }
