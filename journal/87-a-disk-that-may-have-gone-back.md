@@ -51,7 +51,6 @@ says when the bucket must be read. That answer holds until any incarnation chang
 
 **Cost.**
 - With three safekeepers, a reboot of one while another is down stops writes until that one is back, or an operator acts.
-- If most have rebooted, the store must answer before a primary is elected. Before, earlier looks by all pageservers would do.
 - If a majority, the pageservers and the bucket all go back, a query node or gateway that kept running no longer stops the election.
 
 ## What failed
@@ -60,6 +59,14 @@ says when the bucket must be read. That answer holds until any incarnation chang
   appends, and takes just those writes back, and finds each of the four rules that it is asked for.
 - **That storm then found a livelock** (five members, two of them empty). The candidate took a member that abstains for always willing, so ballots reached voters and abstainers in turn, and their pauses
   after a vote never ended together: 113 terms, and no leader. `would_vote` now covers abstaining too.
+
+## Found by independent testing
+
+| Finding | Cause | Mend and test |
+|---|---|---|
+| A copy from before `resize` from 1 to 3 elected a primary alone, and lost a commit. A gateway used to stop that | "Every voter" was judged by the roster on the old disk. Of three or more, another voter knows of each change; of one or two, none need. The storms begin with three or five | If the imprint shows it, the member is lost (`disk_from_before_the_cluster_grew`). After a reboot, such an election reads the bucket's list of safekeepers too (`a_disk_from_when_there_was_one_safekeeper_elects_nobody`) |
+| After `up --port` there and back, a stale imprint vouched for an old disk | An imprint vouches for any disk that is *ahead* of it, so any run that cannot update it leaves a trap: another user's, another machine's, an earlier version's | A start that finds no imprint draws a token, for the imprint and for the file `lock`. Earlier versions empty that file at each start, which a field in `control` would have needed a new format for (`an_imprint_does_not_vouch_for_a_disk_that_has_run_without_it`) |
+| Two reboots while the store was away stopped commits, with every node up | I had deleted the fallback to the pageservers' earlier looks as needless. Its test still passed, because killed processes no longer reach that path | It is back, in six lines (`so_do_safekeepers_that_have_rebooted`) |
 
 ## What is left
 

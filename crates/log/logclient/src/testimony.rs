@@ -18,6 +18,8 @@ pub struct Testimony {
     pub shard: u32,
     /// False while it has yet to find out how far its own disk has come.
     pub has_read_disk: bool,
+    /// At some time since its start.
+    pub has_read_bucket: bool,
     /// The log was committed up to here, by its own disk or by the bucket.
     pub seen: Lsn,
     /// It has read a committed record of this term.

@@ -10,11 +10,12 @@ use futures::future::{join_all, select_ok};
 use node::{ClusterConfig, Member};
 use parking_lot::Mutex;
 use quorum::{Candidate, MemberId, Obstacle, Roster};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::proposer::Role;
 use crate::protocol::now;
 use crate::testimony::Testimony;
+use crate::{Directory, signpost};
 
 /// How often each pageserver is asked, and how often while the election waits for one.
 const INTERVAL: Duration = Duration::from_millis(400);
@@ -26,6 +27,7 @@ const ANSWER_AGE_MAX: Duration = Duration::from_secs(5);
 
 /// A reading of the bucket takes a few requests to a store that may be slow.
 const BUCKET_WAIT_MAX: Duration = Duration::from_secs(60);
+const ROSTER_WAIT_MAX: Duration = Duration::from_secs(6);
 
 /// Nodes that start together do not answer at the same moment, and that is worth no complaint.
 const QUIET_FOR: Duration = Duration::from_secs(2);
@@ -65,6 +67,8 @@ pub(crate) struct Hearing<'a> {
     role: &'a Mutex<Role>,
     /// When a pageserver of each shard last told its position.
     shards: Mutex<BTreeMap<u32, Instant>>,
+    /// The members that the bucket names, if the candidate has heard only of earlier ones.
+    later_roster: Mutex<Option<Roster>>,
     announced: Mutex<Option<String>>,
 }
 
@@ -75,7 +79,8 @@ impl<'a> Hearing<'a> {
         witnesses: &'a Witnesses,
         role: &'a Mutex<Role>,
     ) -> Hearing<'a> {
-        Hearing { cluster, witnesses, role, shards: Mutex::default(), announced: Mutex::default() }
+        let (shards, later_roster, announced) = Default::default();
+        Hearing { cluster, witnesses, role, shards, later_roster, announced }
     }
 
     /// Never completes.
@@ -93,8 +98,11 @@ impl<'a> Hearing<'a> {
         let keep_checking = async {
             loop {
                 if let Some(Obstacle::Unchecked(inquiry)) = self.obstacle() {
-                    self.read_bucket().await;
-                    self.with_candidate(|candidate| candidate.note_checked(inquiry));
+                    if tokio::join!(self.read_bucket(), self.knows_listed_roster()).1 {
+                        self.with_candidate(|candidate| candidate.note_checked(inquiry));
+                    } else {
+                        sleep(INTERVAL).await;
+                    }
                 }
                 sleep(EAGER_INTERVAL).await;
             }
@@ -129,6 +137,10 @@ impl<'a> Hearing<'a> {
             Obstacle::Unheard(awaited) => {
                 self.with_candidate(|it| waiting_for(&it.known().roster, &awaited))?
             }
+            Obstacle::Unchecked(_) if let Some(roster) = &*self.later_roster.lock() => format!(
+                "the bucket names {roster} as the safekeepers, and those that answer are from before \
+                 that, so a disk has been rolled back; start the others"
+            ),
             Obstacle::Unchecked(_) if silent_shard.is_none() => "most safekeepers cannot vouch for their disks, so no primary is \
                 elected until a pageserver has read in the bucket that they are not old ones; mend the store"
                 .to_owned(),
@@ -138,6 +150,24 @@ impl<'a> Hearing<'a> {
             ),
             Obstacle::MissingLog(seen) => rollback_found(seen),
         })
+    }
+
+    /// An old disk may be from when its member was the only voter. A store that is away says nothing.
+    async fn knows_listed_roster(&self) -> bool {
+        // Of three or more, some other voter knows of each change.
+        if self.with_candidate(|it| it.known().roster.voters().count()) > Some(2) {
+            self.later_roster.lock().take();
+            return true;
+        }
+        let mut later = self.later_roster.lock().clone();
+        if let Ok(Ok(listed)) = timeout(ROSTER_WAIT_MAX, signpost::roster(self.cluster)).await {
+            later = Some(listed);
+        }
+        let known = self.with_candidate(|it| it.known().roster.edition().number);
+        later.take_if(|listed| Some(listed.edition().number) <= known);
+        later.iter().for_each(|roster| Directory::of(self.cluster).learn(roster));
+        self.later_roster.lock().clone_from(&later);
+        later.is_none()
     }
 
     /// Returns once a pageserver of each shard has, since each may have come further than the others.
@@ -154,15 +184,26 @@ impl<'a> Hearing<'a> {
             let replicas = self.pageservers().filter(move |it| it.shard == shard);
             select_ok(replicas.map(|it| Box::pin(insist(it))))
         };
-        join_all((0..self.cluster.shards).map(of_shard)).await;
+        // Only pageservers add to the bucket, so while the store is away, they know between them all.
+        let recall = async |pageserver| {
+            sleep(ANSWER_WAIT_MAX).await;
+            let ask = || Testimony::of(self.cluster, pageserver, ANSWER_WAIT_MAX);
+            while !self.hear(ask().await).is_ok_and(|it| it.has_read_bucket) {
+                sleep(INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            _ = join_all((0..self.cluster.shards).map(of_shard)) => {}
+            _ = join_all(self.pageservers().map(recall)) => {}
+        }
     }
 
-    fn hear(&self, answer: anyhow::Result<Testimony>) -> anyhow::Result<()> {
+    fn hear(&self, answer: anyhow::Result<Testimony>) -> anyhow::Result<Testimony> {
         let testimony = answer?;
         self.with_candidate(|candidate| candidate.witness_consumed(testimony.term, testimony.seen));
         anyhow::ensure!(testimony.has_read_disk, "it has yet to read its disk");
         self.shards.lock().insert(testimony.shard, Instant::now());
-        Ok(())
+        Ok(testimony)
     }
 
     /// Brings the candidate up to date first.

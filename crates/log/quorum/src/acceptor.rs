@@ -53,6 +53,7 @@ impl Acceptor {
         let found = Imprint::of(&disk.saved, disk.flushed.end);
         let recall = match disk.imprint {
             _ if disk.saved.rejoining => Recall::Lost,
+            Some(imprint) if imprint.has_outgrown(&disk.saved.known.roster) => Recall::Lost,
             Some(imprint) if imprint.vouches_for(found) => Recall::Sure,
             None if !Rule::RebootRaisesDoubt.holds() => Recall::Sure,
             _ => Recall::InDoubt,
@@ -79,11 +80,16 @@ impl Acceptor {
             fetch_deadline: None,
             effects: Vec::new(),
         };
-        if let Some(imprint) = disk.imprint.filter(|_| recall == Recall::InDoubt) {
+        if let Some(imprint) = disk.imprint.filter(|it| !it.vouches_for(found)) {
             acceptor.effects.push(Effect::Warn(format!(
                 "this disk has been rolled back: this machine saw it at {imprint:?}, and it is at \
-                 {found:?}; it is in doubt until it has caught up"
+                 {found:?}; it is not relied on until it has caught up"
             )));
+        }
+        if recall == Recall::Lost && !acceptor.saved.rejoining {
+            // Before the imprint that shows it is given up.
+            acceptor.saved.rejoining = true;
+            acceptor.save();
         }
         acceptor.remember();
         acceptor.try_next_donor();

@@ -4,7 +4,7 @@ use base::{Lsn, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::rules::Rule;
-use crate::{Edition, Gossip, MemberId, Saved};
+use crate::{Edition, Gossip, MemberId, Roster, Saved};
 
 /// How much a member has of what it has promised and acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +38,13 @@ impl Imprint {
             incarnations: saved.known.marks.incarnations(),
             flushed,
         }
+    }
+
+    /// Whether the disk is from when there were so few voters that no other need know of their change.
+    pub(crate) fn has_outgrown(self, roster: &Roster) -> bool {
+        self.roster.number > roster.edition().number
+            && roster.voters().count() <= 2
+            && Rule::OutgrownRosterIsNotTrusted.holds()
     }
 
     /// The disk may be ahead, since it is written first.

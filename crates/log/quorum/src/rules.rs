@@ -24,6 +24,7 @@ pub enum Rule {
     RebootRaisesDoubt,
     ImprintHoldsPromises,
     ImprintHoldsLog,
+    OutgrownRosterIsNotTrusted,
     DoubtOutlivesRestart,
     DoubtfulElectionHearsAll,
     DoubtfulCanvassHearsAll,

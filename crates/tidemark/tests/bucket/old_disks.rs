@@ -178,6 +178,49 @@ async fn restarted_safekeepers_elect_without_the_store_if_every_pageserver_has_r
 }
 
 #[tokio::test]
+async fn so_do_safekeepers_that_have_rebooted() {
+    let cluster = Cluster::start_with(&["--primaries", "1", "--query-nodes", "0"]).await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    for name in ["pageserver-1", "pageserver-2"] {
+        let has_looked = async || cluster.status_of(name).await.bucket.is_some();
+        wait_until("it has read the bucket", has_looked).await;
+    }
+    for name in ["store-1", "primary-1"].iter().chain(&SAFEKEEPERS) {
+        cluster.stop_node(name).await;
+    }
+    reboot(&cluster, &SAFEKEEPERS);
+    start_nodes(&cluster, &SAFEKEEPERS).await;
+    cluster.start_node("primary-1").await;
+    cluster.wait_for_state("primary-1", State::Leading).await;
+    assert_eq!(cluster.psql(ROWS).await, "1");
+}
+
+/// After a reboot, only the bucket says that it is no longer the only one.
+#[tokio::test]
+async fn a_disk_from_when_there_was_one_safekeeper_elects_nobody() {
+    let options = ["--safekeepers", "1", "--primaries", "1", "--query-nodes", "0"];
+    let cluster = Cluster::start_with(&options).await;
+    let (disk, old) = (cluster.node_dir("safekeeper-1"), cluster.dir().join("old"));
+    let primary = testkit::connect(&cluster.leader().await.url.unwrap()).await;
+    primary.batch_execute("CREATE TABLE t AS SELECT 1 AS n").await.unwrap();
+    primary.batch_execute("BEGIN; INSERT INTO t VALUES (2)").await.unwrap();
+    for name in ["pageserver-1", "pageserver-2"] {
+        cluster.stop_node(name).await;
+    }
+    copy_dir(&disk, &old).await;
+    cluster.tidemark(&["safekeepers", "resize", "3"]).await;
+    primary.batch_execute("COMMIT").await.unwrap();
+    cluster.tidemark(&["down", "--now"]).await;
+    copy_dir(&old, &disk).await;
+    reboot(&cluster, &["safekeeper-1"]);
+
+    start_nodes(&cluster, &["store-1", "safekeeper-1", "pageserver-1", "primary-1"]).await;
+    wait_for_refusal(&cluster, "are from before that").await;
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(ROWS).await, "2");
+}
+
+#[tokio::test]
 async fn a_store_that_is_slower_than_the_request_to_look_is_still_heard() {
     let cluster = Cluster::start().await;
     let again = ["safekeeper-1", "safekeeper-2", "safekeeper-3", "primary-1"];

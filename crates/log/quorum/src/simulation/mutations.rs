@@ -67,6 +67,7 @@ without! {
     RebootRaisesDoubt: old_disk_beside_a_laggard_after_a_reboot => LOST,
     ImprintHoldsPromises: vote_is_lost_with_no_reboot => LOST,
     ImprintHoldsLog: last_write_is_lost_with_no_reboot => LOST,
+    OutgrownRosterIsNotTrusted: disk_from_before_the_cluster_grew => LOST,
     DoubtOutlivesRestart: last_write_is_lost_with_no_reboot => LOST,
     DoubtfulElectionHearsAll: old_disk_votes_before_the_member_that_has_the_commit => LOST,
     DoubtfulCanvassHearsAll: deposed_leader_meets_an_old_disk => LOST,

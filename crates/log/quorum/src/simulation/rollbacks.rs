@@ -253,3 +253,27 @@ pub fn member_that_is_written_off_knows_a_later_term() {
     world.start(C);
     world.settle();
 }
+
+/// By the roster on its old disk, A alone is every voter.
+#[test]
+pub fn disk_from_before_the_cluster_grew() {
+    let mut world = World::with_spares(1, 2, 0);
+    world.elect(P1);
+    world.commit(P1);
+    let backup = world.safekeeper(A).disk.clone();
+    world.wish_for(&[A, B, C]);
+    world.run_until("they vote", |world| world.roster().voters().count() == 3);
+    let acknowledged = world.commit(P1);
+    world.settle();
+    [P1, B, C].into_iter().for_each(|node| world.crash(node));
+    world.run_for(LEASE);
+    world.swap_disk(A, backup);
+    world.run_for(LEASE / 10);
+    world.restart(A);
+    world.assert_cannot_win(P2);
+
+    world.start(B);
+    world.start(C);
+    world.settle();
+    assert!(world.has(A, acknowledged));
+}

@@ -24,24 +24,29 @@ struct Subject {
     boot_id: String,
     epoch: Epoch,
     dir: PathBuf,
+    /// Also in the directory's lock file. A run that cannot keep this imprint up to date, as on another
+    /// machine or as another user, replaces it there, and earlier versions empty that file.
+    token: Vec<u8>,
     /// Where the member listens. Copies of a cluster that run side by side differ in it.
     place: String,
 }
 
 impl Subject {
-    fn of(config: &NodeConfig) -> Result<Subject> {
+    fn of(config: &NodeConfig, token: Vec<u8>) -> Result<Subject> {
         let cannot_read = |path| format!("cannot read {path}");
         let network = fs::read_link(NETWORK).with_context(|| cannot_read(NETWORK))?;
         Ok(Subject {
             boot_id: fs::read_to_string(BOOT_ID).with_context(|| cannot_read(BOOT_ID))?,
             epoch: config.cluster.epoch,
             dir: std::path::absolute(&config.dir)?,
+            token,
             place: format!("{} {} {}", config.cluster.id, config.me()?.address, network.display()),
         })
     }
 
     fn has_disk_of(&self, other: &Subject) -> bool {
-        (&self.boot_id, self.epoch, &self.dir) == (&other.boot_id, other.epoch, &other.dir)
+        (&self.boot_id, self.epoch, &self.dir, &self.token)
+            == (&other.boot_id, other.epoch, &other.dir, &other.token)
     }
 }
 
@@ -59,13 +64,20 @@ impl ImprintFile {
 
     /// The caller holds the directory's lock.
     pub fn open(config: &NodeConfig) -> Result<(ImprintFile, Option<Imprint>)> {
-        let (path, subject) = (ImprintFile::path(config)?, Subject::of(config)?);
+        let lock = config.dir.join("lock");
+        let token = fs::read(&lock).with_context(|| format!("cannot read {}", lock.display()))?;
+        let (path, mut subject) = (ImprintFile::path(config)?, Subject::of(config, token)?);
         remove_outdated(&subject)?;
         let file = open_own(&path, true).with_context(|| {
             format!("cannot open {}, by which a crash is told from a rollback", path.display())
         })?;
         let found =
             read(&file).filter(|(of, _)| of.has_disk_of(&subject)).and_then(|(_, imprint)| imprint);
+        if found.is_none() {
+            subject.token = rand::random::<[u8; 16]>().to_vec();
+            fs::write(&lock, &subject.token)
+                .with_context(|| format!("cannot write {}", lock.display()))?;
+        }
         let file = ImprintFile { file, path, subject };
         file.write(found)?;
         Ok((file, found))

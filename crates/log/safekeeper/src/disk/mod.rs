@@ -6,6 +6,7 @@
 //! | `start` | where the log begins | when it is trimmed |
 //! | `wal/` | the log, as PostgreSQL's segment files | and synced before each acknowledgement |
 //! | `progress` | how far the log was synced and committed, and the peers' marks, twice | after each sync of the log, and synced beside the next |
+//! | `lock` | which imprint is about this directory | at a start that finds none |
 //! | `epoch-N/` | all of those, from before a restore | never again, and not read |
 //!
 //! The [imprint](imprint) is not in the directory, so that it does not go back with it.
@@ -369,7 +370,8 @@ impl Drop for DirectoryLock {
 
 fn lock_directory(config: &NodeConfig) -> Result<DirectoryLock> {
     let dir = std::path::absolute(&config.dir)?;
-    let opened = fs::create_dir_all(&dir).and_then(|()| File::create(dir.join("lock")));
+    let open = |()| File::options().write(true).create(true).truncate(false).open(dir.join("lock"));
+    let opened = fs::create_dir_all(&dir).and_then(open);
     let lock = opened.with_context(|| format!("cannot write in {}", dir.display()))?;
     lock.try_lock().with_context(|| format!("another safekeeper is using {}", dir.display()))?;
     files::sync_directory(dir.parent().unwrap_or(&dir))?;

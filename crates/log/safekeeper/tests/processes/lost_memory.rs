@@ -98,6 +98,20 @@ async fn nor_does_an_old_copy_that_the_member_is_moved_back_to() {
     assert_member_2_is_waited_for(&mut group, &written).await;
 }
 
+/// The member runs on another machine for a while, and returns on a copy that was made there.
+#[tokio::test]
+async fn an_imprint_does_not_vouch_for_a_disk_that_has_run_without_it() {
+    let mut group = Group::start(3).await;
+    let path = safekeeper::imprint_path(&group.config_of(0)).unwrap();
+    let stale = fs::read(&path).unwrap();
+    group.shut_down(0);
+    group.run(0);
+    let written = commit_without_member_1(&mut group).await;
+    group.roll_back(0);
+    fs::write(&path, stale).unwrap();
+    assert_member_2_is_waited_for(&mut group, &written).await;
+}
+
 #[tokio::test]
 async fn killed_processes_need_only_a_majority_and_rebooted_machines_say_whom_they_wait_for() {
     let mut group = Group::start(3).await;
