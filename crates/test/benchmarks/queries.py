@@ -1,10 +1,13 @@
 """The CPU time of each of Kestrel's queries, on a query node and in DuckDB over the same rows as plain Parquet.
 
-Usage: queries.py TIDEMARK DIR [BOOKINGS]
+Usage: queries.py TIDEMARK DIR [BOOKINGS [live]]
 
 It makes a cluster in DIR. A million bookings are from the last minute, as at the peak rate, one in twenty is
 cancelled, and the clock stands still. Then five minutes of that rate are added with the store stalled, and the
-queries are run over that tail, and again once it is in files.
+queries are run over that tail, and again once it is in files. No totals are kept in these comparisons.
+
+With `live`, the clock runs instead. Bookings and cancellations come at the peak rate, and the queries at theirs,
+first with no totals kept and then with them. It gives all the CPU that the node uses, and checks the answers.
 """
 
 import json
@@ -15,6 +18,7 @@ import statistics
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import duckdb
@@ -26,7 +30,8 @@ RECENT, LOAD_ROWS = 1_000_000, 1_000_000
 NOW = "timestamptz '2027-01-04 12:00:00+00'"
 QUERIES_A_SECOND, ROUNDS, RUNS = 30, 3, 20
 STALL_SECONDS, BOOKINGS_A_SECOND, CANCELS_A_SECOND = 300, 20_000, 4_000
-SQL = Path(__file__).parents[2] / "bench/kestrel"
+SQL = Path(__file__).parents[3] / "bench/kestrel"
+WARMING_SECONDS, LIVE_SECONDS, WRITES_A_SECOND, ANALYSTS = 10, 30, 4, 30
 TABLES = ["customer", "sailing", "price", "booking"]
 
 BOOK = """
@@ -43,6 +48,23 @@ SETTLE = """
     UPDATE sailing SET booked_teu = sold.teu
     FROM (SELECT sailing_id, sum(teu) AS teu FROM booking WHERE status = 'booked' GROUP BY 1) sold
     WHERE sold.sailing_id = sailing.id"""
+
+# Kestrel's bookings and cancellations of one moment, in one transaction. Four in five cancel a recent booking.
+LIVE = f"""
+    WITH booked AS ({BOOK} {NOW} + interval '1 second' * %s
+                    FROM generate_series(1, {BOOKINGS_A_SECOND // WRITES_A_SECOND}) n RETURNING sailing_id, teu),
+    changed AS (
+        UPDATE booking SET status = CASE status WHEN 'booked' THEN 'cancelled' ELSE 'booked' END,
+                           cancelled_at = CASE status WHEN 'booked' THEN created_at END
+        WHERE ctid = ANY (ARRAY(
+            SELECT format('(%%s,%%s)', floor(pages - random() * CASE n %% 5 WHEN 0 THEN pages ELSE 3000 END), 1 + n %% 70)::tid
+            FROM generate_series(1, {CANCELS_A_SECOND // WRITES_A_SECOND}) n, (SELECT pg_relation_size('booking') / 8192) _ (pages)))
+        RETURNING sailing_id, CASE status WHEN 'booked' THEN teu ELSE -teu END),
+    repriced AS (UPDATE price SET amount = 500 + random() * 4500 WHERE sailing_id = ANY (%s))
+    UPDATE sailing SET booked_teu = booked_teu + sold.teu
+    FROM (SELECT sailing_id, sum(teu) AS teu FROM (TABLE booked UNION ALL TABLE changed) _ GROUP BY 1) sold
+    WHERE sold.sailing_id = sailing.id"""
+QUERIES = re.findall(r"-- (\w+) (\d+)%.*?\n(.*?);", (SQL / "queries.sql").read_text(), re.DOTALL)
 
 
 def tidemark(*arguments):
@@ -79,17 +101,31 @@ def copy_to_parquet(url):
 
 
 def cpu_seconds(pid):
-    tasks = Path(f"/proc/{pid}/task").glob("*/schedstat")
-    return sum(int(task.read_text().split()[0]) for task in tasks) / 1e9
+    """By the process's own clock, which also counts the threads that have ended."""
+    return time.clock_gettime(~pid << 3 | 2)
+
+
+def draw_sailing():
+    return int(20 * 2501 ** random.random()) - 19
+
+
+def drawn(query):
+    return query.replace(":sailing", str(draw_sailing())).replace(":origin", f"'P{random.randrange(61)}'")
+
+
+def analyst(url, keeps_totals):
+    session = psycopg.connect(url, autocommit=True, prepare_threshold=None)
+    session.execute("SET tidemark.max_wait = '5min'")
+    if not keeps_totals and session.execute("SHOW ALL").fetchall().count(("tidemark.keep_totals", "on", "")):
+        session.execute("SET tidemark.keep_totals = off")
+    return session
 
 
 def measure(engine, pid, query):
     """Milliseconds of CPU and of waiting, for one run."""
     cpu, began = cpu_seconds(pid), time.monotonic()
     for _ in range(RUNS):
-        sailing, origin = int(20 * 2501 ** random.random()) - 19, random.randrange(61)
-        text = query.replace(":sailing", str(sailing)).replace(":origin", f"'P{origin}'")
-        engine.execute(text).fetchall()
+        engine.execute(drawn(query)).fetchall()
     return 1000 * (cpu_seconds(pid) - cpu) / RUNS, 1000 * (time.monotonic() - began) / RUNS
 
 
@@ -97,7 +133,7 @@ def compare(names, engines, now):
     """Prints each query's figures for the engines, which take turns."""
     print(f"\n| Query | CPU ms: {' | '.join(names)} | Elapsed ms: {' | '.join(names)} |\n|---|" + "---|---|" * len(names))
     cores = [0] * len(names)
-    for name, share, query in re.findall(r"-- (\w+) (\d+)%.*?\n(.*?);", (SQL / "queries.sql").read_text(), re.S):
+    for name, share, query in QUERIES:
         rounds = [[measure(*engine, query.replace("now()", now)) for engine in engines] for _ in range(ROUNDS)]
         cells = [sorted(one[engine][figure] for one in rounds) for figure in (0, 1) for engine in range(len(names))]
         print(f"| {name} |", " | ".join(f"{it[ROUNDS // 2]:.1f} ({it[0]:.0f} to {it[-1]:.0f})" for it in cells), "|", flush=True)
@@ -106,14 +142,82 @@ def compare(names, engines, now):
     print(f"\nCores for {QUERIES_A_SECOND} queries a second:", *(f"{it:.2f}" for it in cores), f"The node has {int(resident) >> 10} MiB.")
 
 
+def live(status, node):
+    """Prints the node's cores under the mix, and then the CPU of each query by itself, beside the same writes."""
+    began, is_over, writes = time.monotonic(), False, 0
+
+    def at_this_moment(query):
+        return drawn(query).replace("now()", f"({NOW} + interval '{time.monotonic() - began:.3f} seconds')")
+
+    def write():
+        nonlocal writes
+        with psycopg.connect(status["oltp_url"], autocommit=True, prepare_threshold=None) as rows:
+            while not is_over:
+                rows.execute(LIVE, [time.monotonic() - began, [draw_sailing() for _ in range(250)]])
+                writes += 1
+                time.sleep(max(0, began + writes / WRITES_A_SECOND - time.monotonic()))
+
+    def ask(session, name, query):
+        start = time.monotonic()
+        answer = session.execute(at_this_moment(query)).fetchall()
+        assert name != "audit" or not answer, answer[:3]
+        return name, time.monotonic() - start
+
+    def mix(sessions, seconds):
+        """The cores, and each query's time."""
+        deck = [(name, query) for name, share, query in QUERIES for _ in range(int(share))]
+        deck = [it for _ in range(seconds * QUERIES_A_SECOND // 100) for it in random.sample(deck, 100)]
+        cpu, start, asked = cpu_seconds(node), time.monotonic(), []
+        for number, query in enumerate(deck):
+            time.sleep(max(0, start + number / QUERIES_A_SECOND - time.monotonic()))
+            asked.append(pool.submit(ask, sessions[number % ANALYSTS], *query))
+        times = [it.result() for it in asked]
+        return (cpu_seconds(node) - cpu) / (time.monotonic() - start), times
+
+    def alone(session, name, query):
+        """Milliseconds of CPU, which include those of following the writes meanwhile."""
+        spent = []
+        for _ in range(7):
+            time.sleep(0.1)
+            cpu = cpu_seconds(node)
+            ask(session, name, query)
+            spent.append(1000 * (cpu_seconds(node) - cpu))
+        return statistics.median(spent)
+
+    with ThreadPoolExecutor(ANALYSTS + 1) as pool:
+        writer = pool.submit(write)
+        try:
+            for keeps_totals in (False, True):
+                sessions = [analyst(status["olap_url"], keeps_totals) for _ in range(ANALYSTS)]
+                mix(sessions, WARMING_SECONDS)
+                cores, times = mix(sessions, LIVE_SECONDS)
+                print(f"\n| Totals {'kept' if keeps_totals else 'not kept'} | CPU ms | Median ms | Longest ms |\n|---|---|---|---|")
+                for name, _, query in QUERIES:
+                    own = [1000 * seconds for it, seconds in times if it == name]
+                    print(f"| {name} | {alone(sessions[0], name, query):.1f} | {statistics.median(own):.0f} | {max(own):.0f} |")
+                print(f"Cores for {QUERIES_A_SECOND} queries a second: {cores:.2f}", flush=True)
+        finally:
+            is_over = True
+        writer.result()
+    print(f"Bookings a second: {writes * BOOKINGS_A_SECOND / WRITES_A_SECOND / (time.monotonic() - began):.0f}")
+
+    with psycopg.connect(status["oltp_url"], autocommit=True) as rows:
+        for name, _, query in QUERIES:
+            text = at_this_moment(query)
+            assert sessions[0].execute(text).fetchall() == rows.execute(text).fetchall(), name
+    print("Each query's answer equals the row store's.")
+
+
 def main():
     if not Path(DIR).exists():
         tidemark("up", "--detach", "--retention", "20s", "--primary-cache", "1GB", "--port", os.environ.get("PORT", "7400"))
     status = json.loads(tidemark("status", "--json"))
     load(status["oltp_url"])
     (node,) = [node["pids"][0] for node in status["nodes"] if node["role"] == "query"]
-    ours = psycopg.connect(status["olap_url"], autocommit=True, prepare_threshold=None)
-    ours.execute("SET tidemark.max_wait = '5min'")
+    if sys.argv[4:] == ["live"]:
+        live(status, node)
+        return
+    ours = analyst(status["olap_url"], keeps_totals=False)
     compare(["Tidemark", "DuckDB"], [(ours, node), (copy_to_parquet(status["oltp_url"]), os.getpid())], NOW)
 
     tidemark("store-faults", "--stall")

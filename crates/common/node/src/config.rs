@@ -183,6 +183,11 @@ impl QueryConfig {
         self.shared_bytes() / 32
     }
 
+    /// The share of the totals that are kept of the lake's files.
+    pub fn totals_bytes(&self) -> u64 {
+        self.shared_bytes() / 32
+    }
+
     /// What is left of the limit beside the program's code and threads.
     fn shared_bytes(&self) -> u64 {
         self.memory_bytes.saturating_sub(100 << 20)

@@ -16,7 +16,7 @@ mod work;
 pub use allocator::{Allocator, allocated_bytes};
 pub use holder::Holder;
 pub use process::{free_bytes, limit_child, limit_memory, release_stack};
-pub use work::{Cached, Stop, Work, checkpoint, foreign, shared};
+pub use work::{Cached, Stop, Work, checkpoint, foreign, shared, unowned};
 
 /// Whether stopped work also unwinds from where it allocates, and not only at a [`checkpoint`].
 pub const UNWINDS_FROM_ALLOCATIONS: bool = cfg!(unwinding_allocation);

@@ -212,6 +212,12 @@ pub async fn shared<T>(part: impl Future<Output = T>) -> T {
     .await
 }
 
+/// For a short change to what all share, within bounds of its own. It is neither charged nor stopped.
+pub fn unowned<T>(part: impl FnOnce() -> T) -> T {
+    let _before = Before::entering(None, Manner::Own);
+    part()
+}
+
 /// Memory that this thread's work has allocated and put in a cache. It is not charged while it is
 /// there, and is again if the work keeps it after the cache has let it go.
 pub struct Cached(Tag, isize);

@@ -22,6 +22,7 @@ mod server;
 mod session;
 mod sessions;
 mod snapshot;
+mod source;
 mod spill;
 mod system_catalogs;
 mod tables;
@@ -67,7 +68,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     space.register_metrics()?;
     let positions = Arc::new(Positions::new(cluster, lake.clone(), space));
 
-    let files = Files::new(lake.clone(), limits.decoded_bytes, pgformat::Version::of(cluster.id)?)?;
+    let files = Files::new(lake.clone(), limits, pgformat::Version::of(cluster.id)?)?;
     let watched = positions.clone();
     let listed = positions.clone();
     let list_tables = async move || {
@@ -96,6 +97,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
             positions.probe().await;
             server.catalogs.stop_idle_servers();
             METRICS.decoded_bytes.set(server.files.decoded.bytes() as i64);
+            METRICS.totals_bytes.set(server.files.kept.bytes() as i64);
         }
     };
 

@@ -23,6 +23,7 @@ pub struct Metrics {
     pub running: IntGaugeVec,
     pub queue_seconds: Histogram,
     pub decoded_bytes: IntGauge,
+    pub totals_bytes: IntGauge,
     pub columns_decoded: IntCounter,
     pub damaged_spills: IntCounter,
 }
@@ -72,6 +73,7 @@ fn register() -> prometheus::Result<Metrics> {
             seconds()?
         )?,
         decoded_bytes: register_int_gauge!(name("decoded_bytes"), "Files' columns in memory")?,
+        totals_bytes: register_int_gauge!(name("totals_bytes"), "Files' totals that are kept")?,
         columns_decoded: register_int_counter!(
             name("columns_decoded_total"),
             "Columns of row groups that were not in memory"

@@ -248,7 +248,7 @@ impl Neighbours {
         let table = ActivityTable { rows, rights };
         Ok(Relation::Table {
             columns,
-            parts: vec![sql::Part { oid: 0, rows: Arc::new(table), applies_hints: false }],
+            parts: vec![sql::Part { oid: 0, rows: Arc::new(table), storage: None }],
             is_partitioned: false,
         })
     }

@@ -217,7 +217,7 @@ impl SystemCatalogs {
         session: &sql::Session,
     ) -> Result<Visit<'a>> {
         let ((user, database), position) = (tables.login_at_position()?, tables.reading.position());
-        let turn = self.turns.take(tables.reader()).await;
+        let turn = self.turns.take(tables.reader(), 0).await;
         let start = || PrivateRows::start(&self.cluster, &self.dir, position);
         let rows = server.get_or_try_init(start).await.map_err(|error| {
             SqlState::IO_ERROR

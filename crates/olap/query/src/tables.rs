@@ -4,12 +4,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use async_trait::async_trait;
-use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::{Constraint, Constraints, DataFusionError, Statistics};
-use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
-use datafusion::physical_plan::ExecutionPlan;
 use parking_lot::Mutex;
 use rows::catalog::{CAST, Role, View};
 use rows::{Catalog, Column, Database, Table, TableId, TableKind};
@@ -18,9 +12,10 @@ use types::{Definitions, Error, Result, SqlState};
 
 use crate::reading::Reading;
 use crate::rights::{Rights, denied};
-use crate::scan::{Files, TableScan, Tally};
+use crate::scan::{Files, TableScan, Tally, fresh_id};
 use crate::session::Stored;
 use crate::sessions::{ACTIVITY, Neighbours};
+use crate::source::{Source, primary_key};
 
 const BOOTSTRAP_ROLE: u32 = 10;
 
@@ -109,8 +104,8 @@ pub struct Tables {
     view_role: Option<u32>,
     /// Inside a view whose query is the same today.
     is_in_present_view: bool,
-    /// Tables that were asked for before they were loaded, and so were given without their rows.
-    missing: Arc<Mutex<BTreeSet<TableId>>>,
+    missing: Arc<Mutex<Vec<Arc<Source>>>>,
+    keeping_statement: Option<u64>,
     looked_up: Arc<Mutex<BTreeMap<TableId, Arc<Table>>>>,
 }
 
@@ -162,17 +157,24 @@ impl Tables {
             is_in_present_view: false,
             looked_up: Arc::default(),
             missing: Arc::default(),
+            keeping_statement: None,
             neighbours,
         })
     }
 
-    /// If so, what was planned is of no use: load them, and plan again.
-    pub fn has_missing(&self) -> bool {
-        !self.missing.lock().is_empty()
+    /// Those that the statement has named, and that have yet to be brought to the position.
+    pub fn missing(&self) -> BTreeSet<TableId> {
+        self.missing.lock().iter().map(|source| source.member.id).collect()
     }
 
-    pub fn take_missing(&self) -> BTreeSet<TableId> {
-        std::mem::take(&mut self.missing.lock())
+    /// Once they have been.
+    pub fn take_in_missing(&self) -> Result<()> {
+        let missing = std::mem::take(&mut *self.missing.lock());
+        missing.iter().try_for_each(|source| source.load(&self.reading).map(drop))
+    }
+
+    pub fn keeping_totals(self, keeps: bool) -> Tables {
+        Tables { keeping_statement: keeps.then(fresh_id), ..self }
     }
 
     /// Of the physical plans that have been made since the last call.
@@ -259,7 +261,7 @@ impl Tables {
         head: &Arc<Table>,
         member: &Arc<Table>,
         rights: &Rights,
-    ) -> Result<Option<Arc<dyn TableProvider>>> {
+    ) -> Result<Option<Arc<Source>>> {
         let columns = if member.id == head.id {
             head.columns.clone()
         } else {
@@ -270,30 +272,30 @@ impl Tables {
             })?
         };
         let empty = TableScan::empty(self.files.clone(), self.tally.clone(), columns);
-        let scan = match (&member.kind, self.reading.snapshot_for(member.id)) {
-            // Refused at its scan, so that `ONLY` can read the parent.
-            (TableKind::Unavailable(_), _) if member.id != head.id => empty,
-            (TableKind::Unavailable(why), _) => {
+        match &member.kind {
+            // A member is refused at its scan, so that `ONLY` can read the parent.
+            TableKind::Unavailable(why) if member.id == head.id => {
                 return Err(SqlState::FEATURE_NOT_SUPPORTED.error(why));
             }
-            (TableKind::Partitioned, _) if member.id != head.id || !member.children.is_empty() => {
+            TableKind::Partitioned if member.id != head.id || !member.children.is_empty() => {
                 return Ok(None);
             }
-            (TableKind::Partitioned, _) => empty,
-            (_, Some(snapshot)) => snapshot.scan(member, empty)?,
-            (_, None) => {
-                self.missing.lock().insert(member.id);
-                empty
-            }
-        };
-        Ok(Some(Arc::new(Guarded {
-            rows: Arc::new(scan),
+            _ => {}
+        }
+        let source = Arc::new(Source {
+            empty,
+            loaded: Default::default(),
             key: primary_key(head),
             table: head.clone(),
             member: member.clone(),
             rights: rights.clone(),
             reader: self.reader,
-        })))
+            keeping_statement: self.keeping_statement,
+        });
+        if !source.load(&self.reading)? {
+            self.missing.lock().push(source.clone());
+        }
+        Ok(Some(source))
     }
 }
 
@@ -326,8 +328,8 @@ impl sql::Catalog for Tables {
         for member in self.database.family(table) {
             parts.extend(self.part(table, member, &rights)?.map(|rows| Part {
                 oid: member.id.oid,
-                rows,
-                applies_hints: true,
+                rows: rows.clone(),
+                storage: Some(rows),
             }));
         }
         let column = |column: &Column| TableColumn {
@@ -407,80 +409,5 @@ impl sql::Catalog for Tables {
         let owner = now.unwrap_or(then).access.owner;
         inside.view_role = Some(if view.is_security_invoker { self.reader } else { owner });
         Some(Box::new(inside))
-    }
-}
-
-/// Grouping by a primary key lets a query name the other columns too. Tables that inherit may repeat it.
-fn primary_key(table: &Table) -> Constraints {
-    let is_unique = table.children.is_empty() || table.kind == TableKind::Partitioned;
-    let index = table.indexes.iter().find(|index| index.is_primary && is_unique);
-    let place = |number: &i16| table.columns.iter().position(|column| column.number == *number);
-    let key = index.and_then(|index| index.key.iter().map(place).collect());
-    Constraints::new_unverified(key.map(Constraint::PrimaryKey).into_iter().collect())
-}
-
-/// Checks the privileges on columns at the scan, where no column can be read without being named.
-#[derive(Debug)]
-struct Guarded {
-    rows: Arc<dyn TableProvider>,
-    key: Constraints,
-    table: Arc<Table>,
-    /// The table itself, or the partition or heir whose rows these are.
-    member: Arc<Table>,
-    rights: Rights,
-    /// A view lends nothing for a member that it no longer covers.
-    reader: u32,
-}
-
-#[async_trait]
-impl TableProvider for Guarded {
-    fn schema(&self) -> SchemaRef {
-        self.rows.schema()
-    }
-
-    fn table_type(&self) -> TableType {
-        self.rows.table_type()
-    }
-
-    fn constraints(&self) -> Option<&Constraints> {
-        Some(&self.key)
-    }
-
-    fn statistics(&self) -> Option<Statistics> {
-        self.rows.statistics()
-    }
-
-    fn supports_filters_pushdown(
-        &self,
-        filters: &[&Expr],
-    ) -> Result<Vec<TableProviderFilterPushDown>, DataFusionError> {
-        self.rows.supports_filters_pushdown(filters)
-    }
-
-    async fn scan(
-        &self,
-        session: &dyn Session,
-        projection: Option<&Vec<usize>>,
-        filters: &[Expr],
-        limit: Option<usize>,
-    ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
-        let tested: Vec<_> = filters.iter().flat_map(Expr::column_refs).collect();
-        let is_read = |(index, column): &(usize, &Column)| {
-            projection.is_none_or(|it| it.contains(index))
-                || tested.iter().any(|it| it.name == column.name)
-        };
-        let read = self.table.columns.iter().enumerate().filter(is_read);
-        let numbers: Vec<_> = read.map(|(_, column)| column.number).collect();
-        self.rights
-            .check(&self.table, &numbers)
-            .and_then(|()| {
-                self.rights.of(self.reader).check_member(&self.table, &self.member, &numbers)
-            })
-            .map_err(|error| DataFusionError::External(error.into()))?;
-        if let TableKind::Unavailable(why) = &self.member.kind {
-            let refusal = SqlState::FEATURE_NOT_SUPPORTED.error(why);
-            return Err(DataFusionError::External(refusal.into()));
-        }
-        self.rows.scan(session, projection, filters, limit).await
     }
 }

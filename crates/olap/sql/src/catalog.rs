@@ -1,9 +1,14 @@
 //! The tables that a query may name. Where their rows come from is the caller's business.
 
+use std::fmt::Debug;
 use std::sync::Arc;
 
 use datafusion::catalog::TableProvider;
+use datafusion::logical_expr::Expr;
+use datafusion::physical_plan::ExecutionPlan;
 use types::{Collation, Definitions, PgType, Result};
+
+use crate::Recipe;
 
 /// A relation's definition. It is the same object for as long as nothing in it has changed.
 pub type Definition = Arc<dyn Send + Sync + std::fmt::Debug>;
@@ -80,8 +85,35 @@ pub struct Part {
     pub oid: u32,
     /// The columns in order, in their Arrow forms. Joins are ordered by its statistics.
     pub rows: Arc<dyn TableProvider>,
-    /// Whether it applies every filter that it is given, which only compare columns and constants.
-    pub applies_hints: bool,
+    pub storage: Option<Arc<dyn Storage>>,
+}
+
+/// What a stored table offers beyond its rows. Its scan applies every filter that it is given,
+/// which only compare columns and constants.
+pub trait Storage: Debug + Send + Sync {
+    /// Those that statistics do not rule out.
+    fn rows_to_read(&self, filters: &[Expr]) -> usize;
+
+    /// Hears that a statement aggregates the rows in the way that `signature` spells out. `None` if
+    /// that is better done the plain way.
+    fn kept_totals(&self, signature: String) -> Option<Arc<dyn KeptTotals>>;
+}
+
+/// One table's totals of one signature, which outlive the statement.
+pub trait KeptTotals: Debug + Send + Sync {
+    /// If not, they do no harm beside another table's that are.
+    fn is_worthwhile(&self) -> bool;
+
+    /// As many as would take as long to scan.
+    fn rows_to_read(&self, filters: &[Expr]) -> usize;
+
+    /// An operator that gives the totals of the rows that the table's `scan` would give.
+    fn plan(
+        &self,
+        scan: &Arc<dyn ExecutionPlan>,
+        recipe: Arc<Recipe>,
+        threads: usize,
+    ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>>;
 }
 
 #[derive(Clone, Debug)]

@@ -21,17 +21,19 @@ mod prepared;
 mod query;
 mod session;
 mod statement;
+mod totals;
 
-pub use catalog::{Catalog, Definition, Part, Relation, TableColumn};
+pub use catalog::{Catalog, Definition, KeptTotals, Part, Relation, Storage, TableColumn};
 pub use copy::CopyFormat;
 pub use encode::{Format, decode, encode};
 pub use error::from_datafusion;
 pub use functions::signature::{Signature, signatures};
 pub use introspection::Introspection;
 pub use physical::{explained, planner};
-pub use query::{Description, Field, Plan, Query};
+pub use query::{Description, Field, Plan, Query, Resolved};
 pub use session::{Backends, Session};
 pub use statement::{CopiedTable, Statement, parse};
+pub use totals::{Recipe, Subtotals, Totals};
 
 /// Makes now what would be made at its first use, by a statement that may be stopped halfway.
 pub fn initialize() {

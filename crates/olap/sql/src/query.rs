@@ -15,7 +15,7 @@ use crate::error::from_planning;
 use crate::functions::aggregate::is_row;
 use crate::introspection::has_system_schema;
 use crate::lower::Lowering;
-use crate::plan::{Named, bounds};
+use crate::plan::{Named, Rel, bounds};
 use crate::prepared::LastAnalysis;
 use crate::{Catalog, Session};
 
@@ -59,6 +59,14 @@ pub struct Plan {
     /// To clients these are the description's types, but a numeric's Arrow form may differ.
     pub columns: Vec<Field>,
     pub logical: LogicalPlan,
+    /// How many it is expected to read from stored tables.
+    pub rows: usize,
+}
+
+/// A query whose names have all been looked up. Nothing in it depends on its tables' rows yet.
+pub struct Resolved {
+    columns: Vec<Field>,
+    rel: Rel,
 }
 
 impl Query {
@@ -113,12 +121,12 @@ impl Query {
         Ok(Description { parameters: binder.parameter_types, columns })
     }
 
-    pub fn plan(
+    pub fn resolve(
         &self,
         catalog: &dyn Catalog,
         session: &Arc<Session>,
         parameters: &[(PgType, Value)],
-    ) -> Result<Plan> {
+    ) -> Result<Resolved> {
         let (types, values): (Vec<_>, Vec<_>) = parameters.iter().cloned().unzip();
         bounds::enforced(|| {
             let (bound, columns) = {
@@ -128,9 +136,7 @@ impl Query {
                 (bound, columns)
             };
             let outputs = bound.fields.into_iter().map(|field| Named::fresh(field.value)).collect();
-            let rel = bound.rel.sort(bound.order).project(outputs).optimize(session)?;
-            let logical = Lowering::new(session.clone()).rel(&rel).map_err(from_planning)?;
-            Ok(Plan { columns, logical })
+            Ok(Resolved { columns, rel: bound.rel.sort(bound.order).project(outputs) })
         })
     }
 
@@ -190,6 +196,16 @@ fn fields(bound: &Bound, binder: &Binder) -> Vec<Field> {
         in_binary: ty.has_part(&is_row).then(|| binder.in_binary(ty)),
     };
     bound.fields.iter().map(|it| field(&it.name, &it.value.ty)).collect()
+}
+
+impl Resolved {
+    pub fn plan(self, session: &Arc<Session>) -> Result<Plan> {
+        bounds::enforced(|| {
+            let (rel, mut lowering) = (self.rel.optimize(session)?, Lowering::new(session.clone()));
+            let logical = lowering.rel(&rel).map_err(from_planning)?;
+            Ok(Plan { columns: self.columns, logical, rows: lowering.rows })
+        })
+    }
 }
 
 impl Plan {

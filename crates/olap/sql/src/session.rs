@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use types::{Collation, Result, Version, Zone};
 
@@ -28,12 +29,52 @@ pub struct Session {
     pub position: String,
     /// For `current_setting`, by lower-case name.
     pub settings: BTreeMap<String, String>,
+    /// Set once a kernel has looked at [the whole](Circumstances::whole).
+    pub consulted: Arc<AtomicBool>,
 }
 
 impl Session {
     /// Whether the answers are those of PostgreSQL 18, in the few places where they are not 15's.
     pub(crate) fn is_18(&self) -> bool {
         self.zone.style.version >= Version::V18
+    }
+
+    /// A copy that notes for itself whether it is consulted.
+    pub(crate) fn unconsulted(&self) -> Session {
+        Session { consulted: Arc::default(), ..self.clone() }
+    }
+
+    pub(crate) fn was_consulted(&self) -> bool {
+        self.consulted.load(Ordering::Relaxed)
+    }
+}
+
+/// A session as a kernel sees it. What is computed from the two open fields alone can be kept for
+/// other statements that agree in them.
+#[derive(Clone, Copy)]
+pub struct Circumstances<'a> {
+    pub zone: &'a Zone,
+    pub collation: &'a Collation,
+    whole: &'a Session,
+}
+
+impl<'a> From<&'a Session> for Circumstances<'a> {
+    fn from(whole: &'a Session) -> Self {
+        Circumstances { zone: &whole.zone, collation: &whole.collation, whole }
+    }
+}
+
+impl<'a> Circumstances<'a> {
+    pub fn is_18(self) -> bool {
+        self.whole.is_18()
+    }
+
+    pub fn whole(self) -> &'a Session {
+        // Threads would fight over a flag that each row writes.
+        if !self.whole.was_consulted() {
+            self.whole.consulted.store(true, Ordering::Relaxed);
+        }
+        self.whole
     }
 }
 

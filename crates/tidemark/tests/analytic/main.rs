@@ -17,6 +17,7 @@ mod statements;
 mod styles;
 mod ties;
 mod tools;
+mod totals;
 mod verify;
 
 use base::Lsn;

@@ -3,17 +3,16 @@
 //! A task cannot leave the pool of threads that it began in, and one that never yields keeps its thread.
 //! So a pool is lent to one role at a time, and the kernel shares the cores among the pools.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus::IntGauge;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use types::{Result, SqlState};
 
+use super::turns::{Permits, Shares};
 use crate::metrics::METRICS;
 
 const WAITING_MAX: i64 = 1024;
@@ -47,17 +46,6 @@ impl Pool {
     }
 }
 
-/// Turns, of which no role gets all.
-pub struct Shares {
-    share: usize,
-    turns: Arc<Semaphore>,
-    /// A role has only its share in the queue for `turns`. So however many queries it sends, another
-    /// role's waits for one round of them at most.
-    by_role: Mutex<HashMap<u32, Weak<Semaphore>>>,
-}
-
-pub type Permits = [OwnedSemaphorePermit; 2];
-
 pub struct Turn {
     _permits: Permits,
     _running: Counted,
@@ -85,18 +73,18 @@ impl Lane {
     }
 
     /// For a query that has yet to begin.
-    pub async fn admit(&self, role: u32) -> Result<Turn> {
-        if self.waiting.get() >= WAITING_MAX && self.shares.of(role).available_permits() == 0 {
+    pub async fn admit(&self, role: u32, rows: usize) -> Result<Turn> {
+        if self.waiting.get() >= WAITING_MAX && self.shares.is_used_up_by(role) {
             let message =
                 format!("{WAITING_MAX} {} queries are waiting on this node already", self.name);
             return Err(SqlState::INSUFFICIENT_RESOURCES.error(message));
         }
-        Ok(self.turn(role).await)
+        Ok(self.turn(role, rows).await)
     }
 
-    pub async fn turn(&self, role: u32) -> Turn {
+    pub async fn turn(&self, role: u32, rows: usize) -> Turn {
         let _waiting = Counted::new(&self.waiting);
-        Turn { _permits: self.shares.take(role).await, _running: Counted::new(&self.running) }
+        Turn { _permits: self.shares.take(role, rows).await, _running: Counted::new(&self.running) }
     }
 
     /// Threads that take up tasks, and are the role's for as long as this is kept. Those that are
@@ -148,30 +136,6 @@ impl Lane {
     }
 }
 
-impl Shares {
-    /// Each role may have `share` turns, and there are a quarter more.
-    pub fn new(share: usize) -> Shares {
-        let turns = Arc::new(Semaphore::new(share + share.div_ceil(4)));
-        Shares { share, turns, by_role: Mutex::default() }
-    }
-
-    pub async fn take(&self, role: u32) -> Permits {
-        let permit =
-            async |of: Arc<Semaphore>| of.acquire_owned().await.expect("it is never closed");
-        [permit(self.of(role)).await, permit(self.turns.clone()).await]
-    }
-
-    fn of(&self, role: u32) -> Arc<Semaphore> {
-        let mut by_role = self.by_role.lock();
-        by_role.get(&role).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let share = Arc::new(Semaphore::new(self.share));
-            by_role.retain(|_, share| share.strong_count() > 0);
-            by_role.insert(role, Arc::downgrade(&share));
-            share
-        })
-    }
-}
-
 impl Counted {
     fn new(gauge: &IntGauge) -> Counted {
         gauge.inc();
@@ -195,18 +159,22 @@ mod tests {
     #[tokio::test]
     async fn a_flood_from_one_role_delays_another_by_one_round_and_is_bounded() {
         let lane = Lane::new("test", Handle::current(), 0, 2, 1);
-        let ask = async |role| (role, lane.admit(role).await.unwrap());
+        let ask = async |role| (role, lane.admit(role, 0).await.unwrap());
         let running = [ask(1).await, ask(1).await, ask(3).await];
         let mut queue = FuturesUnordered::new();
         for role in std::iter::repeat_n(1, WAITING_MAX as usize - 1).chain([2]) {
             queue.push(tokio::task::unconstrained(ask(role)));
             assert!(queue.next().now_or_never().is_none());
         }
-        assert!(lane.admit(1).await.is_err_and(|it| it.code == SqlState::INSUFFICIENT_RESOURCES));
+        assert!(
+            lane.admit(1, 0).await.is_err_and(|it| it.code == SqlState::INSUFFICIENT_RESOURCES)
+        );
         // Another role may still queue, with its share and no more.
-        let mut share = [lane.admit(4), lane.admit(4)].map(Box::pin);
+        let mut share = [lane.admit(4, 0), lane.admit(4, 0)].map(Box::pin);
         assert!(share.iter_mut().all(|it| it.now_or_never().is_none()));
-        assert!(lane.admit(4).await.is_err_and(|it| it.code == SqlState::INSUFFICIENT_RESOURCES));
+        assert!(
+            lane.admit(4, 0).await.is_err_and(|it| it.code == SqlState::INSUFFICIENT_RESOURCES)
+        );
 
         drop((share, running));
         let order: Vec<_> = queue.map(|(role, _turn)| role).collect().await;

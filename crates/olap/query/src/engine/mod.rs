@@ -8,6 +8,8 @@ mod lane;
 mod memory;
 mod pace;
 mod temporary;
+mod trial;
+mod turns;
 pub mod work;
 
 use std::path::Path;
@@ -24,12 +26,12 @@ use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::prelude::SessionConfig;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use node::config::QueryConfig;
 use quota::{Holder, Work};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use types::{Result, SqlState};
 
@@ -38,8 +40,9 @@ use crate::metrics::METRICS;
 use crate::spill::{Full, Spill};
 use joins::YieldAfterJoins;
 use lane::{Lane, Turn};
-pub use lane::{Permits, Shares};
 use memory::QueryMemory;
+use trial::{Trial, run_on};
+pub use turns::{Permits, Shares};
 use work::{Awaited, Inheritance, fault};
 
 /// Fewer are not worth another thread's hash tables and queues.
@@ -53,9 +56,12 @@ const MEMORY_BYTES_PER_MERGED_FILE: u64 = 128 << 20;
 const MEMORY_BYTES_PER_POOL: u64 = 32 << 20;
 /// A session plans on one of them. There are more than sessions, so none waits for another's plan.
 const BLOCKING_THREADS_MAX: usize = 2 * crate::sessions::SESSIONS_MAX;
-/// A query is large if it reads more rows, or has proved to take longer.
+/// A query is large if it reads more rows, or [has proved](trial) to be.
 const SMALL_ROWS_MAX: usize = 4 << 20;
+/// However little of the CPU a query has had by then.
 const SMALL_TIME_MAX: Duration = Duration::from_secs(2);
+/// For each small turn, so many queries may have given theirs up before that time.
+const MOVED_PER_TURN: usize = 8;
 
 /// A thread of the large lane gets a third of the time of one that it competes with.
 const LARGE_NICENESS: i32 = 5;
@@ -73,6 +79,8 @@ pub struct Engine {
 
     small: Arc<Lane>,
     large: Arc<Lane>,
+    /// Bounds how fast queries can pour from the small lane into the large one.
+    moved: Arc<Shares>,
 }
 
 /// The threads that run SQL, apart from the rest so that no scan keeps the tail from moving.
@@ -136,12 +144,14 @@ impl Engine {
         let threads_max =
             cores.min((limits.memory_bytes / MEMORY_BYTES_PER_THREAD).max(1) as usize);
         let pools = (limits.memory_bytes / MEMORY_BYTES_PER_POOL).clamp(16, 256) as usize;
+        let small_turns = (4 * cores).max(16);
         set_join_set_tracer(&Inheritance)?;
         sql::initialize();
         Ok(Engine {
             alarms: Handle::current(),
             planners: (1..=threads_max).map(planner).collect(),
-            small: Lane::new("small", threads.small.clone(), 0, (4 * cores).max(16), pools).into(),
+            small: Lane::new("small", threads.small.clone(), 0, small_turns, pools).into(),
+            moved: Shares::new(MOVED_PER_TURN * small_turns).into(),
             large: Lane::new(
                 "large",
                 threads.large.clone(),
@@ -183,17 +193,18 @@ impl Engine {
 
         let (output, mut results) = mpsc::channel(1);
         let awaited = Awaited(Work::new(holder));
-        let mut job = Job { batches, output, role, work: awaited.0.clone(), threads: Vec::new() };
-        let (small, large) = (self.small.clone(), self.large.clone());
+        let mut job =
+            Job { batches, output, role, rows, work: awaited.0.clone(), threads: Vec::new() };
+        let (small, large, moved) = (self.small.clone(), self.large.clone(), self.moved.clone());
         let started = async move {
             let (is_small, arrival) = (rows <= SMALL_ROWS_MAX, Instant::now());
             let lane = if is_small { &small } else { &large };
-            let turn = lane.admit(role).await?;
+            let turn = lane.admit(role, rows).await?;
             let threads = job.borrow_threads(lane).await;
             METRICS.queue_seconds.observe(arrival.elapsed().as_secs_f64());
             on_turn(arrival.elapsed());
             let task = AbortOnDropHandle::new(match is_small {
-                true => threads.spawn(job.run_as_small(small, turn, large)),
+                true => threads.spawn(job.run_as_small(small, turn, large, moved)),
                 false => threads.spawn(job.run(large, Some(turn))),
             });
             // A task that panics closes the channel too, which must not look like the last row.
@@ -218,7 +229,8 @@ struct Job {
     output: mpsc::Sender<Result<RecordBatch>>,
     work: Work,
     role: u32,
-    /// Its operators' tasks stay on the first of them, if it moves to another lane.
+    rows: usize,
+    /// A task that is asleep stays on the first of them, if it moves to another lane.
     threads: Vec<Arc<Handle>>,
 }
 
@@ -229,22 +241,43 @@ impl Job {
         threads
     }
 
-    async fn run_as_small(mut self, small: Arc<Lane>, turn: Turn, large: Arc<Lane>) {
-        if timeout(SMALL_TIME_MAX, self.produce(&small, Some(turn))).await.is_err() {
-            // It does not queue again: it has its memory, and gives that back by finishing.
-            let task = self.borrow_threads(&large).await.spawn(self.run(large, None));
-            if let Err(error) = AbortOnDropHandle::new(task).await {
-                error.try_into_panic().map(std::panic::resume_unwind).ok();
-            }
+    async fn run_as_small(
+        mut self,
+        small: Arc<Lane>,
+        turn: Turn,
+        large: Arc<Lane>,
+        moved: Arc<Shares>,
+    ) {
+        let (trial, mut turn) = (Arc::<Trial>::default(), Some(turn));
+        let (role, deadline) = (self.role, Instant::now() + SMALL_TIME_MAX);
+        tokio::select! {
+            biased;
+            () = trial.clone().timed(self.produce(&small, &mut turn)) => return,
+            _ = timeout_at(deadline, trial.proves_long()) => {}
+        }
+        let give_way = async {
+            let _place = timeout_at(deadline, moved.take(role, 0)).await;
+            drop(turn);
+            sleep_until(deadline).await
+        };
+        // It does not queue again: it has its memory, and gives that back by finishing.
+        let finish = async {
+            let threads = self.borrow_threads(&large).await;
+            trial.move_to(Handle::clone(&threads));
+            run_on(&threads, self.run(large, None)).await
+        };
+        tokio::select! {
+            () = finish => {}
+            () = give_way.then(|()| std::future::pending()) => {}
         }
     }
 
-    async fn run(mut self, lane: Arc<Lane>, turn: Option<Turn>) {
-        self.produce(&lane, turn).await
+    async fn run(mut self, lane: Arc<Lane>, mut turn: Option<Turn>) {
+        self.produce(&lane, &mut turn).await
     }
 
     /// Cancelling this loses no rows.
-    async fn produce(&mut self, lane: &Lane, mut turn: Option<Turn>) {
+    async fn produce(&mut self, lane: &Lane, turn: &mut Option<Turn>) {
         loop {
             let room = match timeout(CLIENT_WAIT, self.output.reserve()).await {
                 Ok(room) => room,
@@ -252,7 +285,7 @@ impl Job {
                 Err(_) => {
                     turn.take();
                     let room = self.output.reserve().await;
-                    turn = Some(lane.turn(self.role).await);
+                    *turn = Some(lane.turn(self.role, self.rows).await);
                     room
                 }
             };

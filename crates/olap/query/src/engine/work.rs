@@ -14,6 +14,8 @@ use quota::{Holder, Stop, Work};
 use tokio::time::{Instant, sleep, timeout};
 use types::{Error, Result, SqlState};
 
+use super::trial::Trial;
+
 const UNWINDING_TIME_MAX: Duration = Duration::from_secs(1);
 const UNWINDING_POLL: Duration = Duration::from_millis(2);
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
@@ -119,8 +121,12 @@ type Erased = Box<dyn Any + Send>;
 
 impl JoinSetTracer for Inheritance {
     fn trace_future(&self, task: BoxFuture<'static, Erased>) -> BoxFuture<'static, Erased> {
-        match Work::current() {
+        let task = match Work::current() {
             Some(work) => all_or_none(work, task).boxed(),
+            None => task,
+        };
+        match Trial::current() {
+            Some(trial) => trial.follow(task).boxed(),
             None => task,
         }
     }

@@ -8,7 +8,7 @@ use datafusion::arrow::array::{
     ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch,
 };
 use datafusion::arrow::buffer::BooleanBuffer;
-use datafusion::arrow::compute::{FilterBuilder, FilterPredicate, concat};
+use datafusion::arrow::compute::{FilterBuilder, FilterPredicate, interleave};
 use itertools::Itertools;
 use lake::{FileReader, Values};
 use pgformat::Version;
@@ -24,6 +24,8 @@ use crate::tail::Part;
 
 /// With more, a whole row group of them is too much for each thread to hold.
 const WHOLE_COLUMNS_MAX: usize = 24;
+/// A filter tests about so many rows in place, in the time that it takes to pick one out.
+const ROWS_TESTED_FOR_ONE_PICKED: usize = 32;
 
 pub enum Block {
     RowGroup(Arc<FileReader>, usize),
@@ -42,19 +44,23 @@ struct Loaded {
 }
 
 impl Block {
-    /// The rows that are live and pass the filters.
-    pub async fn read(
-        self,
+    pub fn live(&self, table: &TableScan) -> BooleanBuffer {
+        match self {
+            Block::RowGroup(file, row_group) => file.live_rows(*row_group, &table.ended),
+            Block::Tail(part) => part.live(),
+        }
+    }
+
+    /// Those of the rows that pass the filters.
+    pub async fn narrow(
+        &self,
+        mut selected: BooleanBuffer,
         table: &TableScan,
         filters: &[RowFilter],
         row_bytes_max: usize,
-    ) -> Result<BlockValues> {
-        let mut selected = match &self {
-            Block::RowGroup(file, row_group) => file.live_rows(*row_group, &table.ended),
-            Block::Tail(part) => part.live(),
-        };
+    ) -> Result<BooleanBuffer> {
         for filter in filters {
-            let may_fail = match &self {
+            let may_fail = match self {
                 Block::RowGroup(file, number) => {
                     file.row_groups()[*number].may_meet(&filter.failing.files)
                 }
@@ -65,6 +71,15 @@ impl Block {
                 selected = loaded.narrow(&selected, filter, row_bytes_max).await?;
             }
         }
+        Ok(selected)
+    }
+
+    pub async fn read(
+        self,
+        selected: BooleanBuffer,
+        table: &TableScan,
+        row_bytes_max: usize,
+    ) -> Result<BlockValues> {
         let batches: BlockValues = match &self {
             _ if selected.count_set_bits() == 0 => Box::new(std::iter::empty()),
             Block::RowGroup(file, row_group) if table.columns.len() > WHOLE_COLUMNS_MAX => {
@@ -80,12 +95,11 @@ impl Block {
             }
             _ => {
                 let loaded = self.load(&table.columns, table).await?;
-                let is_sparse = selected.count_set_bits() <= BATCH_ROWS;
-                let batches = in_batches(selected).filter(|(_, it)| it.count_set_bits() > 0);
-                let batches = batches.map(move |(batch, selected)| loaded.select(batch, selected));
-                match is_sparse {
-                    true => Box::new(std::iter::once(joined(batches.collect::<Result<_>>()?))),
-                    false => Box::new(batches),
+                if is_sparse(&selected) {
+                    Box::new(std::iter::once(loaded.gather(&selected)))
+                } else {
+                    let batches = in_batches(selected).filter(|(_, it)| it.count_set_bits() > 0);
+                    Box::new(batches.map(move |(batch, selected)| loaded.select(batch, selected)))
                 }
             }
         };
@@ -122,12 +136,10 @@ impl Block {
     }
 }
 
-/// Every operator above has a cost for each batch, however few its rows.
-fn joined(batches: Vec<Values>) -> Result<Values> {
-    let column =
-        |index: usize| concat(&Vec::from_iter(batches.iter().map(|it| &*it.arrays[index])));
-    let arrays = (0..batches[0].arrays.len()).map(column).collect::<Result<_, _>>()?;
-    Ok(Values { rows: batches.iter().map(|it| it.rows).sum(), arrays })
+/// Every filter and every operator above has a cost for each batch, however few its rows. So a few
+/// rows are picked out of all the batches at once.
+fn is_sparse(selected: &BooleanBuffer) -> bool {
+    selected.count_set_bits() <= BATCH_ROWS.min(selected.len() / 8)
 }
 
 fn in_batches(rows: BooleanBuffer) -> impl Iterator<Item = (usize, BooleanBuffer)> {
@@ -150,8 +162,13 @@ impl Loaded {
         row_bytes_max: usize,
     ) -> Result<BooleanBuffer> {
         let mut narrowed = BooleanBufferBuilder::new(selected.len());
+        if selected.count_set_bits() <= selected.len() / ROWS_TESTED_FOR_ONE_PICKED {
+            let picked = self.gather(selected)?;
+            infinities::check_columns(self.version, &self.wanted, &picked.arrays, |_| true)?;
+            self.test_picked(picked, selected, filter, row_bytes_max, &mut narrowed).await?;
+            return Ok(narrowed.finish());
+        }
         for (batch, selected) in in_batches(selected.clone()) {
-            let first = narrowed.len();
             if selected.count_set_bits() == 0 {
                 narrowed.append_buffer(&selected);
                 continue;
@@ -165,18 +182,43 @@ impl Loaded {
                 continue;
             }
             // Decoding can fail, so it is not tried on rows that are dead or ruled out.
-            narrowed.append_n(selected.len(), false);
-            let mut rows = selected.set_indices();
-            for values in
-                Whole::new(self.select(batch, selected.clone())?, &self.wanted, row_bytes_max)
-            {
-                for (passes, row) in passing(filter, values?.arrays)?.iter().zip(&mut rows) {
-                    narrowed.set_bit(first + row, passes);
-                }
+            let picked = self.select(batch, selected.clone())?;
+            self.test_picked(picked, &selected, filter, row_bytes_max, &mut narrowed).await?;
+        }
+        Ok(narrowed.finish())
+    }
+
+    /// Appends a bit for each of `selected`, whose set ones are the `picked` rows.
+    async fn test_picked(
+        &self,
+        picked: Values,
+        selected: &BooleanBuffer,
+        filter: &RowFilter,
+        row_bytes_max: usize,
+        narrowed: &mut BooleanBufferBuilder,
+    ) -> Result<()> {
+        let (first, mut rows) = (narrowed.len(), selected.set_indices());
+        narrowed.append_n(selected.len(), false);
+        let has_withheld = picked.arrays.iter().any(|array| !Withheld::rows(array).is_empty());
+        for values in Whole::new(picked, &self.wanted, row_bytes_max) {
+            for (passes, row) in passing(filter, values?.arrays)?.iter().zip(&mut rows) {
+                narrowed.set_bit(first + row, passes);
+            }
+            if has_withheld {
                 tokio::task::yield_now().await;
             }
         }
-        Ok(narrowed.finish())
+        Ok(())
+    }
+
+    /// Of the whole block.
+    fn gather(&self, selected: &BooleanBuffer) -> Result<Values> {
+        let places =
+            Vec::from_iter(selected.set_indices().map(|it| (it / BATCH_ROWS, it % BATCH_ROWS)));
+        let pick = |batches: &Batches| {
+            Ok(interleave(&Vec::from_iter(batches.iter().map(|it| &**it)), &places)?)
+        };
+        Ok(Values { rows: places.len(), arrays: self.conformed(places.len(), pick)? })
     }
 
     fn select(&self, batch: usize, selected: BooleanBuffer) -> Result<Values> {
@@ -185,20 +227,28 @@ impl Loaded {
         Ok(Values { rows, arrays: self.arrays(batch, rows, Some(&selection))? })
     }
 
-    /// In the types that the columns have now.
     fn arrays(
         &self,
         batch: usize,
         rows: usize,
         selection: Option<&FilterPredicate>,
     ) -> Result<Vec<ArrayRef>> {
+        self.conformed(rows, |batches| {
+            Ok(selection.map_or(Ok(batches[batch].clone()), |it| it.filter(&batches[batch]))?)
+        })
+    }
+
+    /// The same rows of each column, in the type that it has now.
+    fn conformed(
+        &self,
+        rows: usize,
+        pick: impl Fn(&Batches) -> Result<ArrayRef>,
+    ) -> Result<Vec<ArrayRef>> {
         let array = |(wanted, values): (&Column, &Option<(usize, Batches)>)| {
             let Some((own, batches)) = values else {
                 return Ok(rows::conform(None, wanted, rows)?);
             };
-            let values = &batches[batch];
-            let values = selection.map_or(Ok(values.clone()), |it| it.filter(values))?;
-            Ok(rows::conform(Some((&self.own[*own], &values)), wanted, rows)?)
+            Ok(rows::conform(Some((&self.own[*own], &pick(batches)?)), wanted, rows)?)
         };
         self.wanted.iter().zip(&self.values).map(array).collect()
     }

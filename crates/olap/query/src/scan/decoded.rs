@@ -22,7 +22,6 @@ type Key = (Arc<str>, usize, usize);
 /// Of [`BATCH_ROWS`] each, but the last.
 pub type Batches = Arc<[ArrayRef]>;
 
-/// A column that is read only once soon makes room, so one large scan does not empty it.
 pub struct Decoded(Cache<Key, Kept, ByMemory>);
 
 type Kept = (Batches, Arc<Cached>);
@@ -42,13 +41,7 @@ fn bytes_of(batches: &Batches) -> usize {
 
 impl Decoded {
     pub fn new(bytes_max: u64) -> Result<Decoded> {
-        // Few shards, so that one large column is not too heavy for its own.
-        let options = quick_cache::OptionsBuilder::new()
-            .shards(8)
-            .estimated_items_capacity((bytes_max as usize / ROW_GROUP_ROWS).max(1))
-            .weight_capacity(bytes_max)
-            .build()?;
-        Ok(Decoded(Cache::with_options(options, ByMemory, Default::default(), Default::default())))
+        Ok(Decoded(super::cache(bytes_max, ROW_GROUP_ROWS as u64, ByMemory)?))
     }
 
     pub fn bytes(&self) -> u64 {

@@ -7,7 +7,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
+use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, Statistics};
 use datafusion::execution::memory_pool::MemoryLimit;
@@ -25,11 +25,10 @@ use futures::future::join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use lake::{Condition, DataFile, FileReader, Lake, ROW_GROUP_ROWS, Values};
-use rows::catalog::arrow_schema;
 
 use super::block::Block;
 use super::filter::RowFilter;
-use super::{Conditions, TableScan, Tally, estimate};
+use super::{Conditions, TableScan, Tally, batch_of, estimate};
 use crate::engine::storage_failure;
 use crate::tail::Part;
 
@@ -40,48 +39,25 @@ const PARTITION_ROWS_MIN: usize = 64 << 10;
 const ROWS_FOR_EACH_PASSING: usize = 5;
 
 /// Shares that a partition opens ahead, so that cold ones come from the store side by side.
-const OPEN_AHEAD: usize = 16;
+pub const OPEN_AHEAD: usize = 16;
 
 /// Of the withheld values of one row, once they are decoded. That takes about a second, in which
 /// the query cannot be stopped.
 const ROW_BYTES_MAX: usize = 512 << 20;
 
 #[derive(Clone)]
-enum Share {
+pub enum Share {
     /// The row groups that begin among these rows.
     File(Arc<DataFile>, Range<usize>),
     Tail(Part),
 }
 
 impl Share {
-    fn rows(&self) -> usize {
-        match self {
-            Share::File(_, rows) => rows.len(),
-            Share::Tail(part) => part.live_rows(),
-        }
-    }
-}
-
-pub struct ScanExec {
-    table: Arc<TableScan>,
-    condition: Arc<Condition>,
-    filters: Arc<[RowFilter]>,
-    tally: Tally,
-    partitions: Vec<Vec<Share>>,
-    properties: Arc<PlanProperties>,
-    metrics: ExecutionPlanMetricsSet,
-}
-
-impl ScanExec {
-    pub fn new(
-        table: TableScan,
-        Conditions { files: condition, tail: tail_condition }: Conditions,
-        filters: Arc<[RowFilter]>,
-        threads: usize,
-    ) -> ScanExec {
+    /// Those that statistics do not rule out.
+    pub fn all(table: &TableScan, conditions: &Conditions) -> (Vec<Share>, Tally) {
         let (mut shares, mut tally) = (Vec::new(), Tally::default());
         for file in table.data_files() {
-            let ranges = rows_to_read(file, &condition, &table.files_from.lake);
+            let ranges = rows_to_read(file, &conditions.files, &table.files_from.lake);
             if ranges.is_empty() {
                 tally.files_pruned += 1;
                 continue;
@@ -92,30 +68,77 @@ impl ScanExec {
             shares.extend(ranges.into_iter().map(|rows| Share::File(file.clone(), rows)));
         }
         for part in &table.tail {
-            if part.statistics().may_meet(&tail_condition) {
+            if part.statistics().may_meet(&conditions.tail) {
                 tally.tail_rows += part.live_rows();
                 shares.push(Share::Tail(part.clone()));
             } else {
                 tally.tail_rows_pruned += part.live_rows();
             }
         }
+        (shares, tally)
+    }
+
+    pub fn rows(&self) -> usize {
+        match self {
+            Share::File(_, rows) => rows.len(),
+            Share::Tail(part) => part.live_rows(),
+        }
+    }
+}
+
+pub struct ScanExec {
+    pub table: Arc<TableScan>,
+    pub condition: Arc<Condition>,
+    pub filters: Arc<[RowFilter]>,
+    /// Those of one file are neighbours.
+    pub shares: Vec<Share>,
+    tally: Tally,
+    partitions: Vec<Vec<Share>>,
+    properties: Arc<PlanProperties>,
+    metrics: ExecutionPlanMetricsSet,
+}
+
+impl ScanExec {
+    pub fn new(
+        table: TableScan,
+        conditions: Conditions,
+        filters: Arc<[RowFilter]>,
+        threads: usize,
+    ) -> ScanExec {
+        let (shares, tally) = Share::all(&table, &conditions);
         table.tally.lock().add(tally);
-        let partitions = deal(shares, threads);
-        let properties = PlanProperties::new(
-            EquivalenceProperties::new(arrow_schema(&table.columns)),
-            Partitioning::UnknownPartitioning(partitions.len()),
-            EmissionType::Incremental,
-            Boundedness::Bounded,
-        );
+        let partitions = deal(shares.iter().map(|it| (it.clone(), it.rows())).collect(), threads);
         ScanExec {
+            properties: properties(table.arrow(), partitions.len()),
             table: Arc::new(table),
-            condition: Arc::new(condition),
+            condition: Arc::new(conditions.files),
             filters,
+            shares,
             tally,
             partitions,
-            properties: Arc::new(properties),
             metrics: ExecutionPlanMetricsSet::new(),
         }
+    }
+
+    /// A guess at how many of so many rows pass the filters.
+    pub fn passing(&self, rows: usize) -> usize {
+        if self.filters.is_empty() { rows } else { rows.div_ceil(ROWS_FOR_EACH_PASSING) }
+    }
+}
+
+pub fn properties(schema: SchemaRef, partitions: usize) -> Arc<PlanProperties> {
+    Arc::new(PlanProperties::new(
+        EquivalenceProperties::new(schema),
+        Partitioning::UnknownPartitioning(partitions),
+        EmissionType::Incremental,
+        Boundedness::Bounded,
+    ))
+}
+
+pub fn row_bytes_max(context: &TaskContext) -> usize {
+    match context.memory_pool().memory_limit() {
+        MemoryLimit::Finite(bytes) => ROW_BYTES_MAX.min(bytes / 4),
+        _ => ROW_BYTES_MAX,
     }
 }
 
@@ -135,7 +158,7 @@ fn rows_to_read(file: &DataFile, condition: &Condition, lake: &Lake) -> Vec<Rang
 }
 
 /// The number and the rows of each row group that may meet the condition.
-fn candidates(
+pub fn candidates(
     row_groups: &[lake::Statistics],
     condition: &Condition,
 ) -> impl Iterator<Item = (usize, Range<usize>)> {
@@ -147,19 +170,36 @@ fn candidates(
     })
 }
 
-/// Each share goes to whoever has least. Neighbours, which a condition tends to select together,
+/// Each share, of so many rows, goes to whoever has least. Neighbours, which a condition tends to select together,
 /// so go to different partitions.
-fn deal(shares: Vec<Share>, threads: usize) -> Vec<Vec<Share>> {
-    let rows: usize = shares.iter().map(Share::rows).sum();
+pub fn deal(shares: Vec<(Share, usize)>, threads: usize) -> Vec<Vec<Share>> {
+    let rows: usize = shares.iter().map(|(_, rows)| rows).sum();
     let count = (rows / PARTITION_ROWS_MIN).min(threads).min(shares.len()).max(1);
     let mut partitions = vec![(0, Vec::new()); count];
-    for share in shares {
+    for (share, more) in shares {
         let least = partitions.iter_mut().min_by_key(|(rows, _)| *rows);
         let (rows, own) = least.expect("there is at least one");
-        *rows += share.rows();
+        *rows += more;
         own.push(share);
     }
     partitions.into_iter().map(|(_, shares)| shares).collect()
+}
+
+/// A block reads its columns one after another, and each would wait for the store by itself.
+pub async fn prefetch(
+    table: &TableScan,
+    filters: &[RowFilter],
+    file: &FileReader,
+    row_groups: &[usize],
+) {
+    let of_one = async |row_group: usize| {
+        let filtered = filters.iter().flat_map(|filter| filter.columns.iter());
+        let own = table.columns.iter().chain(filtered).filter_map(|it| file.place_of(it.number));
+        let cold =
+            Vec::from_iter(own.filter(|own| !table.files_from.decoded.has(file, row_group, *own)));
+        file.prefetch(row_group, &cold).await;
+    };
+    quota::shared(join_all(row_groups.iter().copied().map(of_one))).await;
 }
 
 /// What one partition reads its shares with.
@@ -180,21 +220,11 @@ impl ShareReader {
                 let own = candidates(file.row_groups(), &self.condition);
                 let own = own.filter(|(_, rows)| share.contains(&rows.start));
                 let own = Vec::from_iter(own.map(|(number, _)| number));
-                quota::shared(join_all(own.iter().map(|number| self.prefetch(&file, *number))))
-                    .await;
+                prefetch(&self.table, &self.filters, &file, &own).await;
                 own.into_iter().map(|number| Block::RowGroup(file.clone(), number)).collect()
             }
             Share::Tail(part) => vec![Block::Tail(part)],
         })
-    }
-
-    /// A block reads its columns one after another, and each would wait for the store by itself.
-    async fn prefetch(&self, file: &FileReader, row_group: usize) {
-        let filtered = self.filters.iter().flat_map(|filter| filter.columns.iter());
-        let own =
-            self.table.columns.iter().chain(filtered).filter_map(|it| file.place_of(it.number));
-        let cold = own.filter(|own| !self.table.files_from.decoded.has(file, row_group, *own));
-        file.prefetch(row_group, &Vec::from_iter(cold)).await;
     }
 
     async fn read(
@@ -204,7 +234,9 @@ impl ShareReader {
         self.row_groups_read.add(matches!(block, Block::RowGroup(..)).into());
         // A block that gives no rows must still let the query be stopped, and others run.
         tokio::task::yield_now().await;
-        Ok(stream::iter(block.read(&self.table, &self.filters, self.row_bytes_max).await?).boxed())
+        let ShareReader { table, filters, row_bytes_max, .. } = &*self;
+        let rows = block.narrow(block.live(table), table, filters, *row_bytes_max).await?;
+        Ok(stream::iter(block.read(rows, table, *row_bytes_max).await?).boxed())
     }
 }
 
@@ -240,17 +272,13 @@ impl ExecutionPlan for ScanExec {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        let row_bytes_max = match context.memory_pool().memory_limit() {
-            MemoryLimit::Finite(bytes) => ROW_BYTES_MAX.min(bytes / 4),
-            _ => ROW_BYTES_MAX,
-        };
         let counter = |name| MetricBuilder::new(&self.metrics).counter(name, partition);
         let reader = Arc::new(ShareReader {
             table: self.table.clone(),
             condition: self.condition.clone(),
             filters: self.filters.clone(),
             row_groups_read: counter("row_groups_read"),
-            row_bytes_max,
+            row_bytes_max: row_bytes_max(&context),
         });
         let shares = stream::iter(self.partitions[partition].clone());
         let opener = reader.clone();
@@ -260,10 +288,9 @@ impl ExecutionPlan for ScanExec {
 
         let (schema, baseline) = (self.schema(), BaselineMetrics::new(&self.metrics, partition));
         let batch = move |values: anyhow::Result<Values>| {
-            let Values { rows, arrays } = values.map_err(storage_failure)?;
-            baseline.record_output(rows);
-            let options = RecordBatchOptions::new().with_row_count(Some(rows));
-            Ok(RecordBatch::try_new_with_options(schema.clone(), arrays, &options)?)
+            let values = values.map_err(storage_failure)?;
+            baseline.record_output(values.rows);
+            batch_of(&schema, values)
         };
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), values.map(batch))))
     }
@@ -280,10 +307,7 @@ impl ExecutionPlan for ScanExec {
         let is_asked = |number: &usize| args.partition().is_none_or(|asked| asked == *number);
         let shares =
             (0..self.partitions.len()).filter(is_asked).flat_map(|it| &self.partitions[it]);
-        let rows: usize = shares.map(Share::rows).sum();
-        let passing =
-            if self.filters.is_empty() { rows } else { rows.div_ceil(ROWS_FOR_EACH_PASSING) };
-        Ok(Arc::new(estimate(&self.schema(), passing)))
+        Ok(Arc::new(estimate(&self.schema(), self.passing(shares.map(Share::rows).sum()))))
     }
 }
 

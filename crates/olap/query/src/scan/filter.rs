@@ -13,6 +13,7 @@ use rows::catalog::arrow_schema;
 
 use super::{Conditions, TableScan};
 
+#[derive(Clone)]
 pub struct RowFilter {
     /// Those that it reads.
     pub columns: Arc<[Column]>,

@@ -9,35 +9,48 @@ mod condition;
 mod decoded;
 mod exec;
 mod filter;
+mod kept;
+mod totaller;
+mod totals;
 mod withheld;
 
 use std::fmt;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::stats::Precision;
 use datafusion::common::{Result, Statistics};
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
-use lake::{Condition, DataFile, Lake};
+use lake::{Condition, DataFile, Lake, Values};
+use node::config::QueryConfig;
 use parking_lot::Mutex;
 use pgformat::Version;
+use quick_cache::sync::Cache;
 use rows::catalog::arrow_schema;
-use rows::{Column, HeapAddress};
+use rows::{Column, HeapAddress, TableId};
+use sql::KeptTotals;
 
 use crate::tail::Part;
 use decoded::Decoded;
-use exec::ScanExec;
+use exec::{ScanExec, Share};
 use filter::RowFilter;
+use kept::Kept;
+pub use kept::fresh_id;
+use totals::TableTotals;
 
 const BATCH_ROWS: usize = 8192;
+/// With fewer rows in its files, a table is scanned in about the time that planning takes.
+const TOTALLED_ROWS_MIN: u64 = 32 << 10;
 
 /// Where the node's scans get the lake's rows from.
 pub struct Files {
     lake: Arc<Lake>,
     pub decoded: Decoded,
+    pub kept: Kept,
     /// Of the PostgreSQL that wrote the rows.
     pub version: Version,
 }
@@ -45,11 +58,29 @@ pub struct Files {
 impl Files {
     pub fn new(
         lake: Arc<Lake>,
-        decoded_bytes_max: u64,
+        limits: &QueryConfig,
         version: Version,
     ) -> anyhow::Result<Arc<Files>> {
-        Ok(Arc::new(Files { lake, decoded: Decoded::new(decoded_bytes_max)?, version }))
+        let (decoded, kept) =
+            (Decoded::new(limits.decoded_bytes)?, Kept::new(limits.totals_bytes())?);
+        Ok(Arc::new(Files { lake, decoded, kept, version }))
     }
+}
+
+/// An entry that is used only once soon makes room, so one large scan does not empty it.
+fn cache<K, V, W>(bytes_max: u64, typical_bytes: u64, weighter: W) -> anyhow::Result<Cache<K, V, W>>
+where
+    K: Eq + std::hash::Hash,
+    V: Clone,
+    W: quick_cache::Weighter<K, V> + Clone,
+{
+    // Few shards, so that one large entry is not too heavy for its own.
+    let options = quick_cache::OptionsBuilder::new()
+        .shards(8)
+        .estimated_items_capacity((bytes_max / typical_bytes).max(1) as usize)
+        .weight_capacity(bytes_max)
+        .build()?;
+    Ok(Cache::with_options(options, weighter, Default::default(), Default::default()))
 }
 
 /// What the scans of a plan are going to read, and what statistics have spared them.
@@ -63,7 +94,7 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub fn rows(&self) -> usize {
+    fn rows(&self) -> usize {
         self.file_rows + self.tail_rows
     }
 
@@ -77,6 +108,7 @@ impl Tally {
 }
 
 /// Something that statistics can rule out, for files and for the tail.
+#[derive(Clone)]
 pub struct Conditions {
     files: Condition,
     tail: Condition,
@@ -107,6 +139,30 @@ impl TableScan {
         TableScan { files_from, tally, columns, files: None, ended: Vec::new(), tail: Vec::new() }
     }
 
+    pub fn rows_to_read(&self, filters: &[Expr]) -> usize {
+        Share::all(self, &self.conditions(filters)).1.rows()
+    }
+
+    /// See [`sql::Storage::kept_totals`].
+    pub fn kept_totals(
+        &self,
+        table: TableId,
+        signature: String,
+        statement: u64,
+    ) -> Option<Arc<dyn KeptTotals>> {
+        let aggregate = match self.data_files().map(DataFile::live_rows).sum() {
+            ..TOTALLED_ROWS_MIN => None,
+            _ => {
+                Some(self.files_from.kept.aggregate(table, &self.columns, signature, statement)?)
+            }
+        };
+        Some(Arc::new(TableTotals { table: self.clone(), aggregate }))
+    }
+
+    fn arrow(&self) -> SchemaRef {
+        arrow_schema(&self.columns)
+    }
+
     fn data_files(&self) -> impl Iterator<Item = &DataFile> {
         self.files.iter().flat_map(|table| table.files())
     }
@@ -133,7 +189,7 @@ impl TableScan {
 #[async_trait]
 impl TableProvider for TableScan {
     fn schema(&self) -> SchemaRef {
-        arrow_schema(&self.columns)
+        self.arrow()
     }
 
     fn table_type(&self) -> TableType {
@@ -171,6 +227,11 @@ impl TableProvider for TableScan {
             (TableScan { columns, ..self.clone() }, session.config().target_partitions());
         Ok(Arc::new(ScanExec::new(table, self.conditions(filters), own, threads)))
     }
+}
+
+fn batch_of(schema: &SchemaRef, Values { rows, arrays }: Values) -> Result<RecordBatch> {
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    Ok(RecordBatch::try_new_with_options(schema.clone(), arrays, &options)?)
 }
 
 /// Never exact, or DataFusion would answer `count(*)` from it.

@@ -8,7 +8,7 @@ use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use futures::StreamExt;
 use quota::Holder;
 use rows::TableKind;
-use sql::{CopiedTable, Description, Field, Introspection, Query};
+use sql::{CopiedTable, Description, Field, Introspection, Query, Resolved};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -40,6 +40,15 @@ struct Planned {
     columns: Vec<Field>,
     plan: Arc<dyn ExecutionPlan>,
     tally: Tally,
+    /// As many as would take as long to scan.
+    rows: usize,
+}
+
+/// How far planning can go at once.
+enum Draft {
+    Planned(Planned),
+    /// Some of its tables have yet to be brought to the position.
+    Waiting(Resolved),
 }
 
 impl Session {
@@ -105,8 +114,10 @@ impl Session {
         let columns: Vec<_> = table.columns.iter().map(|column| column.name.clone()).collect();
         let generated =
             self.server.catalogs.generated_columns(table.id.oid, tables, session).await?;
-        let planned = self.server.plan(&copied.query(&columns, &generated)?, &[], &context).await?;
-        let planned = planned.ok_or_else(|| Error::internal("the table to copy was not loaded"))?;
+        let query = copied.query(&columns, &generated)?;
+        let Draft::Planned(planned) = self.server.draft(&query, &[], &context).await? else {
+            return Err(Error::internal("the table to copy was not loaded"));
+        };
         Ok(self.stream(planned, context.tables.reading, drop))
     }
 
@@ -162,22 +173,17 @@ impl Session {
 
     fn stream(
         &self,
-        Planned { columns, plan, tally }: Planned,
+        Planned { columns, plan, rows, .. }: Planned,
         reading: Reading,
         on_turn: impl FnOnce(Duration) + Send + 'static,
     ) -> Rows {
         let (occupant, role) = (self.seat.occupant.clone(), self.seat.occupant.identity.role);
         occupant.activity.lock().wait = Some("Queue");
-        let batches = self.server.engine.run(
-            plan,
-            tally.rows(),
-            role,
-            occupant.memory.clone(),
-            move |wait| {
+        let batches =
+            self.server.engine.run(plan, rows, role, occupant.memory.clone(), move |wait| {
                 occupant.activity.lock().wait = None;
                 on_turn(wait)
-            },
-        );
+            });
         let batches = reading.hold_during(batches, self.server.positions.clone()).boxed();
         let mut rows = Rows::new(columns, batches);
         rows.computed_in = Some(self.settings.zone().clone());
@@ -191,38 +197,64 @@ impl Session {
         query: &Query,
         parameters: &[(PgType, Value)],
     ) -> Result<(Context, Result<Planned>, Duration)> {
-        let is_fixed = self.is_bound_to_position();
-        let (server, choice, began) =
-            (self.server.clone(), self.settings.read_at(), Instant::now());
-        let (deadline, mut may_move) = (began + self.settings.max_wait(), !is_fixed);
-        let (mut reading, mut wait) = (self.reading().await, began.elapsed());
-        let outcome = loop {
-            let context = match reading.and_then(|reading| self.begin_reading(reading, wait)) {
-                Ok(context) => context,
-                Err(error) => break Err(error),
-            };
-            if let Some(planned) = server.plan(query, parameters, &context).await.transpose() {
-                break Ok((context, planned, wait));
-            }
-            let (missing, first) = (context.tables.take_missing(), context.tables.reading);
-            let (positions, since) = (&server.positions, Instant::now());
-            self.seat.occupant.activity.lock().wait = Some("Position");
-            reading = match std::mem::take(&mut may_move) {
-                true => positions.read_again(choice, &first, &missing, self.seen, deadline).await,
-                false => {
-                    positions.load(choice, &first, &missing, began, deadline).await.map(|()| first)
-                }
-            };
-            self.seat.occupant.activity.lock().wait = None;
-            wait += since.elapsed();
-        };
+        let (is_fixed, choice) = (self.is_bound_to_position(), self.settings.read_at());
+        let mut wait = Duration::ZERO;
+        let outcome = self.wait_and_plan(query, parameters, !is_fixed, &mut wait).await;
         if !is_fixed && choice == Choice::Latest {
             METRICS.wait_seconds.observe(wait.as_secs_f64());
         }
-        if let (Ok((context, Ok(_), _)), Choice::Latest | Choice::Available) = (&outcome, choice) {
-            self.seen = self.seen.max(context.tables.reading.position());
+        let (context, planned) = outcome?;
+        let position = context.tables.reading.position();
+        if planned.is_ok() && matches!(choice, Choice::Latest | Choice::Available) {
+            self.seen = self.seen.max(position);
         }
-        METRICS.queries.inc_by(outcome.is_ok().into());
+        self.last_read = Some((position, wait));
+        METRICS.queries.inc();
+        Ok((context, planned, wait))
+    }
+
+    /// Its names are looked up again only if it moves to another position, where they may mean others.
+    async fn wait_and_plan(
+        &mut self,
+        query: &Query,
+        parameters: &[(PgType, Value)],
+        may_move: bool,
+        wait: &mut Duration,
+    ) -> Result<(Context, Result<Planned>)> {
+        let (server, choice, began) =
+            (self.server.clone(), self.settings.read_at(), Instant::now());
+        let (positions, deadline) = (&server.positions, began + self.settings.max_wait());
+        let reading = self.reading().await;
+        *wait = began.elapsed();
+        let mut context = self.begin_reading(reading?, *wait)?;
+        let mut draft = server.draft(query, parameters, &context).await;
+        if may_move && matches!(draft, Ok(Draft::Waiting(_))) {
+            let (first, missing) = (&context.tables.reading, context.tables.missing());
+            let moved = positions.read_again(choice, first, &missing, self.seen, deadline);
+            let moved = self.waiting(moved, wait).await?;
+            if !Arc::ptr_eq(&moved.view, &first.view) {
+                context = self.begin_reading(moved, *wait)?;
+                draft = server.draft(query, parameters, &context).await;
+            }
+        }
+        let resolved = match draft {
+            Ok(Draft::Waiting(resolved)) => resolved,
+            Ok(Draft::Planned(planned)) => return Ok((context, Ok(planned))),
+            Err(refusal) => return Ok((context, Err(refusal))),
+        };
+        let (reading, missing) = (&context.tables.reading, context.tables.missing());
+        self.waiting(positions.load(choice, reading, &missing, began, deadline), wait).await?;
+        let work = (server.clone(), context.clone());
+        let planned = apart(&context.memory, move || work.0.finish(resolved, &work.1)).await;
+        Ok((context, planned))
+    }
+
+    async fn waiting<T>(&mut self, position: impl Future<Output = T>, wait: &mut Duration) -> T {
+        let (activity, since) = (&self.seat.occupant.activity, Instant::now());
+        activity.lock().wait = Some("Position");
+        let outcome = position.await;
+        activity.lock().wait = None;
+        *wait += since.elapsed();
         outcome
     }
 
@@ -296,7 +328,8 @@ impl Session {
             viewer: who.clone(),
             catalog: server.positions.available()?.catalog.clone(),
         });
-        let tables = Tables::new(server.files.clone(), reading, neighbours.clone())?;
+        let tables = Tables::new(server.files.clone(), reading, neighbours.clone())?
+            .keeping_totals(self.settings.keeps_totals());
         let (user, database) = who.names(&neighbours.catalog);
         let (user, database) = (user.clone(), database.clone());
         let mut search_path = self.settings.search_path(&user);
@@ -316,6 +349,7 @@ impl Session {
             statement_start,
             position: tables.reading.position().to_string(),
             settings: self.all_settings(),
+            consulted: Default::default(),
         };
         Ok(Context { tables, session: session.into(), memory: self.seat.occupant.memory.clone() })
     }
@@ -362,38 +396,40 @@ impl Server {
         }
     }
 
-    async fn plan(
+    async fn draft(
         self: &Arc<Self>,
         query: &Query,
         parameters: &[(PgType, Value)],
         context: &Context,
-    ) -> Result<Option<Planned>> {
-        let work = (self.clone(), query.clone(), parameters.to_vec(), context.clone());
-        apart(&context.memory, move || work.0.try_plan(&work.1, &work.2, &work.3)).await
+    ) -> Result<Draft> {
+        let (server, query, parameters) = (self.clone(), query.clone(), parameters.to_vec());
+        let (memory, context) = (&context.memory, context.clone());
+        let draft = move || {
+            let resolved = query.resolve(&context.tables, &context.session, &parameters)?;
+            match context.tables.missing().is_empty() {
+                true => server.finish(resolved, &context).map(Draft::Planned),
+                false => Ok(Draft::Waiting(resolved)),
+            }
+        };
+        apart(memory, draft).await
     }
 
-    /// `None` if some tables have yet to be loaded.
-    fn try_plan(
+    /// All its tables must be at the position.
+    fn finish(
         &self,
-        query: &Query,
-        parameters: &[(PgType, Value)],
+        resolved: Resolved,
         Context { tables, session, .. }: &Context,
-    ) -> Result<Option<Planned>> {
-        // Only a plan tells how many rows are to be read, and so how many threads to plan for.
-        let mut threads = 1;
-        loop {
-            let logical = query.plan(tables, session, parameters)?;
-            if tables.has_missing() {
-                return Ok(None);
-            }
-            let plan =
-                Handle::current().block_on(logical.physical(self.engine.planner(threads)))?;
-            let tally = tables.take_tally();
-            match self.engine.threads_for(tally.rows()) {
-                more @ 2.. if threads == 1 => threads = more,
-                _ => return Ok(Some(Planned { columns: logical.columns, plan, tally })),
-            }
-        }
+    ) -> Result<Planned> {
+        tables.take_in_missing()?;
+        let logical = resolved.plan(session)?;
+        let planner = self.engine.planner(self.engine.threads_for(logical.rows));
+        let plan = Handle::current().block_on(logical.physical(planner))?;
+        Ok(Planned {
+            columns: logical.columns,
+            plan,
+            tally: tables.take_tally(),
+            rows: logical.rows,
+        })
     }
 }
 

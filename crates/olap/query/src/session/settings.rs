@@ -18,6 +18,7 @@ pub const LAST_POSITION: &str = "tidemark.last_position";
 pub const LAST_WAIT: &str = "tidemark.last_wait";
 pub const ISOLATION: &str = "transaction_isolation";
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
+const KEEP_TOTALS: &str = "tidemark.keep_totals";
 const MAX_WAIT: &str = "tidemark.max_wait";
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
@@ -36,6 +37,7 @@ enum Kind {
     /// It can be set to anything, and stays what it is: every transaction here is that strict.
     Exceeded,
     Isolation,
+    Switch,
     Text,
     Names,
     Time,
@@ -45,8 +47,9 @@ enum Kind {
     Position,
 }
 
-const ON: Kind = Kind::Only(&["on", "true", "yes", "1"]);
-const OFF: Kind = Kind::Only(&["off", "false", "no", "0"]);
+const TRUTHS: [&[&str]; 2] = [&["on", "true", "yes", "1"], &["off", "false", "no", "0"]];
+const ON: Kind = Kind::Only(TRUTHS[0]);
+const OFF: Kind = Kind::Only(TRUTHS[1]);
 const C_LOCALE: Kind = Kind::Only(&["c", "c.utf-8", "c.utf8", "posix"]);
 
 /// Name, default and kind. Every setting of PostgreSQL's that changes what a query answers must be
@@ -55,6 +58,7 @@ const C_LOCALE: Kind = Kind::Only(&["c", "c.utf-8", "c.utf8", "posix"]);
 static KNOWN: &[(&str, &str, Kind)] = &[
     (READ_AT, "latest", Kind::Position),
     (MAX_WAIT, "5s", Kind::Time),
+    (KEEP_TOTALS, "on", Kind::Switch),
     (LAST_POSITION, "", Kind::Fixed),
     (LAST_WAIT, "", Kind::Fixed),
     (STATEMENT_TIMEOUT, "0", Kind::Time),
@@ -322,6 +326,10 @@ impl Settings {
         ONE_POSITION_LEVELS.contains(&self.isolation())
     }
 
+    pub fn keeps_totals(&self) -> bool {
+        self.values[KEEP_TOTALS] == "on"
+    }
+
     pub fn max_wait(&self) -> Duration {
         self.time(MAX_WAIT).unwrap_or_default()
     }
@@ -376,6 +384,10 @@ fn checked(name: &str, value: &str, current: Option<&String>, zone: &Zone) -> Re
                 [READ_COMMITTED, "read uncommitted"].iter().chain(&ONE_POSITION_LEVELS);
             let level = levels.find(|level| level.eq_ignore_ascii_case(value));
             level.map(|level| (*level).to_owned()).ok_or_else(invalid)
+        }
+        Kind::Switch => {
+            let truth = TRUTHS.iter().find(|spellings| spellings.contains(&&*value.to_lowercase()));
+            truth.map(|spellings| spellings[0].to_owned()).ok_or_else(invalid)
         }
         Kind::Text | Kind::Style => Ok(value.to_owned()),
         Kind::Time => parse_milliseconds(value).map(print_milliseconds).ok_or_else(invalid),

@@ -356,14 +356,14 @@ impl Binder<'_> {
 fn scan(name: &str, columns: &[TableColumn], mut parts: Vec<Part>) -> (Bound, Option<Scalar>) {
     let fresh =
         || columns.iter().map(|column| Column::fresh(column.ty.clone())).collect::<Vec<_>>();
-    let read = |Part { oid, rows, applies_hints }| {
+    let read = |Part { oid, rows, storage }| {
         let columns = fresh().into_iter().enumerate().collect();
         let scan = Scan {
             name: name.to_owned(),
             source: rows,
             columns,
             hints: vec![],
-            applies_hints,
+            storage,
             unread: vec![],
         };
         (Node::Scan(scan).over([]), Scalar::constant(Value::Oid(oid), PgType::Oid))

@@ -137,15 +137,8 @@ impl Binder<'_> {
         Ok(Series::new(numbers, &column.ty).map(|series| {
             let (name, source, columns) =
                 ("series".to_owned(), Arc::new(series), vec![(0, column.clone())]);
-            Node::Scan(Scan {
-                name,
-                source,
-                columns,
-                hints: vec![],
-                applies_hints: false,
-                unread: vec![],
-            })
-            .over([])
+            Node::Scan(Scan { name, source, columns, hints: vec![], storage: None, unread: vec![] })
+                .over([])
         }))
     }
 

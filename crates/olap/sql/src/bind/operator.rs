@@ -321,7 +321,7 @@ fn quantify(call: &Call) -> Result<datafusion::arrow::array::ArrayRef> {
         };
         if test.is_none() {
             let catalog = crate::catalog::Empty::default();
-            let mut binder = Binder::new(&catalog, call.session, vec![], None);
+            let mut binder = Binder::new(&catalog, call.session.whole(), vec![], None);
             test = Some(binder.operator(name, vec![subject.scalar(), element.scalar()])?);
         }
         let tests = array.elements.iter().zip(test.iter().cycle()).map(|(item, test)| {
@@ -334,7 +334,7 @@ fn quantify(call: &Call) -> Result<datafusion::arrow::array::ArrayRef> {
         });
         let mut outcome =
             if *any { Scalar::or(tests.collect()) } else { Scalar::and(tests.collect()) };
-        fold(&mut outcome, call.session)?;
+        fold(&mut outcome, call.session.whole())?;
         Ok(outcome.value().cloned().unwrap_or(Value::Null))
     })
 }

@@ -228,7 +228,9 @@ impl Binder<'_> {
         match &collation.provider {
             _ if name == "width_bucket" && !collation.sorts_by_bytes() => Err(refusal()),
             _ if !has_classes => Ok(false),
-            _ if !Collator::new(collation, self.session)?.has_usual_ascii() => Err(refusal()),
+            _ if !Collator::new(collation, self.session.into())?.has_usual_ascii() => {
+                Err(refusal())
+            }
             Provider::Libc { ctype, .. } => Ok(["C", "POSIX"].contains(&ctype.as_str())),
             Provider::Icu { .. } => Ok(true),
         }

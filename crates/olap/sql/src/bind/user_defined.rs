@@ -178,11 +178,11 @@ impl<'a> Binder<'a> {
         is_taken: impl Fn(&str) -> bool,
     ) -> String {
         match self.schemas("").into_iter().find(|schema| is_taken(schema)) {
-            Some(first) if first == schema => quote_identifier(self.session, name),
+            Some(first) if first == schema => quote_identifier(self.session.into(), name),
             _ => format!(
                 "{}.{}",
-                quote_identifier(self.session, schema),
-                quote_identifier(self.session, name)
+                quote_identifier(self.session.into(), schema),
+                quote_identifier(self.session.into(), name)
             ),
         }
     }

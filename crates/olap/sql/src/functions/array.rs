@@ -291,7 +291,7 @@ fn join(call: &Call) -> Result<ArrayRef> {
         };
         let texts = array.elements.iter().filter_map(|element| match element {
             Value::Null => null.first().and_then(text_or_null).map(|null| Ok(null.to_owned())),
-            _ => Some(text::to_string(element, ty, &call.session.zone)),
+            _ => Some(text::to_string(element, ty, call.session.zone)),
         });
         Ok(Value::Text(texts.collect::<Result<Vec<_>>>()?.join(separator)))
     })

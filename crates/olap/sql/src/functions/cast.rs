@@ -263,10 +263,10 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
         (Date, Timestamp(_)) => kernel!(|call| (days: Date) midnight(days)?),
         (Date, Timestamptz(_)) => return via(value, PgType::TIMESTAMP),
         (Timestamp(_), Timestamptz(_)) => {
-            kernel!(|call| (t: Timestamp) to_instant(t, &call.session.zone)?)
+            kernel!(|call| (t: Timestamp) to_instant(t, call.session.zone)?)
         }
         (Timestamptz(_), Timestamp(_)) => {
-            kernel!(|call| (t: Timestamptz) to_local(t, &call.session.zone)?)
+            kernel!(|call| (t: Timestamptz) to_local(t, call.session.zone)?)
         }
         (Timestamp(_), Date) => {
             return total(value, kernel!(|call| (t: Timestamp) date_of(t, None)));
@@ -274,16 +274,16 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
         (Timestamptz(_), Date) => {
             return total(
                 value,
-                kernel!(|call| (t: Timestamptz) date_of(t, Some(&call.session.zone))),
+                kernel!(|call| (t: Timestamptz) date_of(t, Some(call.session.zone))),
             );
         }
         (Timestamp(_), Time(_)) => kernel!(|call| (t: Timestamp) time_of(t, None)),
         (Timestamptz(_), Time(_)) => {
-            kernel!(|call| (t: Timestamptz) time_of(t, Some(&call.session.zone)))
+            kernel!(|call| (t: Timestamptz) time_of(t, Some(call.session.zone)))
         }
         (Timestamptz(_), TimeTz(_)) => kernel!(|call| (t: Timestamptz) {
             let seconds_west = -call.session.zone.offset_at(t);
-            time_of(t, Some(&call.session.zone)).map(|micros| types::TimeTz { micros, seconds_west })
+            time_of(t, Some(call.session.zone)).map(|micros| types::TimeTz { micros, seconds_west })
         }),
         (Time(_), Interval(_)) => {
             kernel!(|call| (micros: Time) types::Interval { months: 0, days: 0, micros })
@@ -312,10 +312,10 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
         )
         | (Jsonb, Json) => return Ok(value.relabel(to.plain())),
         (_, Text | Varchar(_) | Bpchar(_)) => {
-            kernel!(|call| (value: Any) text::to_string(&value, &call.types[0], &call.session.zone)?)
+            kernel!(|call| (value: Any) text::to_string(&value, &call.types[0], call.session.zone)?)
         }
         (_, Name) => kernel!(|call| (value: Any) {
-            clip_name(&text::to_string(&value, &call.types[0], &call.session.zone)?).to_owned()
+            clip_name(&text::to_string(&value, &call.types[0], call.session.zone)?).to_owned()
         }),
         (Text | Varchar(_) | Bpchar(_) | Name | Unknown, _) | (Json, Jsonb) => {
             // Only an interval's modifier says how to read it; any other is applied afterwards.
@@ -348,12 +348,12 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
 
 /// Text as the result's type, with the words for moments that only a session can give a meaning.
 fn parse(text: &str, call: &Call) -> Result<Value> {
-    let (zone, now) = (&call.session.zone, call.session.transaction_start);
-    let day = |later: i64| (split_timestamp(zone.to_local(now)).0 + later) * MICROS_PER_DAY;
+    let (zone, now) = (call.session.zone, || call.session.whole().transaction_start);
+    let day = |later: i64| (split_timestamp(zone.to_local(now())).0 + later) * MICROS_PER_DAY;
     let is = |word: &str| text.trim().eq_ignore_ascii_case(word);
     let local = match call.result {
-        PgType::Timestamptz(_) if is("now") => return Ok(Value::Int8(now)),
-        PgType::Date | PgType::Timestamp(_) if is("now") => zone.to_local(now),
+        PgType::Timestamptz(_) if is("now") => return Ok(Value::Int8(now())),
+        PgType::Date | PgType::Timestamp(_) if is("now") => zone.to_local(now()),
         PgType::Date | PgType::Timestamp(_) | PgType::Timestamptz(_)
             if let Some(place) = ["yesterday", "today", "tomorrow"].into_iter().position(is) =>
         {
@@ -429,7 +429,7 @@ fn convert_elements(call: &Call) -> Result<ArrayRef> {
             for element in &mut array.elements {
                 let mut cast =
                     convert(Scalar::constant(element.clone(), from.element.clone()), &to.element)?;
-                fold(&mut cast, call.session)?;
+                fold(&mut cast, call.session.whole())?;
                 *element = cast.value().cloned().unwrap_or(Value::Null);
             }
         }

@@ -11,7 +11,7 @@ use types::{Collation, Error, PgType, Result, Value};
 
 use super::Call;
 use super::memo::Memo;
-use crate::Session;
+use crate::session::Circumstances;
 
 /// About two million short texts.
 const TIES_BYTES_MAX: usize = 256 << 20;
@@ -74,12 +74,16 @@ impl Open {
 }
 
 impl Collator {
-    pub fn new(collation: &Collation, session: &Session) -> Result<Collator> {
+    pub fn new(collation: &Collation, session: Circumstances) -> Result<Collator> {
         thread_local!(static OPEN: Memo<Open, Collation> = const { Memo::new() });
         let open = OPEN.with(|all| {
             all.get("", collation.clone(), || quota::foreign(0, || Open::new(collation)))
         })?;
-        Ok(Collator { open, ties: session.ties.clone() })
+        let needs_ties = !collation.sorts_by_bytes() && !open.locale.has_whole_keys();
+        Ok(Collator {
+            open,
+            ties: if needs_ties { session.whole().ties.clone() } else { Ties::default() },
+        })
     }
 
     /// From the last argument of a call.
@@ -89,7 +93,7 @@ impl Collator {
             Some(Value::Bytes(bytes)) => {
                 Collator::new(&postcard::from_bytes(&bytes).map_err(Error::internal)?, call.session)
             }
-            _ => Collator::new(&call.session.collation, call.session),
+            _ => Collator::new(call.session.collation, call.session),
         }
     }
 

@@ -10,7 +10,7 @@ use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::*;
 use types::{ColumnBuilder, Error, Interval, Numeric, PgType, Result, TimeTz, Value};
 
-use crate::Session;
+use crate::session::Circumstances;
 
 pub type Kernel = fn(&Call) -> Result<ArrayRef>;
 
@@ -21,7 +21,7 @@ pub struct Call<'a> {
     pub types: &'a [PgType],
     pub result: &'a PgType,
     pub rows: usize,
-    pub session: &'a Session,
+    pub session: Circumstances<'a>,
 }
 
 impl<'a> Call<'a> {

@@ -27,7 +27,7 @@ pub fn register(table: &mut Table) {
         #[set] "generate_series"(from: Timestamp, to: Timestamp, step: Interval) -> Timestamp =
             moments(call, from, to, step, None)?;
         #[set] "generate_series"(from: Timestamptz, to: Timestamptz, step: Interval)
-            -> Timestamptz = moments(call, from, to, step, Some(&call.session.zone))?;
+            -> Timestamptz = moments(call, from, to, step, Some(call.session.zone))?;
     }
 }
 

@@ -33,7 +33,7 @@ impl Order {
         if !call.types[0].has_part(&may_hold_text) {
             return Ok(Order::default());
         }
-        let default = Collator::new(&call.session.collation, call.session)?;
+        let default = Collator::new(call.session.collation, call.session)?;
         Ok(Order { own: Some(Collator::of_call(call)?), default: Some(default) })
     }
 

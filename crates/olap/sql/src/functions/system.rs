@@ -8,26 +8,26 @@ use crate::plan::Scalar;
 
 pub fn register(table: &mut Table) {
     functions! { table, call;
-        "tidemark_position"() -> Text = call.session.position.as_str();
-        "now" | "transaction_timestamp" | "current_timestamp"() -> Timestamptz = call.session.transaction_start;
-        "statement_timestamp"() -> Timestamptz = call.session.statement_start;
+        "tidemark_position"() -> Text = call.session.whole().position.as_str();
+        "now" | "transaction_timestamp" | "current_timestamp"() -> Timestamptz = call.session.whole().transaction_start;
+        "statement_timestamp"() -> Timestamptz = call.session.whole().statement_start;
         "localtimestamp"() -> Timestamp = local_now(call);
         "localtime"() -> Time = local_now(call).rem_euclid(MICROS_PER_DAY);
         "current_date"() -> Date = split_timestamp(local_now(call)).0 as i32;
         "current_time"() -> TimeTz = TimeTz {
             micros: local_now(call).rem_euclid(MICROS_PER_DAY),
-            seconds_west: -call.session.zone.offset_at(call.session.transaction_start),
+            seconds_west: -call.session.zone.offset_at(call.session.whole().transaction_start),
         };
-        "current_user" | "current_role" | "session_user" | "user"() -> Name = call.session.user.as_str();
-        "current_database" | "current_catalog"() -> Name = call.session.database.as_str();
-        "current_schema"() -> Name = call.session.search_path.first().map(String::as_str);
+        "current_user" | "current_role" | "session_user" | "user"() -> Name = call.session.whole().user.as_str();
+        "current_database" | "current_catalog"() -> Name = call.session.whole().database.as_str();
+        "current_schema"() -> Name = call.session.whole().search_path.first().map(String::as_str);
         "version"() -> Text = format!("PostgreSQL {} (Tidemark's analytic endpoint)", setting(call, "server_version")?);
         "current_setting"(name: Text) -> Text = setting(call, name)?;
         "current_setting"(name: Text, missing_ok: Bool) -> Text = match setting(call, name) {
             Err(_) if missing_ok && name.contains('.') => None,
             found => Some(found?),
         };
-        "pg_backend_pid"() -> Int4 = call.session.process;
+        "pg_backend_pid"() -> Int4 = call.session.whole().process;
         #[volatile] "pg_cancel_backend"(process: Int4) -> Bool = signal(call, process, false)?;
         #[volatile] "pg_terminate_backend"(process: Int4) -> Bool = signal(call, process, true)?;
         "pg_is_in_recovery"() -> Bool = false;
@@ -44,7 +44,7 @@ pub fn register(table: &mut Table) {
         Function::expanding(vec![], Declared::Exact(PgType::Text), unlock),
     );
     let schemas = super::kernel!(|call| (with_implicit: Bool) {
-        let path = &call.session.search_path;
+        let path = &call.session.whole().search_path;
         let implicit = (with_implicit && !path.iter().any(|s| s == "pg_catalog")).then(|| "pg_catalog".to_owned());
         Array::list(implicit.into_iter().chain(path.iter().cloned()).map(Value::Text).collect())
     });
@@ -73,15 +73,15 @@ pub fn type_named(value: Scalar, name: String) -> Scalar {
 }
 
 fn signal(call: &Call, process: i32, terminates: bool) -> Result<bool> {
-    call.session.backends.as_ref().map_or(Ok(false), |all| all.signal(process, terminates))
+    call.session.whole().backends.as_ref().map_or(Ok(false), |all| all.signal(process, terminates))
 }
 
 fn local_now(call: &Call) -> i64 {
-    call.session.zone.to_local(call.session.transaction_start)
+    call.session.zone.to_local(call.session.whole().transaction_start)
 }
 
 fn setting<'a>(call: &Call<'a>, name: &str) -> Result<&'a str> {
-    match (name.to_lowercase().as_str(), &call.session.settings) {
+    match (name.to_lowercase().as_str(), &call.session.whole().settings) {
         ("timezone", _) => Ok(call.session.zone.name()),
         (name, all) => all
             .get(name)

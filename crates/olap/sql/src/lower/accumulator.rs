@@ -156,7 +156,8 @@ impl<F: Fold> GroupsAccumulator for Groups<F> {
             self.held_bytes += sizes.sum::<usize>() + groups.len() * 2 * size_of::<types::Value>();
         }
         let Context { types, result, session } = &*self.context;
-        let call = Call { arguments, types, result, rows: groups.len(), session };
+        let call =
+            Call { arguments, types, result, rows: groups.len(), session: (&**session).into() };
         F::update(&mut self.states, groups, &call).map_err(external)
     }
 

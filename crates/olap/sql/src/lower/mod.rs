@@ -5,6 +5,7 @@ mod frame;
 mod scalar;
 mod series;
 mod shared;
+mod totals;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -40,11 +41,13 @@ pub struct Lowering {
     names: HashMap<Id, String>,
     /// The recursion that comes next, if a limit is sure to stop it.
     stopped: Option<Id>,
+    /// That its scans of stored tables will read.
+    pub rows: usize,
 }
 
 impl Lowering {
     pub fn new(session: Arc<Session>) -> Lowering {
-        Lowering { session, shared: HashMap::new(), names: HashMap::new(), stopped: None }
+        Lowering { session, shared: HashMap::new(), names: HashMap::new(), stopped: None, rows: 0 }
     }
 
     fn name(&mut self, id: Id) -> String {
@@ -73,6 +76,7 @@ impl Lowering {
                     self.named(aggregates)?,
                 )?)
             }
+            Node::Totals(totalling) => self.totals(rel, totalling)?,
             Node::Window(calls) => {
                 let input = self.input(rel)?;
                 let window = LogicalPlan::Window(Window::try_new(self.named(calls)?, input)?);
@@ -186,7 +190,8 @@ impl Lowering {
         )
     }
 
-    fn scan(&mut self, scan: &Scan) -> Result<LogicalPlan> {
+    /// Those that the source takes, in its own names.
+    fn hints(&self, scan: &Scan) -> Result<Vec<Expr>> {
         let schema = scan.source.schema();
         let mut in_source = Lowering::new(self.session.clone());
         in_source.names = scan
@@ -202,12 +207,18 @@ impl Lowering {
             .into_iter()
             .zip(support)
             .filter(|(_, s)| *s != TableProviderFilterPushDown::Unsupported);
+        Ok(usable.map(|(hint, _)| hint).collect())
+    }
+
+    fn scan(&mut self, scan: &Scan) -> Result<LogicalPlan> {
+        let hints = self.hints(scan)?;
+        self.rows += scan.storage.as_ref().map_or(0, |storage| storage.rows_to_read(&hints));
         let (projection, columns): (Vec<usize>, Vec<Column>) = scan.columns.iter().cloned().unzip();
         let plan = LogicalPlanBuilder::scan_with_filters(
             datafusion::common::TableReference::bare(scan.name.as_str()),
             provider_as_source(scan.source.clone()),
             Some(projection),
-            usable.map(|(hint, _)| hint).collect(),
+            hints,
         );
         self.conform(plan?.build()?, &columns)
     }

@@ -275,7 +275,7 @@ impl ScalarUDFImpl for KernelFunction {
             ColumnarValue::Scalar(constant) => constant.to_array(),
         };
         let arguments = &given.args.into_iter().map(column).collect::<Result<Vec<_>>>()?;
-        let (types, result, session) = (&self.types[..], &self.result, &*self.session);
+        let (types, result, session) = (&self.types[..], &self.result, (&*self.session).into());
         let call = Call { arguments, types, result, rows: given.number_rows, session };
         call.run(self.callee.kernel).map(ColumnarValue::Array).map_err(external)
     }

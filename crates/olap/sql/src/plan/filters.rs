@@ -21,7 +21,7 @@ pub fn push(rel: Rel, conditions: Vec<Scalar>) -> Rel {
                 below = vec![take_for(&inputs[0], &mut conditions), take_for(&inputs[1], on)];
             }
         }
-        Node::Scan(scan) if scan.applies_hints => {
+        Node::Scan(scan) if scan.storage.is_some() => {
             scan.hints.extend(conditions.extract_if(.., |c| is_plain(c) && !c.columns().is_empty()))
         }
         Node::Scan(scan) => {

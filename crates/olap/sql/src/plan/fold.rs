@@ -28,7 +28,13 @@ pub fn fold(scalar: &mut Scalar, session: &Session) -> Result<()> {
             let types: Vec<_> = scalar.args.iter().map(|arg| arg.ty.clone()).collect();
             let columns = values.iter().zip(&types).map(|(v, ty)| ColumnBuilder::collect(ty, [*v]));
             let arguments = &columns.collect::<Result<Vec<_>>>()?;
-            let call = Call { arguments, types: &types, result: &scalar.ty, rows: 1, session };
+            let call = Call {
+                arguments,
+                types: &types,
+                result: &scalar.ty,
+                rows: 1,
+                session: session.into(),
+            };
             Value::at(&call.run(callee.kernel)?, 0, &scalar.ty)?
         }
         (Op::Relabel, Some([value])) => (*value).clone(),

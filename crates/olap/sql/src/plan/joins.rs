@@ -162,7 +162,7 @@ pub fn estimate_rows(rel: &Rel) -> f64 {
     let rows = match &rel.node {
         Node::Scan(scan) => {
             let rows = scan.source.statistics().and_then(|s| s.num_rows.get_value().copied());
-            let applied = scan.hints.iter().filter(|_| scan.applies_hints);
+            let applied = scan.hints.iter().filter(|_| scan.storage.is_some());
             rows.map_or(UNKNOWN_ROWS, |rows| rows as f64)
                 * applied.map(selectivity).product::<f64>()
         }
@@ -172,7 +172,7 @@ pub fn estimate_rows(rel: &Rel) -> f64 {
             inputs[0].max(inputs[1])
         }
         Node::Aggregate { keys, .. } if keys.is_empty() => 1.0,
-        Node::Aggregate { .. } => inputs[0] / 10.0,
+        Node::Aggregate { .. } | Node::Totals(_) => inputs[0] / 10.0,
         Node::Limit { fetch: Some(fetch), .. } => inputs[0].min(*fetch as f64),
         Node::Unnest(_) => inputs[0] * 100.0,
         // It must be the side of a join that is read bit by bit, so that a limit can end it.

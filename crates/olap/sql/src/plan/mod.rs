@@ -13,6 +13,7 @@ mod joins;
 mod prune;
 mod scalar;
 pub mod subquery;
+pub mod totals;
 mod volatile;
 mod window;
 
@@ -28,7 +29,7 @@ pub use joins::{estimate_rows, is_endless};
 pub use scalar::*;
 pub use window::*;
 
-use crate::Session;
+use crate::{Session, Storage};
 
 #[derive(Clone, Debug)]
 pub struct Rel {
@@ -55,6 +56,8 @@ pub enum Node {
         keys: Vec<Named>,
         aggregates: Vec<Named>,
     },
+    /// Only the last rewrite makes it.
+    Totals(totals::Totalling),
     /// Adds columns, whose windows have the same keys.
     Window(Vec<Named>),
     /// Adds columns that run through their arrays side by side.
@@ -93,8 +96,8 @@ pub struct Scan {
     pub columns: Vec<(usize, Column)>,
     /// Conditions that the source may use to skip rows.
     pub hints: Vec<Scalar>,
-    /// It gives only the rows that meet them, so nothing above need test them.
-    pub applies_hints: bool,
+    /// With this, it gives only the rows that meet them, so nothing above need test them.
+    pub storage: Option<Arc<dyn Storage>>,
     /// The columns that nothing above reads. Hints still may.
     pub unread: Vec<(usize, Column)>,
 }
@@ -160,7 +163,8 @@ macro_rules! scalars_of {
                 list.$iter().map(|named| $($borrow)+ named.value).collect()
             }
             Node::Filter(conditions) | Node::Join { conditions, .. } => conditions.$iter().collect(),
-            Node::Aggregate { keys, aggregates } => {
+            Node::Aggregate { keys, aggregates }
+            | Node::Totals(totals::Totalling { keys, measures: aggregates, .. }) => {
                 keys.$iter().chain(aggregates).map(|named| $($borrow)+ named.value).collect()
             }
             Node::Sort(keys) => keys.$iter().map(|sort| $($borrow)+ sort.key).collect(),
@@ -274,7 +278,8 @@ impl Rel {
             | Node::WorkTable { columns, .. } => columns.clone(),
             Node::Project(outputs) => Named::columns(outputs),
             Node::Window(more) | Node::Unnest(more) => [input(0), Named::columns(more)].concat(),
-            Node::Aggregate { keys, aggregates } => {
+            Node::Aggregate { keys, aggregates }
+            | Node::Totals(totals::Totalling { keys, measures: aggregates, .. }) => {
                 [Named::columns(keys), Named::columns(aggregates)].concat()
             }
             Node::Join { kind: JoinKind::Semi | JoinKind::Anti, .. } => input(0),
@@ -397,7 +402,9 @@ impl Rel {
         self.count_shared(&mut uses);
         self.simplify(&uses, session)?;
         let wanted = self.columns().iter().map(|column| column.id).collect();
-        Ok(prune::keep(filters::push(self, vec![]), &wanted))
+        let mut rel = prune::keep(filters::push(self, vec![]), &wanted);
+        totals::push(&mut rel, session);
+        Ok(rel)
     }
 
     fn simplify(&mut self, uses: &HashMap<Id, usize>, session: &Session) -> Result<()> {

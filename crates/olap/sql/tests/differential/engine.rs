@@ -142,7 +142,7 @@ impl Engine {
         query: &Query,
         parameters: &[(PgType, Value)],
     ) -> Result<(Vec<sql::Field>, Vec<RecordBatch>)> {
-        let plan = query.plan(self, &self.session, parameters)?;
+        let plan = query.resolve(self, &self.session, parameters)?.plan(&self.session)?;
         let physical = plan.physical(&self.context.state()).await?;
         let batches = collect(physical.clone(), self.context.task_ctx())
             .await
@@ -256,7 +256,7 @@ impl Engine {
             MemTable::try_new(schema.clone(), partitions).unwrap().with_constraints(constraints);
         Relation::Table {
             columns,
-            parts: vec![Part { oid, rows: Arc::new(table), applies_hints: false }],
+            parts: vec![Part { oid, rows: Arc::new(table), storage: None }],
             is_partitioned: false,
         }
     }

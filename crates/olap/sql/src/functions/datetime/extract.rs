@@ -26,7 +26,7 @@ pub fn register(table: &mut Table) {
     extractors! { table, call, unit;
         (day: Date) of_date(unit, day)?;
         (t: Timestamp) of_moment(unit, t, None)?;
-        (t: Timestamptz) of_moment(unit, t, Some(&call.session.zone))?;
+        (t: Timestamptz) of_moment(unit, t, Some(call.session.zone))?;
         (time: Time) Some(of_time(unit, time)?);
         (time: TimeTz) Some(of_zoned_time(unit, time)?);
         (i: Interval) Some(of_interval(call, unit, i)?);
@@ -40,7 +40,7 @@ pub fn register(table: &mut Table) {
         "date_part"(unit: Text, t: Timestamp) -> Float8 =
             of_moment(Unit::of_field(unit)?, t, None)?.map(Part::float);
         "date_part"(unit: Text, t: Timestamptz) -> Float8 =
-            of_moment(Unit::of_field(unit)?, t, Some(&call.session.zone))?.map(Part::float);
+            of_moment(Unit::of_field(unit)?, t, Some(call.session.zone))?.map(Part::float);
         "date_part"(unit: Text, time: Time) -> Float8 =
             of_time(Unit::of_field(unit)?, time)?.float();
         "date_part"(unit: Text, time: TimeTz) -> Float8 =

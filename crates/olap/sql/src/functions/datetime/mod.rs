@@ -34,10 +34,10 @@ pub fn register(table: &mut Table) {
         "+"(i: Interval, t: Timestamp) -> Timestamp = add(t, i, None)?;
         "-"(t: Timestamp, i: Interval) -> Timestamp = add(t, back_checked(call, i)?, None)?;
         "-"(a: Timestamp, b: Timestamp) -> Interval = difference(call, a, b)?;
-        "+"(t: Timestamptz, i: Interval) -> Timestamptz = add(t, i, Some(&call.session.zone))?;
-        "+"(i: Interval, t: Timestamptz) -> Timestamptz = add(t, i, Some(&call.session.zone))?;
+        "+"(t: Timestamptz, i: Interval) -> Timestamptz = add(t, i, Some(call.session.zone))?;
+        "+"(i: Interval, t: Timestamptz) -> Timestamptz = add(t, i, Some(call.session.zone))?;
         "-"(t: Timestamptz, i: Interval) -> Timestamptz =
-            add(t, back_checked(call, i)?, Some(&call.session.zone))?;
+            add(t, back_checked(call, i)?, Some(call.session.zone))?;
         "-"(a: Timestamptz, b: Timestamptz) -> Interval = difference(call, a, b)?;
 
         #[total] "+"(time: Time, i: Interval) -> Time = turn(time, i.micros);
@@ -49,10 +49,10 @@ pub fn register(table: &mut Table) {
         #[total] "-"(time: TimeTz, i: Interval) -> TimeTz = turn_zoned(time, back(i));
 
         "age"(a: Timestamp, b: Timestamp) -> Interval = age(a, b, None)?;
-        "age"(a: Timestamptz, b: Timestamptz) -> Interval = age(a, b, Some(&call.session.zone))?;
+        "age"(a: Timestamptz, b: Timestamptz) -> Interval = age(a, b, Some(call.session.zone))?;
         "age"(t: Timestamp) -> Interval = age(today(call), t, None)?;
         "age"(t: Timestamptz) -> Interval =
-            age(call.session.zone.to_instant(today(call))?, t, Some(&call.session.zone))?;
+            age(call.session.zone.to_instant(today(call))?, t, Some(call.session.zone))?;
         #[total] "isfinite"(day: Date) -> Bool = is_finite_date(day);
         #[total] "isfinite"(t: Timestamp) -> Bool = is_finite_timestamp(t);
         #[total] "isfinite"(t: Timestamptz) -> Bool = is_finite_timestamp(t);
@@ -215,7 +215,7 @@ fn displacement(east: Interval) -> Result<i64> {
 }
 
 fn today(call: &Call) -> i64 {
-    on_clocks(call.session.transaction_start, Some(&call.session.zone)).0 * MICROS_PER_DAY
+    on_clocks(call.session.whole().transaction_start, Some(call.session.zone)).0 * MICROS_PER_DAY
 }
 
 /// The difference field by field. A month that is borrowed is as long as the earlier moment's.
@@ -277,7 +277,7 @@ fn from_unix(seconds: f64) -> Result<i64> {
 
 /// Whether two periods overlap, or null if that depends on an end that is null.
 fn overlaps(call: &Call, periods: &[Value]) -> Result<Value> {
-    let zone = matches!(call.types[0], PgType::Timestamptz(_)).then_some(&call.session.zone);
+    let zone = matches!(call.types[0], PgType::Timestamptz(_)).then_some(call.session.zone);
     let period = |ends: &[Value]| {
         Ok(match *ends {
             [Value::Int8(start), Value::Interval(length)] => {

@@ -1,21 +1,29 @@
 //! `date_trunc` and `date_bin`.
 
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray};
+use datafusion::arrow::datatypes::Int64Type;
 use types::time::*;
 use types::{Error, PgType, Result, SqlState};
 
 use super::unit::Unit;
 use super::{from_clocks, if_finite, on_clocks, shift, zone_named};
-use crate::functions::{Call, Table, functions};
+use crate::functions::{Call, Declared, Function, Kernel, Table, functions, kernel};
 
 pub fn register(table: &mut Table) {
+    let kernels: [(PgType, Kernel); 2] = [
+        (PgType::TIMESTAMP, |call| truncate_all(call, None)),
+        (PgType::TIMESTAMPTZ, |call| truncate_all(call, Some(call.session.zone))),
+    ];
+    for (ty, kernel) in kernels {
+        let parameters = [PgType::Text, ty.clone()].map(Declared::Exact).into();
+        table.add(&["date_trunc"], Function::new(parameters, Declared::Exact(ty), kernel).strict());
+    }
     functions! { table, call;
-        "date_trunc"(unit: Text, t: Timestamp) -> Timestamp =
-            truncate_any(call, unit, t, None)?;
-        "date_trunc"(unit: Text, t: Timestamptz) -> Timestamptz =
-            truncate_any(call, unit, t, Some(&call.session.zone))?;
         "date_trunc"(unit: Text, t: Timestamptz, zone: Text) -> Timestamptz = match call.session.is_18() {
             true => truncate_any(call, unit, t, Some(&*zone_named(call, zone)?))?,
-            false => if_finite(t, || truncate(unit, t, Some(&*zone_named(call, zone)?)))?,
+            false => if_finite(t, || truncate(Unit::of_length(unit)?, t, Some(&*zone_named(call, zone)?)))?,
         };
         "date_trunc"(unit: Text, i: Interval) -> Interval =
             truncate_interval(Unit::of_length(unit)?, i)?;
@@ -30,9 +38,9 @@ pub fn register(table: &mut Table) {
 #[inline]
 fn truncate_any(call: &Call, unit: &str, moment: i64, zone: Option<&Zone>) -> Result<i64> {
     if !is_finite_timestamp(moment) && call.session.is_18() {
-        truncate(unit, 0, None)?;
+        truncate(Unit::of_length(unit)?, 0, None)?;
     }
-    if_finite(moment, || truncate(unit, moment, zone))
+    if_finite(moment, || truncate(Unit::of_length(unit)?, moment, zone))
 }
 
 /// The length of a unit that is shorter than a day.
@@ -48,9 +56,30 @@ fn micros_in(unit: Unit) -> Option<i64> {
     }
 }
 
+/// The unit is nearly always a constant, and neighbouring rows are often of one day.
+fn truncate_all(call: &Call, zone: Option<&Zone>) -> Result<ArrayRef> {
+    let (units, moments) = (call.arguments[0].as_string_view(), &call.arguments[1]);
+    let is_constant = units.len() == 1 && units.is_valid(0) && moments.len() == call.rows;
+    let Some(unit) = is_constant.then(|| Unit::of_length(units.value(0)).ok()).flatten() else {
+        let each = kernel!(|call| (unit: Text, t: Int8) truncate_any(call, unit, t, zone)?);
+        return each(call);
+    };
+    let last = std::cell::Cell::new(None);
+    let of_finite = |moment| match (micros_in(unit), on_clocks(moment, zone).0, last.get()) {
+        (Some(_), ..) => truncate(unit, moment, zone),
+        (_, day, Some((last_day, start))) if day == last_day => Ok(start),
+        (_, day, _) => truncate(unit, moment, zone).inspect(|start| last.set(Some((day, *start)))),
+    };
+    let of_any = |moment| match is_finite_timestamp(moment) {
+        true => of_finite(moment),
+        false => truncate_any(call, units.value(0), moment, zone),
+    };
+    Ok(Arc::new(moments.as_primitive::<Int64Type>().try_unary::<_, Int64Type, _>(of_any)?))
+}
+
 #[inline]
-fn truncate(unit: &str, moment: i64, zone: Option<&Zone>) -> Result<i64> {
-    let (unit, (day, time)) = (Unit::of_length(unit)?, on_clocks(moment, zone));
+fn truncate(unit: Unit, moment: i64, zone: Option<&Zone>) -> Result<i64> {
+    let (day, time) = on_clocks(moment, zone);
     // Within a day the offset is kept, even if the clocks changed meanwhile.
     if let Some(length) = micros_in(unit) {
         return shift(moment, -(time % length));

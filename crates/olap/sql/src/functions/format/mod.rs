@@ -13,7 +13,7 @@ pub fn register(table: &mut Table) {
     functions! { table, call;
         "to_char"(t: Timestamp, template: Text) -> Text = print::moment(t, None, template)?;
         "to_char"(t: Timestamptz, template: Text) -> Text =
-            print::moment(t, Some(&call.session.zone), template)?;
+            print::moment(t, Some(call.session.zone), template)?;
         "to_char"(i: Interval, template: Text) -> Text = print::interval(i, template)?;
         "to_char"(n: Int4, template: Text) -> Text = exact(&i64::from(n).into(), template)?;
         "to_char"(n: Int8, template: Text) -> Text = exact(&n.into(), template)?;
@@ -23,7 +23,7 @@ pub fn register(table: &mut Table) {
         "to_number"(text: Text, template: Text) -> Numeric = read_number::number(text, template)?;
         "to_date"(text: Text, template: Text) -> Date = read::date(text, template)?;
         "to_timestamp"(text: Text, template: Text) -> Timestamptz =
-            read::moment(text, template, &call.session.zone)?;
+            read::moment(text, template, call.session.zone)?;
     }
 }
 

@@ -54,7 +54,7 @@ fn record(call: &Call, object: Node, row: &PgType) -> Result<Value> {
             return Ok(Value::Null);
         };
         let text = if matches!(ty, PgType::Json | PgType::Jsonb) { node.json() } else { &text };
-        match (text::parse(text, ty, &call.session.zone)?, ty) {
+        match (text::parse(text, ty, call.session.zone)?, ty) {
             (Value::Numeric(number), PgType::Numeric(Some(shape))) => {
                 number.constrain(*shape).map(Value::Numeric)
             }

@@ -5,9 +5,9 @@ use pg_query::protobuf::KeywordKind;
 use types::{Error, PgType, Result, SqlState, Value, text};
 
 use super::check_size;
-use crate::Session;
 use crate::functions::{Call, Declared, Function, Table, cast, functions};
 use crate::plan::Scalar;
+use crate::session::Circumstances;
 
 const TEXT: Declared = Declared::Exact(PgType::Text);
 
@@ -64,7 +64,7 @@ fn printed(
     call.each_row(|values| {
         let texts = values.into_iter().zip(call.types).map(|(value, ty)| match value {
             Value::Null => Ok(None),
-            value => text::to_string(&value, ty, &call.session.zone).map(Some),
+            value => text::to_string(&value, ty, call.session.zone).map(Some),
         });
         let texts = texts.collect::<Result<Vec<_>>>()?;
         let result = body(&texts.iter().map(Option::as_deref).collect::<Vec<_>>())?;
@@ -83,7 +83,7 @@ fn concat_with_separator(call: &Call) -> Result<ArrayRef> {
     })
 }
 
-pub fn quote_identifier(session: &Session, name: &str) -> String {
+pub fn quote_identifier(session: Circumstances, name: &str) -> String {
     let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
     if is_plain && !is_keyword(session, name) {
@@ -93,7 +93,7 @@ pub fn quote_identifier(session: &Session, name: &str) -> String {
     }
 }
 
-fn is_keyword(session: &Session, word: &str) -> bool {
+fn is_keyword(session: Circumstances, word: &str) -> bool {
     // The parser is that of 18, which reserves these too.
     if !session.is_18()
         && (word.starts_with("json") || matches!(word, "merge_action" | "system_user"))

@@ -1,0 +1,105 @@
+//! A table's totals as a table of their own, which its storage computes.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::{DFSchema, Result, internal_datafusion_err, internal_err};
+use datafusion::logical_expr::execution_props::ExecutionProps;
+use datafusion::logical_expr::{Expr, LogicalPlan, TableType};
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use datafusion::physical_plan::ExecutionPlan;
+
+use super::Lowering;
+use crate::KeptTotals;
+use crate::plan::totals::{Totalling, slides};
+use crate::plan::{Column, Named, Node, Rel, Scan};
+use crate::totals::{Measure, Recipe, Step};
+
+#[derive(Debug)]
+struct TotalsTable {
+    source: Arc<dyn TableProvider>,
+    projection: Vec<usize>,
+    filters: Vec<Expr>,
+    kept: Arc<dyn KeptTotals>,
+    recipe: Arc<Recipe>,
+}
+
+impl Lowering {
+    pub(super) fn totals(&mut self, rel: &Rel, totalling: &Totalling) -> Result<LogicalPlan> {
+        let Totalling { keys, measures, kept } = totalling;
+        let arguments = measures.iter().map(|it| Named::fresh(it.value.args[0].clone()));
+        let input = rel.inputs[0].clone().project(keys.iter().cloned().chain(arguments).collect());
+        let (mut own, mut steps) = (Lowering::new(self.session.unconsulted().into()), vec![]);
+        let scan = own.steps(&input, &mut steps)?;
+        let measures = measures.iter().map(|it| Measure::of(&it.value)).collect::<Option<_>>();
+        let recipe = Recipe {
+            schema: self.schema(&rel.columns()),
+            sliding: scan.hints.iter().map(slides).collect(),
+            steps,
+            measures: measures.ok_or_else(|| internal_datafusion_err!("it is not a total"))?,
+            session: own.session,
+        };
+        let filters = self.hints(scan)?;
+        self.rows += kept.rows_to_read(&filters);
+        let table = TotalsTable {
+            source: scan.source.clone(),
+            projection: scan.columns.iter().map(|(place, _)| *place).collect(),
+            filters,
+            kept: kept.clone(),
+            recipe: recipe.into(),
+        };
+        self.whole_table("totals", Arc::new(table), &rel.columns())
+    }
+
+    /// Lists what is done to the rows of the scan beneath `rel`, and gives that scan.
+    fn steps<'a>(&mut self, rel: &'a Rel, steps: &mut Vec<Step>) -> Result<&'a Scan> {
+        if let Node::Scan(scan) = &rel.node {
+            return Ok(scan);
+        }
+        let (scan, columns) = (self.steps(&rel.inputs[0], steps)?, rel.inputs[0].columns());
+        steps.push(match &rel.node {
+            Node::Filter(conditions) => {
+                let test = self.predicate(conditions)?;
+                Step::Filter(self.compile(&test, &columns)?)
+            }
+            Node::Project(outputs) => {
+                let exprs = self.named(outputs)?;
+                let exprs = exprs.iter().map(|expr| self.compile(expr, &columns));
+                Step::Project(exprs.collect::<Result<_>>()?, self.schema(&rel.columns()))
+            }
+            _ => return internal_err!("totals are made of one scan's rows"),
+        });
+        Ok(scan)
+    }
+
+    /// It finds its columns by their places.
+    fn compile(&mut self, expr: &Expr, columns: &[Column]) -> Result<Arc<dyn PhysicalExpr>> {
+        let schema = DFSchema::try_from(self.schema(columns))?;
+        create_physical_expr(expr, &schema, &ExecutionProps::new(), &Default::default())
+    }
+}
+
+#[async_trait]
+impl TableProvider for TotalsTable {
+    fn schema(&self) -> SchemaRef {
+        self.recipe.schema.clone()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Temporary
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        _: Option<&Vec<usize>>,
+        _: &[Expr],
+        _: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        // The source checks the reader's privileges here, whoever made the totals that are kept.
+        let rows = self.source.scan(session, Some(&self.projection), &self.filters, None).await?;
+        self.kept.plan(&rows, self.recipe.clone(), session.config().target_partitions())
+    }
+}
