@@ -160,8 +160,8 @@ async fn update(
             && !image.contents.contains_key(path)
             && !image.records.contains_key(path)
     };
-    let old = Vec::from_iter(earlier.objects.into_keys().filter(is_old).map(Ok));
-    let deleted = to.store.delete_stream(stream::iter(old).boxed()).try_collect::<Vec<_>>().await;
+    let old = earlier.objects.into_keys().filter(is_old).collect();
+    let deleted = node::bucket::delete_all(&*to.store, old).await;
     deleted.context("the backup is complete, but what it has replaced cannot be deleted")?;
     let bytes = ByteSize(index.sizes.values().sum());
     progress(format_args!("The backup holds the database up to {}, in {bytes}.", survey.reach));

@@ -6,9 +6,10 @@ use std::path::Path;
 
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
+use object_store::ObjectStoreExt;
 use testkit::{Cluster, wait_until};
 
-use crate::seaweed::Seaweed;
+use crate::seaweed::{Seaweed, done};
 use crate::support::*;
 
 const COUNT: &str = "SELECT count(*) FROM t";
@@ -150,10 +151,18 @@ async fn a_backup_in_a_bucket_outlasts_one_that_fails() {
     let mut copy = cluster.prepare_another();
     store.introduce(&mut copy);
     assert_eq!(copy.tidemark(&["restore", "--dry-run", "--from", to]).await, first);
-    store.meddle(|_| None);
+    // S3 may fail single keys of a deletion, inside a 200.
+    let (client, stray) = (store.client_at("backup"), "log/stray".into());
+    client.put(&stray, "".into()).await.unwrap();
+    let mut partial = Some(
+        "<DeleteResult><Error><Key>backup/log/stray</Key><Code>InternalError</Code>\
+         <Message>Try again</Message></Error></DeleteResult>",
+    );
+    cluster.down().await;
+    store.meddle(move |it| partial.take_if(|_| it.method == "POST").map(done));
     let second = cluster.tidemark(&["backup", to]).await;
+    assert_eq!(node::bucket::get(&*client, &stray).await.unwrap(), None);
     assert_fails(cluster.try_tidemark(&["backup", "s3://lake/main"]).await, "other than a backup");
-    cluster.tidemark(&["down", "--now"]).await;
     assert_eq!(restore(to, &copy, &["--store", "s3://lake/copy"]).await, second);
     assert_eq!(copy.psql(COUNT).await, "2");
 }

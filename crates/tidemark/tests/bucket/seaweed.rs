@@ -130,9 +130,13 @@ impl Seaweed {
 
     /// What is at [`URL`].
     pub fn client(&self) -> Arc<dyn ObjectStore> {
+        self.client_at("main")
+    }
+
+    pub fn client_at(&self, prefix: &str) -> Arc<dyn ObjectStore> {
         let config = StoreConfig {
             bucket: "lake".into(),
-            prefix: "main".into(),
+            prefix: prefix.into(),
             endpoint: Some(self.endpoint.clone()),
             region: Some(REGION.into()),
             access_key: Some(KEY.into()),

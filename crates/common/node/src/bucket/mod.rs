@@ -9,14 +9,18 @@ pub mod retry;
 mod transport;
 mod versions;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
+use backon::Retryable;
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, S3ConditionalPut};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{Error, ObjectStore, ObjectStoreExt, RetryConfig};
+use tokio::sync::Mutex;
 
 use crate::config::StoreConfig;
 pub use conditions::{IgnoresConditions, try_conditions};
@@ -142,4 +146,25 @@ pub async fn put_and_check(store: &dyn ObjectStore, path: &Path, bytes: Bytes) -
         }
     }
     bail!("{}: the store takes it, and then does not have it", failed())
+}
+
+/// For a command. The store may fail some keys of a request and delete the others, which the client
+/// does not repeat by itself.
+pub async fn delete_all(store: &dyn ObjectStore, paths: HashSet<Path>) -> Result<(), Error> {
+    let left = Mutex::new(paths);
+    let attempt = || async {
+        let mut left = left.lock().await;
+        let paths = Vec::from_iter(left.iter().cloned().map(Ok));
+        let (mut outcomes, mut failure) =
+            (store.delete_stream(stream::iter(paths).boxed()), Ok(()));
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                Ok(path) => drop(left.remove(&path)),
+                Err(Error::NotFound { .. }) => {}
+                Err(error) => failure = Err(error),
+            }
+        }
+        failure
+    };
+    attempt.retry(retry::pauses()).await
 }

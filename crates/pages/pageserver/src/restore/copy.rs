@@ -270,9 +270,9 @@ async fn empty_bucket(cluster: &ClusterConfig) -> Result<Arc<dyn ObjectStore>> {
     let store = node::bucket::open(&cluster.store)?;
     // No node has run on the bucket yet, so whatever it holds is from an attempt that was cut short.
     for directory in node::bucket::DIRECTORIES {
-        let left = store.list(Some(&directory.into())).map_ok(|it| it.location).boxed();
-        let cleared = store.delete_stream(left).try_collect::<Vec<_>>().await;
-        cleared.context("cannot clear away an earlier attempt")?;
+        let left = store.list(Some(&directory.into())).map_ok(|it| it.location).try_collect();
+        let clear = async { node::bucket::delete_all(&*store, left.await?).await };
+        clear.await.context("cannot clear away an earlier attempt")?;
     }
     Ok(store)
 }
