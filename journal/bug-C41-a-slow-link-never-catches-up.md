@@ -16,4 +16,4 @@ Found by independent review.
 
 So a large upload gets twice the longest lull that one has had in the last ten minutes, from 30 s to 8 minutes. A timeout is such a lull, and doubles it.
 
-**Tests.** In `node`'s `transport`: a request that moves for six times the limit succeeds, and three kinds of silence end one.
+**Tests.** In `node`'s `transport`: a request that moves for four times the limit succeeds, and three kinds of silence end one.

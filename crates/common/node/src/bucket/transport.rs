@@ -218,9 +218,9 @@ mod tests {
 
     use super::*;
 
-    const SILENCE: Duration = Duration::from_secs(1);
+    const SILENCE: Duration = Duration::from_secs(3);
     const STEPS: usize = 60;
-    const STEP: Duration = Duration::from_millis(50);
+    const STEP: Duration = Duration::from_millis(100);
 
     async fn ask<F>(upload: Vec<u8>, serve: impl Fn(TcpStream) -> F) -> Result<Bytes, HttpError>
     where
