@@ -26,3 +26,5 @@ superuser a new password, as `reset-password` does.
 
 **Limits, and next.** Objects pass through the command's memory, 16 at a time, and one that goes to a bucket crosses three times. At terabytes, copies within the store and work by stripes are the next step.
 An object that the index lists is known by its size, so only `restore --from --dry-run` finds rot, and only in what that position needs. `restore --from` makes a cluster on one machine.
+
+**What failed.** On a mock that misbehaves in all of S3's documented ways at once, the second backup ended with an error: the store had deleted only some keys of a request, which the client does not repeat. `delete_all` does.

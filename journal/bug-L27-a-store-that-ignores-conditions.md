@@ -9,7 +9,7 @@ Found by independent review.
 **Fix.** Another's deed is refused on sight. `try_conditions` runs when a cluster is made, at `up`, before a restore, and before a pageserver claims its shard, which covers real machines.
 
 The obvious trial takes three requests in series: write, write again, replace. This one sends three at once, to the empty object `conditions`: two that create it, of which one at most may succeed, and one with a wrong tag.
-It also catches a store that checks and writes in two steps, if only sometimes. Each time it runs beside a request that was there already.
+It also catches a store that checks and writes in two steps, if only sometimes. SeaweedFS 4.18 gave the right three answers in 51 trials of 51. Each time it runs beside a request that was there already.
 The deed itself would have served as the object, but a store that ignores conditions would then replace another cluster's.
 
 **Tests.** `bucket/outside`: `a_cluster_is_made_only_where_it_would_be_safe`, for each header, and `a_store_that_has_begun_to_ignore_conditions_is_not_written_to`.
