@@ -43,10 +43,12 @@ test-dependencies:
 	@scripts/install-dependencies --linters
 	@scripts/python -c ""
 	@scripts/node -e ""
+	@! command -v micromamba >/dev/null || scripts/seaweedfs version >/dev/null
 
 # Packages cannot be installed side by side.
 .PHONY: ci-dependencies
 ci-dependencies: test-dependencies
+	@scripts/seaweedfs version >/dev/null
 	@scripts/install-dependencies --faults
 	@scripts/install-dependencies --browser
 

@@ -11,6 +11,7 @@ without a commit lie in that gap, and may be from hours after the time.
 **Fix for a restore.** It ends at the last record that is known to be from before the time: a commit, a `PREPARE TRANSACTION` or a `ROLLBACK PREPARED`, each by its own stamp. The journal
 has only commits' stamps, so the archived log of the gap is read. Stopping at the last commit alone was the first idea, and would have lost a transaction that was prepared after it.
 `ALTER SYSTEM` has no stamp, so it now takes a transaction id, and a commit record follows. In an older release's log, one that no commit follows before the time is left out.
+So it is near wraparound, where it takes no id: the first version of this fix brought B53 back.
 
 **Fix for analysts.** Of all these they see only a dropped database. So their time goes back to the last commit only if the gap has a drop. Always going back was considered:
 on an idle cluster that commit is older than the retention, and a position clamped to the oldest would race with its expiry.

@@ -298,8 +298,9 @@ static void log_auto_conf(void)
     LWLockRelease(AutoFileLock);
     XLogFlush(end);
     withdrawals_note_record(end);
-    /* A commit record then follows, whose stamp tells a restore to a time when this was. */
-    GetCurrentTransactionId();
+    /* A commit record then follows, whose stamp tells a restore to a time when this was. Near wraparound there is no id to be had. */
+    if (TransactionIdPrecedes(ReadNextTransactionId(), ShmemVariableCache->xidWarnLimit))
+        GetCurrentTransactionId();
 }
 
 /*

@@ -1,0 +1,33 @@
+# One queue for the tests
+
+**The problem.** `.ci/run` took 38 to 62 minutes on 32 cores. Clippy, the development build and the release build ran in a row. The tests ran eight clusters at a time,
+five programs at a time in alphabetical order, and the known issues' scripts came last.
+
+**Measured first.** A cluster's nodes leave the test's process tree, so no runner sees their CPU time. `scripts/time-test` adopts them as a subreaper. At 7f11d97, twelve at a time
+beside other builds, with a load average of 80 to 200:
+
+| | Tests | Wall, s | CPU, s |
+|---|--:|--:|--:|
+| All | 1,022 | 22,962 | 18,946 |
+| The fault harness | 20 | 3,619 | 4,894 |
+| `bucket` | 120 | 2,525 | 1,717 |
+| `analytic` | 113 | 1,763 | 1,650 |
+
+So a test keeps under one core busy, where the old limit gave it four. The roofline is the CPU: about ten minutes of 32 cores for the tests, and four for the development and release builds,
+which took 83 and 52 CPU-minutes side by side.
+
+**The design.** nextest runs every test as a process, in one queue. `scripts/test-queue` turns the recorded times into its configuration: longest first, and a quarter-core place for each quarter
+of a core that the test uses, between one core and four. The places follow the machine, so two cores run one or two clusters. The test kit's own limit, eight lock files, is gone.
+The linters and the release build run beside the development build, and the known issues' scripts beside the tests. Nothing is retried.
+
+RESULT
+
+**The scheduler's autogroups.** Builds took ten minutes for one minute's work whenever tests ran. Linux shares the cores among sessions first, and every node and every backend calls `setsid`. All the builds and
+all the tests' own clients were one session, with the share of one backend. `nice` does nothing across sessions. Each test now gets a session of its own.
+
+**Why `everything_survives_eviction_and_failovers` fails beside other work.** It failed in that run too, waiting 120 s for a round of `maintenance`. Nothing hangs. In 44 samples of that session on the loaded machine,
+30 were in `REINDEX CONCURRENTLY` waiting for other transactions, 5 in `VACUUM` waiting for a pin, and 9 reading a page. A round has up to ten such waits in a row, each for the slowest transaction of the others,
+and with 1 MB of cache those are long chains of page fetches, in which each wake-up waits for a core. A round of `indexes` took 20 to 30 s. So its time follows the run queue's length, which its CPU time does not show.
+The test is unchanged, and takes the places of eight cores. Whether the margin had narrowed since a6a0212 was not measured.
+
+**Not chosen.** Pinning tests to fewer cores would silently lower the fault harness's load, which follows the cores that it sees. A second machine was not needed.
