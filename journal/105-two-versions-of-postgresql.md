@@ -14,7 +14,7 @@ Redo needed one new record, which prunes and freezes. 18.7 logs no image for a h
 
 ## What passes on 18
 
-One run each, with `TIDEMARK_POSTGRES=18` and conda-forge's 18.6, on a machine under heavy load.
+One run each, with `TIDEMARK_POSTGRES=18` and conda-forge's 18.6, on a machine under heavy load. A test was run again only after a fix, or to learn why it failed.
 
 | Suite | Passed | The others |
 |---|---|---|
@@ -25,11 +25,11 @@ One run each, with `TIDEMARK_POSTGRES=18` and conda-forge's 18.6, on a machine u
 | `cache` | 10 of 12 | One needs `rum`. One damaged a page that was still pinned, and the primary ended, as it must; the test allows 5 MB of those, and passed when run alone |
 | `refusals` | 11 of 12 | It expects `max_files_per_process = 64` to keep PostgreSQL from working, and 18 works |
 | `operating`, without `importing` | 40 of 42 | `force_parallel_mode`, and an error's new wording |
-| `analytic`, with `verify` and `bench` | 116 of 119 | Two meet refusals: arrays of intervals, and one query of `corners.sql`. One needs Python |
-| `exactness` | 38 of 57 | Three meet the refusal of nested intervals, which hides the rest of them. 16 need Python |
+| `analytic`, with `verify` and `bench` | 117 of 119 | Both meet refusals: arrays of intervals, and one query of `corners.sql` |
+| `exactness`, with other engines | 53 of 57 | All four meet nested intervals, which hides the rest of them. They are the tests of every type's values |
+| `chaos` | 5 of 20, with `every_kind_of_fault_alone` and `faults_at_random` | Stopped for lack of time; none failed |
+| `pageservers` | 31 of 55 | Likewise |
 | `differential` | 10 of 13 | See below |
-
-The tests' Python environment was broken during this run. So **no other engine has read the Iceberg tables of a cluster of 18.**
 
 Of 3,000 generated queries none was answered differently, but 539 were refused, 521 of them for conda-forge's ICU. That is above the test's limit.
 The edge values differ only where 18.6 has a bug in `right`. Of the scripts' statements, eight are refused (ICU, new syntax), and one has aggregates with no `ORDER BY`
@@ -37,7 +37,7 @@ in another order. Stock 18 never ends two, which put a `LIMIT` over an endless r
 
 ## What is left
 
-1. **Not run on 18:** `chaos` and the check of the promises, `bucket`, `pageservers`, `images`, `large_log`, `command`, `sql`'s scripts, PostgreSQL's regression suite, a `deploy`, and any measurement of speed.
+1. **Not run on 18:** the check of the promises, `bucket`, `images`, `large_log`, `command`, `sql`'s scripts, PostgreSQL's regression suite, a `deploy`, and any measurement of speed.
    `importing` makes its source with the cluster's version, which is refused.
 2. **No build but conda-forge's 18.6 was run.** 18.7's changes were only read, and the PostgreSQL project's packages are untried.
 3. Infinite intervals, which would also lift the refusal of nested ones. Virtual generated columns. The built-in provider. ICU from PostgreSQL's own installation.
