@@ -49,10 +49,8 @@ thread_local! {
 
 impl Rule {
     #[cfg(not(test))]
-    pub fn holds(self) -> bool {
-        static P: std::sync::LazyLock<Option<String>> =
-            std::sync::LazyLock::new(|| std::env::var("CHAOS_PLANTED").ok());
-        !P.as_ref().is_some_and(|it| it.split('+').any(|it| it == format!("{self:?}")))
+    pub const fn holds(self) -> bool {
+        true
     }
 
     #[cfg(test)]
