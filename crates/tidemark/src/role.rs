@@ -33,6 +33,7 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
     let (name, configured) = (config.name.clone(), config.me()?.role);
     anyhow::ensure!(configured == role, "{name} is a {configured}, not a {role}");
     tracing::info!("{name} starts, version {}", env!("CARGO_PKG_VERSION"));
+    node::cores::follow_claims(&config)?;
     if role == Role::Store {
         return serve(role, config).await;
     }

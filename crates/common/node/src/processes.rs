@@ -151,8 +151,19 @@ impl Processes {
     /// their descendants.
     pub fn belonging_to(&self, homes: &[PathBuf]) -> Vec<Process> {
         let at_home = |path: &PathBuf| homes.iter().any(|home| path.starts_with(home));
-        let (mut found, mut others): (Vec<_>, Vec<_>) =
-            self.0.iter().partition(|(_, path)| path.as_ref().is_some_and(at_home));
+        self.with_descendants(|(_, path)| path.as_ref().is_some_and(at_home))
+    }
+
+    /// That process and its descendants.
+    pub fn family_of(&self, pid: u32) -> Vec<Process> {
+        self.with_descendants(|(process, _)| process.pid == pid)
+    }
+
+    fn with_descendants(
+        &self,
+        is_root: impl Fn(&(Process, Option<PathBuf>)) -> bool,
+    ) -> Vec<Process> {
+        let (mut found, mut others): (Vec<_>, Vec<_>) = self.0.iter().partition(|it| is_root(it));
         let mut visited = 0;
         while let Some((parent, _)) = found.get(visited) {
             found.extend(others.extract_if(.., |(child, _)| child.parent == parent.pid));

@@ -63,6 +63,8 @@ pub struct Backend {
 pub struct Arrival {
     pub needed: Lsn,
     pub is_parked: bool,
+    /// By the last of them.
+    pub is_asleep: bool,
 }
 
 /// How a login ended.
@@ -267,8 +269,12 @@ impl Backend {
             }
             let Some(payload) = input[FRAME_HEADER_BYTES..].get(..length) else { break };
             self.replies.extend_from_slice(payload);
-            arrival.needed = arrival.needed.max(needed);
-            arrival.is_parked |= length == 0;
+            arrival.is_asleep = length == 0;
+            if length > 0 {
+                arrival.needed = arrival.needed.max(needed);
+            } else {
+                arrival.is_parked |= needed != Lsn(FRAME_ASLEEP);
+            }
             input.advance(FRAME_HEADER_BYTES + length);
         }
         Ok(arrival)

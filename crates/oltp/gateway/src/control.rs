@@ -155,7 +155,7 @@ async fn answer(gateway: &Gateway, term: Term, question: BytesMut) -> io::Result
         (VERB_COUNT_ROLE, _) => (0, sessions.count(Limited::Role(RoleId(id as u32)))),
         (VERB_COUNT_DATABASE, _) => (0, sessions.count(Limited::Database(DatabaseId(id as u32)))),
         (VERB_RELEASE, _) => {
-            (0, gateway.pools.iter().any(|it| it.release(term, ProcessId(id))).into())
+            (0, gateway.workers.all.iter().any(|it| it.pool.release(term, ProcessId(id))).into())
         }
         (VERB_LIST, _) => {
             sessions.list(&mut list);

@@ -18,6 +18,7 @@ mod metrics;
 mod pool;
 mod protocol;
 mod relay;
+mod runner;
 mod session;
 mod shape;
 mod silence;
@@ -38,13 +39,11 @@ use node::lobby::Lobby;
 use node::{NodeConfig, Role, State, Status};
 use shim::pooling::GATEWAY_SESSIONS_MAX;
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::backend::Dialer;
 use crate::control::Control;
 use crate::leader::LeaderWatch;
-use crate::pool::Pool;
 use crate::turns::CrowdTurns;
 use crate::workers::Workers;
 
@@ -60,8 +59,7 @@ const LISTEN_BACKLOG: u32 = 16_384;
 /// What all sessions share.
 struct Gateway {
     leaders: LeaderWatch,
-    /// One for each worker, since a backend's socket belongs to one poller.
-    pools: Vec<Arc<Pool>>,
+    workers: Arc<Workers>,
     dialer: Arc<Dialer>,
     sessions: Semaphore,
     own_backends: Semaphore,
@@ -91,8 +89,9 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
     let listener = listen(address).await.with_context(|| format!("cannot listen on {address}"))?;
     let limits = &config.cluster.gateway;
     let no_threads = "cannot start the gateway's threads";
-    let Workers { handles: workers, turns_each } = Workers::start(&config).context(no_threads)?;
-    let gate_thread = workers::start_thread("gate", async {}).context(no_threads)?;
+    let dialer = Arc::new(Dialer::new(&config.cluster));
+    let workers = Workers::start(&config, &dialer).context(no_threads)?;
+    let gate_thread = workers::start_thread("gate").context(no_threads)?;
     let leader = leader::follow(config.cluster.clone(), gate_thread);
 
     let known = leader.clone();
@@ -114,19 +113,13 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
     // Not its place among the gateways, which differs between configurations while one is added or removed.
     let number = config.name.rsplit('-').next().and_then(|it| it.parse().ok());
     let others = config.cluster.with_role(Role::Gateway).filter(|it| it.name != config.name);
-    let dialer = Arc::new(Dialer::new(&config.cluster));
-    let start_pool = |worker: &Handle| {
-        let pool = Arc::new(Pool::new(dialer.clone(), turns_each));
-        worker.spawn(pool.clone().keep_tidy());
-        pool
-    };
     let gateway = Arc::new(Gateway {
         leaders: leader,
-        pools: workers.iter().map(start_pool).collect(),
+        workers: workers.clone(),
         dialer,
         sessions: Semaphore::new(sessions_max as usize),
         own_backends: Semaphore::new(limits.own_backends as usize),
-        crowd_turns: CrowdTurns::new(turns_each * workers.len()),
+        crowd_turns: CrowdTurns::new(workers.turns),
         crowds: Default::default(),
         logins: Lobby::new(LOGINS_MAX, LOGIN_STAY_MIN),
         login_queue: Default::default(),
@@ -139,10 +132,11 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
     tokio::spawn(control::keep_connected(gateway.clone(), questions));
 
     let newcomers = Lobby::new(newcomers_max as usize, NEWCOMER_STAY_MIN);
-    for (worker, pool) in workers.iter().zip(&gateway.pools).cycle() {
+    for (number, worker) in workers.all.iter().enumerate().cycle() {
         let (client, visitor) = newcomers.accept(&listener).await;
         if let Ok(client) = client.into_std() {
-            worker.spawn(login::serve(client, visitor, gateway.clone(), pool.clone()));
+            let serving = login::serve(client, visitor, gateway.clone(), worker.pool.clone());
+            workers.clone().spawn(number, Box::pin(serving));
         }
     }
     Ok(())

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
@@ -56,6 +57,18 @@ impl Link {
     pub fn hold(&mut self, gate: &Arc<Gate>, needed: Lsn, is_between_messages: bool) {
         let offset = self.written_bytes + self.output.len() as u64;
         self.marks.add(Mark { offset, is_between_messages, gate: gate.clone(), needed });
+    }
+
+    /// Has the calling thread's poller watch it. If that fails the old one still does, which is only slower.
+    pub fn join_this_poller(&mut self) {
+        let socket = match &mut self.stream {
+            Stream::Plain(socket) => socket,
+            Stream::Encrypted(stream) => stream.get_mut().0,
+        };
+        let copy = socket.as_fd().try_clone_to_owned();
+        if let Ok(copy) = copy.and_then(|it| TcpStream::from_std(it.into())) {
+            *socket = copy;
+        }
     }
 
     pub fn is_holding(&self) -> bool {

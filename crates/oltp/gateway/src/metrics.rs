@@ -21,6 +21,12 @@ pub static BACKENDS_OPENED: LazyLock<IntCounter> = LazyLock::new(|| {
 pub static COLD_MOVES: LazyLock<IntCounter> = LazyLock::new(|| {
     counter("cold_moves_total", "Moves to a backend whose caches were filled under other settings")
 });
+pub static WORKER_CHANGES: LazyLock<IntCounter> = LazyLock::new(|| {
+    counter("worker_changes_total", "Times that a session went to a worker with a shorter queue")
+});
+pub static CORES_DIVIDED: LazyLock<IntGauge> = LazyLock::new(|| {
+    gauge("cores_divided", "Whether this machine's nodes keep to their shares of its cores")
+});
 pub static CROWD_VISITS: LazyLock<IntCounter> = LazyLock::new(|| {
     counter("crowd_visits_total", "Visits of sessions that have lately been one of many at a lock")
 });
@@ -38,12 +44,20 @@ pub static CUT: LazyLock<IntCounter> = LazyLock::new(|| {
 
 /// A series that appears only with its first event cannot be told from one that is misspelt.
 pub fn register() {
-    for gauge in
-        [&SESSIONS, &SESSIONS_MAX, &HELD, &HELD_REPLIES, &QUEUED, &BACKENDS, &LONG_VISITS, &KEPT]
-    {
+    for gauge in [
+        &SESSIONS,
+        &SESSIONS_MAX,
+        &HELD,
+        &HELD_REPLIES,
+        &QUEUED,
+        &BACKENDS,
+        &LONG_VISITS,
+        &KEPT,
+        &CORES_DIVIDED,
+    ] {
         LazyLock::force(gauge);
     }
-    for counter in [&BACKENDS_OPENED, &COLD_MOVES, &CROWD_VISITS, &REFUSED, &CUT] {
+    for counter in [&BACKENDS_OPENED, &COLD_MOVES, &WORKER_CHANGES, &CROWD_VISITS, &REFUSED, &CUT] {
         LazyLock::force(counter);
     }
 }

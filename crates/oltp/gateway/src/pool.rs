@@ -13,6 +13,7 @@ use crate::backend::{Backend, Dialer, first_of_tries};
 use crate::leader::{self, Leader, LeaderWatch};
 use crate::luggage::{Definitions, Identity, Likeness};
 use crate::protocol::{self, End, ProcessId};
+use crate::runner::Runner;
 use crate::turns::{Turn, Turns};
 
 /// A session that has had its turn and no backend for this long is ended.
@@ -28,6 +29,7 @@ pub struct Pool {
     pub dialer: Arc<Dialer>,
     pub definitions: Mutex<Definitions>,
     pub turns: Turns,
+    pub runner: Runner,
     /// For requests that only prepare. Their drivers wait for the answer, and neglect open transactions meanwhile.
     pub preparing: Turns,
     groups: Mutex<FxHashMap<Identity, Arc<Mutex<Group>>>>,
@@ -67,6 +69,7 @@ impl Pool {
             dialer,
             definitions,
             turns: Turns::new(turn_count),
+            runner: Runner::default(),
             preparing: Turns::new(1),
             groups,
         }
@@ -101,7 +104,9 @@ impl Pool {
                 group.idle.retain_mut(|(_, backend)| backend.is_silent());
                 group.original.take_if(|backend| !backend.is_silent());
                 let old = group.idle.iter().filter(|(since, _)| since.elapsed() > IDLE_MAX).count();
-                let kept = (group.idle.len() - old).max(1);
+                // Opening one takes as long as fifty short requests, and would be needed in a burst.
+                let spare = if self.runner.is_brisk() { self.turns.visits_max() } else { 1 };
+                let kept = (group.idle.len() - old).max(spare);
                 group.shrink_to(kept);
                 group.sessions > 0
             });
@@ -138,6 +143,31 @@ impl Group {
 }
 
 impl Seat {
+    /// Changes to the same group of `other`, between two visits. It may be that no backend can be opened for
+    /// the session any more. So that group must have one, and this one keeps a session, and with it its own.
+    pub fn change_to(&mut self, other: &Arc<Pool>) -> bool {
+        let may_leave = |group: &Group| group.sessions > 1 && !group.has_stand_ins;
+        if !may_leave(&self.group.lock()) {
+            return false;
+        }
+        let Some(group) = other.groups.lock().get(&self.identity).cloned() else { return false };
+        {
+            let mut group = group.lock();
+            if group.visiting + group.idle.len() == 0 || group.sessions == 0 || group.has_stand_ins
+            {
+                return false;
+            }
+            group.sessions += 1;
+        }
+        *self = Seat {
+            pool: other.clone(),
+            identity: self.identity.clone(),
+            group,
+            is_visiting: false,
+        };
+        true
+    }
+
     /// Gets a backend of the primary that leads.
     pub async fn visit(
         &mut self,

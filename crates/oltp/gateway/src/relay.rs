@@ -28,6 +28,8 @@ pub enum Event {
     Waiting(bool),
     /// The backend waits for something other than the primary's capacity.
     Parked,
+    /// The backend has left its core, perhaps only for a moment.
+    Asleep,
 }
 
 /// One visit of a session to a backend.
@@ -50,6 +52,7 @@ pub struct Relay<'a> {
     is_ready_for_query: bool,
     is_waiting: bool,
     is_parked: bool,
+    is_asleep: bool,
     has_client_ended: bool,
     has_backend_heard_all: bool,
 }
@@ -77,6 +80,7 @@ impl<'a> Relay<'a> {
             is_ready_for_query: true,
             is_waiting: false,
             is_parked: false,
+            is_asleep: false,
             has_client_ended: false,
             has_backend_heard_all: false,
         }
@@ -116,6 +120,8 @@ impl<'a> Relay<'a> {
             Poll::Ready(Ok(Event::Parked))
         } else if std::mem::replace(&mut self.is_waiting, is_waiting) != is_waiting {
             Poll::Ready(Ok(Event::Waiting(is_waiting)))
+        } else if std::mem::take(&mut self.is_asleep) {
+            Poll::Ready(Ok(Event::Asleep))
         } else {
             Poll::Pending
         }
@@ -172,8 +178,9 @@ impl<'a> Relay<'a> {
 
     /// Returns whether the visit is over.
     pub fn pass_replies(&mut self) -> io::Result<bool> {
-        let Arrival { needed, is_parked } = self.backend.unframe()?;
+        let Arrival { needed, is_parked, is_asleep } = self.backend.unframe()?;
         self.is_parked |= is_parked;
+        self.is_asleep = is_asleep;
         if needed > Lsn::ZERO {
             self.client.hold(&self.backend.leader.gate, needed, self.reply_bytes_left == 0);
         }

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use shim::pooling::MESSAGE_CANCELLED;
@@ -21,6 +22,7 @@ use crate::shape::{self, Habit};
 use crate::silence::Wait;
 use crate::turns::Turn;
 use crate::waiting::Waiting;
+use crate::workers::Queued;
 use crate::{Gateway, cancel, metrics, workers};
 
 /// How often a visit is looked at. One that has waited so long for its client is parked.
@@ -90,7 +92,9 @@ impl<'a> Session<'a> {
             drop(turn);
             session.await_request().await?;
 
+            let queued = session.choose_worker(&mut seat).await;
             let admission = queue(gateway, session.admit(Some(&mut seat))).await?;
+            drop(queued);
             (turn, backend) = (Some(admission.turn), admission.backend.expect("it has a seat"));
             if backend.last_visit != Some(visit) {
                 if backend.furnishing.warm_for != Some(session.luggage.likeness) {
@@ -110,6 +114,24 @@ impl<'a> Session<'a> {
                 session.stay_in(&mut backend).await?;
             }
         }
+    }
+
+    /// Goes to a worker with a shorter queue, if it finds one. A crowd has one queue for all workers.
+    async fn choose_worker(&mut self, seat: &mut Seat) -> Option<Queued<'a>> {
+        if self.luggage.crowding.is_expected() {
+            return None;
+        }
+        let workers = &self.gateway.workers;
+        let better = workers.better_than_this().filter(|it| seat.change_to(&workers.all[*it].pool));
+        let worker = &workers.all[better.unwrap_or_else(workers::number)];
+        let queued = worker.enqueue();
+        if let Some(number) = better {
+            metrics::WORKER_CHANGES.inc();
+            workers::go_to(number).await;
+            self.client.join_this_poller();
+            self.pool = &worker.pool;
+        }
+        Some(queued)
     }
 
     /// One wait and one visit of a session that keeps its backend in between. It takes turns like any other.
@@ -142,7 +164,7 @@ impl<'a> Session<'a> {
         self.visit(backend, &mut turn).await
     }
 
-    /// Waits for a turn, and then for a backend if the session has a `seat`.
+    /// Waits for a turn, for the core, and then for a backend if the session has a `seat`.
     async fn admit(&mut self, seat: Option<&mut Seat>) -> Result<Admission<'a>, End> {
         let (gateway, pool, luggage) = (self.gateway, self.pool, &mut self.luggage);
         if self.client.input[0] == b'P' {
@@ -159,6 +181,7 @@ impl<'a> Session<'a> {
             turn = pool.turns.get_by(&gateway.crowds, luggage.shape), if may_get_by => turn,
             outcome = waiting.until_urgent() => outcome.map(|()| pool.turns.go_without())?,
         };
+        pool.runner.until_free().await;
         let Some(seat) = seat else {
             return Ok(Admission { turn, backend: None, is_cancelled: waiting.finish()? });
         };
@@ -219,10 +242,17 @@ impl<'a> Session<'a> {
         let mut replaced = pin!(leader::replaced(&leader, &mut self.leaders));
         let (mut cancel, mut parks_at) = (None, None);
         let mut is_long = turn.as_ref().is_none_or(Turn::is_parked);
+        let runner = &self.pool.runner;
+        let mut _run = Some(runner.run());
         loop {
+            let next_event = |context: &mut Context| {
+                let event = ready!(relay.poll(context));
+                _run = matches!(event, Ok(Event::Waiting(false))).then(|| runner.run());
+                Poll::Ready(event)
+            };
             tokio::select! {
                 biased;
-                event = poll_fn(|context| relay.poll(context)) => match (event?, &mut *turn) {
+                event = poll_fn(next_event) => match (event?, &mut *turn) {
                     (Event::Idle, turn) => {
                         turn.iter().for_each(|turn| turn.note_outcome(self.luggage.crowding));
                         if self.luggage.crowding.was_just_met() {
@@ -230,7 +260,7 @@ impl<'a> Session<'a> {
                         }
                         return Ok(());
                     }
-                    (_, None) => {}
+                    (_, None) | (Event::Asleep, _) => {}
                     (Event::Parked, Some(turn)) if !is_in_crowd => {
                         turn.park();
                         is_long = true;
@@ -290,7 +320,6 @@ async fn queue<T>(
 ) -> Result<T, End> {
     let give_up = async {
         let _waiting = metrics::Counted::new(&metrics::QUEUED);
-        workers::note_queued();
         sleep(leader::HOLD_MAX).await;
         let _ = gateway.leaders.clone().wait_for(Option::is_none).await;
         leader::none_leads()

@@ -1,18 +1,29 @@
-//! The threads that pass messages on: how many there are, and where they run.
+//! The threads that pass messages on: how many there are, where they run, and which a session is at.
 //!
 //! Each has its own poller, sessions, backends and turns, so passing a message on never wakes another
 //! thread. Beside a primary, each also has a core, which it keeps to while it is busy, and where its
 //! backends join it (`placement.c` in the shim). A request and its reply then wake nothing on another.
+//!
+//! One core may be slower than the rest for a while, so a session that finds a queue moves to a shorter.
 
 use std::cell::Cell;
+use std::future::poll_fn;
 use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::task::Poll;
 use std::time::Duration;
 
-use nix::libc;
-use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
-use nix::unistd::Pid;
-use node::{NodeConfig, Role};
+use node::NodeConfig;
+use node::cores::{self, Division};
 use tokio::runtime::{self, Handle};
+use tokio::time::sleep;
+
+use crate::backend::Dialer;
+use crate::metrics;
+use crate::pool::Pool;
 
 /// Chosen by measurement: journal 83.
 const TURNS_PER_CORE: usize = 4;
@@ -21,23 +32,28 @@ const TURNS_MIN: usize = 32;
 const WORKER_TURNS_MIN: usize = 4;
 /// Unbound, more workers pass on fewer messages at each waking, and wait longer for a core.
 const CORES_PER_UNBOUND_WORKER: usize = 8;
-/// With fewer, there are none to spare for the commit path, and little to gain.
-const BINDING_CORES_MIN: usize = 8;
 
-/// A worker with less to do than this is better off on whichever core is idle.
-const BUSY_REQUESTS_MIN: u32 = 40;
-/// A worker is pressed if one request in so many had to queue, and for so many reviews afterwards.
-const PRESSED_ONE_IN: u32 = 8;
-const PRESSED_REVIEWS: u32 = 5;
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
+/// In one review. A worker with less to do is better off on whichever core is idle.
+const BUSY_REQUESTS_MIN: usize = 40;
+/// In one review. So many can only be short ones. The cores are claimed once all their workers could be brisk.
+const BRISK_REQUESTS_MIN: usize = 200;
+/// A claim outlasts a lull of so many reviews.
+const CLAIM_REVIEWS: u32 = 15;
 
-const THIS_THREAD: Pid = Pid::from_raw(0);
+/// A session looks at so many other workers, and moves if one's queue is shorter by the margin.
+const CHOICES: usize = 3;
+const MARGIN: usize = 3;
+/// While the cores are divided, a worker on one of the background's counts as having so many more in
+/// its queue. It is then used only when the transactions' own cores cannot keep up.
+const GUEST_HANDICAP: usize = 32;
 
 thread_local! {
     static NUMBER: Cell<usize> = const { Cell::new(0) };
-    static REQUESTS: Cell<u32> = const { Cell::new(0) };
-    static QUEUED: Cell<u32> = const { Cell::new(0) };
+    static REQUESTS: Cell<usize> = const { Cell::new(0) };
     static CORE: Cell<Option<usize>> = const { Cell::new(None) };
+    /// Where the task that has just been polled wants to go on.
+    static BOUND_FOR: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
 /// Of the worker that calls this.
@@ -53,95 +69,156 @@ pub fn note_request() {
     REQUESTS.set(REQUESTS.get().saturating_add(1));
 }
 
-pub fn note_queued() {
-    QUEUED.set(QUEUED.get().saturating_add(1));
+pub struct Worker {
+    pub pool: Arc<Pool>,
+    handle: Handle,
+    core: Option<usize>,
+    is_guest: bool,
+    queue: QueueLength,
 }
 
-pub struct Workers {
-    pub handles: Vec<Handle>,
-    pub turns_each: usize,
-}
+#[derive(Default)]
+#[repr(align(128))]
+struct QueueLength(AtomicUsize);
 
-impl Workers {
-    pub fn start(config: &NodeConfig) -> io::Result<Workers> {
-        let cores = std::thread::available_parallelism()?.get();
-        let chosen = config.cluster.gateway.pool_size.map(|size| size.get().into());
-        let turns = chosen.unwrap_or((cores * TURNS_PER_CORE).max(TURNS_MIN));
-        let allowed = allowed_cores();
-        // Under a quota of time, all containers are allowed the same cores, and would choose the same.
-        let binds =
-            is_beside_a_primary(config) && allowed.len() == cores && cores >= BINDING_CORES_MIN;
-        let mut places = match binds {
-            // Some are left for the commit path: the first, which tend to have the interrupts too.
-            true => Vec::from_iter(allowed.into_iter().skip((cores * 3).div_ceil(16)).map(Some)),
-            false => vec![None; cores.div_ceil(CORES_PER_UNBOUND_WORKER)],
-        };
-        places.truncate(turns.div_ceil(WORKER_TURNS_MIN));
-        let start = |(number, core)| start_thread("relay", keep_placed(number, core));
-        Ok(Workers {
-            turns_each: turns.div_ceil(places.len()),
-            handles: places.into_iter().enumerate().map(start).collect::<io::Result<_>>()?,
-        })
+/// One request in a worker's queue.
+pub struct Queued<'a>(&'a QueueLength);
+
+impl Worker {
+    pub fn enqueue(&self) -> Queued<'_> {
+        self.queue.0.fetch_add(1, Relaxed);
+        Queued(&self.queue)
     }
 }
 
-/// A thread with a poller of its own.
-pub fn start_thread(
-    name: &str,
-    work: impl Future<Output = ()> + Send + 'static,
-) -> io::Result<Handle> {
-    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-    let handle = runtime.handle().clone();
-    std::thread::Builder::new().name(name.to_owned()).spawn(move || {
-        runtime.block_on(async {
-            work.await;
-            std::future::pending::<()>().await
-        })
-    })?;
-    Ok(handle)
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        self.0.0.fetch_sub(1, Relaxed);
+    }
 }
 
-async fn keep_placed(number: usize, core: Option<usize>) {
-    NUMBER.set(number);
-    CORE.set(core);
-    let (Some(core), Ok(anywhere)) = (core, sched_getaffinity(THIS_THREAD)) else { return };
-    let (mut own, mut pressed_reviews, mut was) = (CpuSet::new(), 0u32, (false, false));
-    own.set(core).expect("it came from such a set");
-    loop {
-        tokio::time::sleep(REVIEW_EVERY).await;
-        let (requests, queued) = (REQUESTS.take(), QUEUED.take());
-        let is_busy = requests >= BUSY_REQUESTS_MIN;
-        pressed_reviews = match queued > requests / PRESSED_ONE_IN {
-            true => PRESSED_REVIEWS,
-            false => pressed_reviews.saturating_sub(1),
+pub struct Workers {
+    pub all: Vec<Worker>,
+    pub turns: usize,
+    requests: AtomicUsize,
+    is_divided: AtomicBool,
+}
+
+type Task = Pin<Box<dyn Future<Output = Option<()>> + Send>>;
+
+impl Workers {
+    pub fn start(config: &NodeConfig, dialer: &Arc<Dialer>) -> io::Result<Arc<Workers>> {
+        let cores = std::thread::available_parallelism()?.get();
+        let chosen = config.cluster.gateway.pool_size.map(|size| size.get().into());
+        let turns = chosen.unwrap_or((cores * TURNS_PER_CORE).max(TURNS_MIN));
+        let division = Division::of(config);
+        let mut places = match &division {
+            Some(it) => it.transactions.iter().chain(&it.background).copied().map(Some).collect(),
+            None => vec![None; cores.div_ceil(CORES_PER_UNBOUND_WORKER)],
         };
-        let is_patient = is_busy && pressed_reviews > 0;
-        if std::mem::replace(&mut was, (is_busy, is_patient)) != (is_busy, is_patient) {
-            // It is for speed alone, so whatever is refused is done without.
-            sched_setaffinity(THIS_THREAD, if is_busy { &own } else { &anywhere }).ok();
-            set_patient(is_patient);
+        places.truncate(turns.div_ceil(WORKER_TURNS_MIN));
+        let turns_each = turns.div_ceil(places.len());
+        let start = |core: Option<usize>| {
+            let is_guest = |it: &Division| core.is_some_and(|core| it.background.contains(&core));
+            Ok(Worker {
+                pool: Arc::new(Pool::new(dialer.clone(), turns_each)),
+                handle: start_thread("relay")?,
+                core,
+                is_guest: division.as_ref().is_some_and(is_guest),
+                queue: QueueLength::default(),
+            })
+        };
+        let workers = Arc::new(Workers {
+            turns: turns_each * places.len(),
+            all: places.into_iter().map(start).collect::<io::Result<_>>()?,
+            requests: AtomicUsize::new(0),
+            is_divided: AtomicBool::new(false),
+        });
+        for (number, worker) in workers.all.iter().enumerate() {
+            worker.handle.spawn(workers.clone().keep_placed(number));
+            worker.handle.spawn(worker.pool.clone().keep_tidy());
+        }
+        if let Some(division) = division {
+            tokio::spawn(workers.clone().claim_while_busy(division));
+        }
+        Ok(workers)
+    }
+
+    /// Runs `task` at that worker, until it [goes to](go_to) another.
+    pub fn spawn(self: Arc<Self>, number: usize, task: Task) {
+        let (handle, mut task) = (self.all[number].handle.clone(), Some(task));
+        handle.spawn(poll_fn(move |context| {
+            let outcome = task.as_mut().expect("it has not left").as_mut().poll(context).map(drop);
+            let Some(other) = BOUND_FOR.take() else { return outcome };
+            self.clone().spawn(other, task.take().expect("it has not left"));
+            Poll::Ready(())
+        }));
+    }
+
+    /// A worker where a request would begin clearly sooner than at this one.
+    pub fn better_than_this(&self) -> Option<usize> {
+        let handicap = if self.is_divided.load(Relaxed) { GUEST_HANDICAP } else { 0 };
+        let length = |number: &usize| {
+            let worker = &self.all[*number];
+            worker.queue.0.load(Relaxed) + if worker.is_guest { handicap } else { 0 }
+        };
+        let wanted = length(&number()).checked_sub(MARGIN).filter(|_| core().is_some())?;
+        let others = [(); CHOICES].map(|()| rand::random_range(0..self.all.len()));
+        others.into_iter().min_by_key(length).filter(|it| *it != number() && length(it) <= wanted)
+    }
+
+    async fn keep_placed(self: Arc<Self>, number: usize) {
+        let Worker { pool, core, .. } = &self.all[number];
+        NUMBER.set(number);
+        CORE.set(*core);
+        let Some(core) = *core else { return };
+        let (anywhere, own, mut was_busy) = (cores::allowed(), [core], false);
+        loop {
+            sleep(REVIEW_EVERY).await;
+            let requests = REQUESTS.take();
+            self.requests.fetch_add(requests, Relaxed);
+            pool.runner.set_brisk(requests >= BRISK_REQUESTS_MIN);
+            let is_busy = requests >= BUSY_REQUESTS_MIN;
+            if std::mem::replace(&mut was_busy, is_busy) != is_busy {
+                cores::bind_this_thread(if is_busy { &own } else { &anywhere });
+            }
+        }
+    }
+
+    async fn claim_while_busy(self: Arc<Self>, division: Division) {
+        let enough = BRISK_REQUESTS_MIN * division.transactions.len();
+        let (mut claim, mut calm_reviews) = (None, 0u32);
+        loop {
+            sleep(REVIEW_EVERY).await;
+            let requests = self.requests.swap(0, Relaxed);
+            calm_reviews = if requests < enough / 2 { calm_reviews.saturating_add(1) } else { 0 };
+            if requests >= enough && claim.is_none() {
+                claim = division.claim();
+            } else if calm_reviews >= CLAIM_REVIEWS {
+                claim = None;
+            }
+            self.is_divided.store(claim.is_some(), Relaxed);
+            metrics::CORES_DIVIDED.set(claim.is_some().into());
         }
     }
 }
 
-/// A patient thread that wakes lets the one on its core finish. Ours would otherwise interrupt a
-/// backend in the middle of a lock that all others need. But it then waits for an analyst's scan too,
-/// for milliseconds, which is worth it only while sessions queue anyway.
-#[expect(unsafe_code)]
-fn set_patient(is_patient: bool) {
-    let policy = if is_patient { libc::SCHED_BATCH } else { libc::SCHED_OTHER };
-    // SAFETY: the call only reads the parameter, which outlives it.
-    unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: 0 }) };
+/// Returns on that worker's thread. Nothing else of the task may be under way.
+pub async fn go_to(number: usize) {
+    let mut wish = Some(number);
+    poll_fn(|_| {
+        let Some(number) = wish.take() else { return Poll::Ready(()) };
+        BOUND_FOR.set(Some(number));
+        Poll::Pending
+    })
+    .await
 }
 
-fn allowed_cores() -> Vec<usize> {
-    let allowed = sched_getaffinity(THIS_THREAD).unwrap_or_default();
-    (0..CpuSet::count()).filter(|core| allowed.is_set(*core) == Ok(true)).collect()
-}
-
-fn is_beside_a_primary(config: &NodeConfig) -> bool {
-    let host = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
-    let own = config.me().ok().and_then(|me| host(&me.admin_address));
-    let mut primaries = config.cluster.with_role(Role::Primary);
-    primaries.any(|it| node::tls::is_loopback(&it.address) || host(&it.address) == own)
+/// A thread with a poller of its own.
+pub fn start_thread(name: &str) -> io::Result<Handle> {
+    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    let serve = move || runtime.block_on(std::future::pending::<()>());
+    std::thread::Builder::new().name(name.to_owned()).spawn(serve)?;
+    Ok(handle)
 }

@@ -105,10 +105,17 @@ static void connect_if_needed(void)
     out_of_step = false;
 }
 
+static bool await_supervisor(void)
+{
+    struct pollfd readable = {.fd = supervisor, .events = POLLIN};
+
+    placement_note_sleep();
+    return poll(&readable, 1, POLL_MS) > 0;
+}
+
 static void receive(void *bytes, size_t length)
 {
     while (length > 0) {
-        struct pollfd readable = {.fd = supervisor, .events = POLLIN};
         ssize_t received = recv(supervisor, bytes, length, MSG_DONTWAIT);
 
         if (received > 0) {
@@ -119,7 +126,7 @@ static void receive(void *bytes, size_t length)
             lose_supervisor();
         } else if (errno != EAGAIN && errno != EINTR) {
             lose_supervisor();
-        } else if (poll(&readable, 1, POLL_MS) <= 0) {
+        } else if (!await_supervisor()) {
             exit_if_fenced();
             /* The page is coming from the object store, which does not slow the pages that are nearer. */
             frames_say_parked();

@@ -91,16 +91,26 @@ ssize_t frames_write(const char *bytes, size_t length)
     }
 }
 
-/* For words that depend on nothing in the database. They are left unsaid if a frame is in the way. */
-void frames_interject(const char *bytes, size_t length)
+static void interject(const char *bytes, size_t length, XLogRecPtr position)
 {
     int error = errno;
 
     if (is_framing && !is_writing && frame.sent == frame.length) {
-        make_frame(bytes, length, InvalidXLogRecPtr);
+        make_frame(bytes, length, position);
         write_frame();
     }
     errno = error;
+}
+
+/* For words that depend on nothing in the database. They are left unsaid if a frame is in the way. */
+void frames_interject(const char *bytes, size_t length)
+{
+    interject(bytes, length, InvalidXLogRecPtr);
+}
+
+void frames_say_asleep(void)
+{
+    interject("", 0, FRAME_ASLEEP);
 }
 
 void frames_say_parked(void)

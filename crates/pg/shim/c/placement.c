@@ -19,16 +19,22 @@
 #define BUSY_WITHIN_NS (5 * NS_PER_SECOND)
 
 static cpu_set_t one_core, all_cores;
-static volatile sig_atomic_t requests;
+static volatile sig_atomic_t requests, is_placed;
 
 void placement_note_request(void)
 {
     requests += requests < SHORT_REQUESTS_MIN;
 }
 
+/* The gateway's thread then gives the core to another backend. */
+void placement_note_sleep(void)
+{
+    if (is_placed)
+        frames_say_asleep();
+}
+
 static void review(int signal pg_attribute_unused())
 {
-    static bool is_placed;
     static uint64 reviewed_ns;
     uint64 now = now_ns(CLOCK_MONOTONIC);
     bool is_brisk = requests >= SHORT_REQUESTS_MIN && now - reviewed_ns < BUSY_WITHIN_NS;

@@ -117,11 +117,13 @@ bool frames_are_on(void);
 bool frames_are_being_encrypted(void);
 ssize_t frames_write(const char *bytes, size_t length);
 void frames_interject(const char *bytes, size_t length);
+void frames_say_asleep(void);
 void frames_say_parked(void);
 
 /* placement.c */
 void placement_begin(int core);
 void placement_note_request(void);
+void placement_note_sleep(void);
 
 /* hugepages.c */
 void *map_for_huge_pages(void *address, size_t bytes, int protection, int flags, int fd, off_t offset);

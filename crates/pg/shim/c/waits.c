@@ -114,6 +114,8 @@ int epoll_wait(int set, struct epoll_event *events, int room, int timeout_ms)
     int patience = frames_are_on() ? patience_ms(event) : -1;
 
     note_sleeps((event & 0xFF000000) == PG_WAIT_LOCK);
+    if (patience >= 0 && timeout_ms != 0)
+        placement_note_sleep();
     while (patience >= 0 && (timeout_ms < 0 || timeout_ms > patience)) {
         const void *head = head_of_lock_queue();
         int count = REAL(epoll_wait)(set, events, room, patience);

@@ -78,6 +78,8 @@ pub mod pooling {
     /// is open to that position. An empty frame says that the backend is parked: it waits for
     /// something other than the primary's capacity, such as a lock that does not change hands.
     pub const FRAME_HEADER_BYTES: usize = 12;
+    /// As an empty frame's position: the backend is not parked, and has only left the worker's core for now.
+    pub const FRAME_ASLEEP: u64 = 1;
     /// The size of PostgreSQL's own buffer.
     pub const FRAME_PAYLOAD_BYTES_MAX: usize = 8192;
 
@@ -304,6 +306,7 @@ pub fn c_header() -> String {
         FLAG_CONTENDED,
         FLAG_HOLDS_LOCKS,
         FRAME_HEADER_BYTES,
+        FRAME_ASLEEP,
         FRAME_PAYLOAD_BYTES_MAX,
         POOLED_ID_MIN,
         CONTROL_BACKEND,
