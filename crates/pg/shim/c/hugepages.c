@@ -1,5 +1,5 @@
 /*
- * Puts shared buffers on huge pages as they fill, which takes no privilege and no reserved pool.
+ * Puts shared buffers on huge pages just before they fill, which takes no privilege and no reserved pool.
  *
  * On small pages, each backend pays a fault for its first touch of every buffer, and a miss in the
  * processor's address cache for most later ones.
@@ -8,6 +8,7 @@
 
 #include <sys/mman.h>
 
+#include "storage/buf_internals.h"
 #include "storage/pg_shmem.h"
 #include "storage/shmem.h"
 
@@ -20,6 +21,7 @@
 #define SMALL_BYTES 4096
 #define LOOKS_PER_TICK 64
 #define COLLAPSES_PER_TICK 2
+#define LEAD_BUFFERS_MAX ((256 << 20) / BLCKSZ)
 
 static char *region;
 static size_t region_bytes;
@@ -56,6 +58,20 @@ static bool is_half_used(char *start)
     return count >= sizeof(resident) / 2;
 }
 
+/*
+ * Buffers are first used in order. Moving one that is in use means unmapping it from every backend, while they
+ * wait. Moving it earlier stops nobody. The lead grows with the use, so that a small database pays little for it.
+ */
+static bool is_soon_used(const char *start)
+{
+    ptrdiff_t buffer = (start - BufferBlocks) / BLCKSZ;
+
+    if (buffer < 0 || buffer >= NBuffers)
+        return false;
+    buffer -= Min(buffer / 5, LEAD_BUFFERS_MAX);
+    return (pg_atomic_read_u32(&GetBufferDescriptor(buffer)->state) & BM_TAG_VALID) != 0;
+}
+
 /* Goes round the region a little at a time: whoever touches a page while it is being moved waits. */
 void hugepages_watch(void)
 {
@@ -68,7 +84,9 @@ void hugepages_watch(void)
     for (int looks = 0, collapses = 0; looks < LOOKS_PER_TICK && collapses < COLLAPSES_PER_TICK; looks++) {
         char *start = region + next * HUGE_BYTES;
 
-        if (!is_done[next] && is_half_used(start)) {
+        if (!is_done[next] && (is_soon_used(start) || is_half_used(start))) {
+            /* The kernel moves nothing that is wholly absent. */
+            (void) *(volatile char *) start;
             is_done[next] = madvise(start, HUGE_BYTES, MADV_COLLAPSE) == 0 || errno != EAGAIN;
             collapses++;
         }
