@@ -190,3 +190,32 @@ async fn a_crowd_at_a_slow_row_holds_up_nobody_who_wants_another() {
     };
     patiently("everyone", async { tokio::join!(crowding, passing) }).await;
 }
+
+/// Logins go to the two workers in turn, so every other session is at the same one.
+#[tokio::test]
+async fn sessions_leave_a_long_queue_with_their_state_and_their_encryption() {
+    let options =
+        ["--own-backends", "0", "--pool-size", "8", "--query-nodes", "0", "--tls-on-loopback"];
+    let cluster = Cluster::start_with(&options).await;
+    let mut sessions = Vec::new();
+    for number in 0..CROWD {
+        let mut session = log_in(&cluster, "gateway-1").await;
+        session.query(&format!("SET my.number = {number}; PREPARE own AS SELECT {number}")).await;
+        let ask = "SHOW my.number; EXECUTE own; SELECT count(*) FROM generate_series(1, 10000)";
+        let answer = session.query(ask).await;
+        sessions.push((session, ask, answer));
+    }
+    // A small machine's workers have no cores of their own, and keep their sessions.
+    let config = node::NodeConfig::load(&cluster.config_file("gateway-1")).unwrap();
+    let changes_min = if node::cores::Division::of(&config).is_some() { 3 } else { 0 };
+    let have_moved = async || {
+        let busy = sessions.iter_mut().step_by(2).map(async |(session, ask, answer)| {
+            for _ in 0..5 {
+                assert_eq!(session.query(ask).await, *answer);
+            }
+        });
+        join_all(busy).await;
+        gauge(&cluster, "worker_changes_total").await >= changes_min
+    };
+    wait_until("sessions to change workers", have_moved).await;
+}
