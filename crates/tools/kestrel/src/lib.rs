@@ -180,6 +180,7 @@ pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<R
     let ((roles, seconds), ()) =
         tokio::join!(working, run.samples.check_as_they_come(row_store.as_ref(), &run.tally));
 
+    drop(threads);
     progress("Checking every acknowledged booking, and both views.");
     let samples = run.samples.check_the_rest(row_store.as_ref(), &run.tally);
     tokio::join!(samples, checks::at_the_end(&run, &loaded)).1?;

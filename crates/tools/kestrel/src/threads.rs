@@ -16,9 +16,11 @@ const CORES_PER_THREAD_IN_CLOSED_LOOP: usize = 4;
 /// A lighter load finds an idle core by itself.
 const BOUND_RATE_MIN: u32 = 5000;
 
-/// They end when this is dropped.
+/// They end when this is dropped. Until then the thread that started them, and with it the row stores
+/// that it starts for its checks, keeps to the next cores, which a cluster gives to its own background work.
 pub struct Threads {
     pub handles: Vec<Handle>,
+    allowed: Vec<usize>,
     _stop: DropGuard,
 }
 
@@ -26,21 +28,28 @@ impl Threads {
     pub fn start(rate: u32) -> io::Result<Threads> {
         let cores_each = if rate == 0 { CORES_PER_THREAD_IN_CLOSED_LOOP } else { CORES_PER_THREAD };
         let count = std::thread::available_parallelism()?.get().div_ceil(cores_each);
-        let stop = CancellationToken::new();
+        let (allowed, stop) = (cores::allowed(), CancellationToken::new());
+        let is_bound = rate >= BOUND_RATE_MIN && allowed.len() >= CORES_PER_THREAD;
+        let own = if is_bound { &allowed[..count] } else { &allowed };
         let start = |_| {
             let runtime = Builder::new_current_thread().enable_all().build()?;
-            let (handle, stop) = (runtime.handle().clone(), stop.clone());
+            let (handle, stop, own) = (runtime.handle().clone(), stop.clone(), own.to_vec());
             std::thread::Builder::new().name("writers".into()).spawn(move || {
-                if rate >= BOUND_RATE_MIN {
-                    cores::bind_this_thread(&Vec::from_iter(
-                        cores::allowed().into_iter().take(count),
-                    ));
-                }
+                cores::bind_this_thread(&own);
                 runtime.block_on(stop.run_until_cancelled(pending::<()>()))
             })?;
             Ok(handle)
         };
         let handles = (0..count).map(start).collect::<io::Result<_>>()?;
-        Ok(Threads { handles, _stop: stop.drop_guard() })
+        if is_bound {
+            cores::bind_this_thread(&allowed[count..3 * count]);
+        }
+        Ok(Threads { handles, allowed, _stop: stop.drop_guard() })
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        cores::bind_this_thread(&self.allowed);
     }
 }
