@@ -1,7 +1,7 @@
 //! One running backend for each core.
 //!
 //! Backends that share a core take it from each other in the middle of locks that all need, and push each
-//! other out of its caches. So while a worker has many short requests, a visit begins only when the
+//! other out of its caches. So while a worker has a core to itself and many short requests, a visit begins only when the
 //! last has answered, or has said that it sleeps. See journal 112.
 
 use std::sync::atomic::AtomicBool;

@@ -177,7 +177,8 @@ impl Workers {
             sleep(REVIEW_EVERY).await;
             let requests = REQUESTS.take();
             self.requests.fetch_add(requests, Relaxed);
-            pool.runner.set_brisk(requests >= BRISK_REQUESTS_MIN);
+            // On a core that others use too, all the queue would wait while the one backend does.
+            pool.runner.set_brisk(requests >= BRISK_REQUESTS_MIN && self.is_divided.load(Relaxed));
             let is_busy = requests >= BUSY_REQUESTS_MIN;
             if std::mem::replace(&mut was_busy, is_busy) != is_busy {
                 cores::bind_this_thread(if is_busy { &own } else { &anywhere });

@@ -1,0 +1,63 @@
+# The cores are divided, but only while transactions keep them busy
+
+## The problem
+
+At 30,000 writes a second a third of the machine was idle, and the gateway's workers waited 350 µs a write to run for 100. A transaction's thread
+that wakes on a core where a scan runs waits for the scheduler's next tick, and a stepwise booking gives that some twenty chances.
+[Journal 83](83-a-core-for-each-worker.md) tried weights, `SCHED_IDLE` and short slices. A prototype that bound every thread by a script kept the limit at 40,000.
+A product has no such script, and must not take three quarters of the cores from analysts on a machine that has no transactions.
+
+## Options
+
+| | Against |
+|---|---|
+| Fixed shares from the start | A scan would have 8 cores of 32 on an idle machine. Every cluster of a test run would choose the same ones |
+| Cgroups, or real-time priorities | They need privileges |
+| The gateway binds the other nodes' threads | They may be another user's, and nobody frees them if it dies |
+| Each node asks the gateway's status | An HTTP request four times a second from every node, and nothing keeps two clusters apart |
+| **The gateway holds a name among the machine's abstract sockets** | Any local user can hold such a name, which costs speed only. Containers with separate networks and the same cores do not see each other |
+
+The name ends with the process, only one cluster can have it, and looking for it is one `connect`. Each node works out the same shares from its
+configuration and its allowed cores, and binds its own threads. Of 32 cores, with everything on the machine: 4 are left to the applications (only if the gateway listens on loopback alone),
+11 go to pageservers, query nodes and the store (only if one is there), 14 to transactions and 3 to the commit path.
+The claim is made at 1,000 requests a second for each transaction core, about 8,000 of Kestrel's writes, and ends after 3 s at under half of that.
+Under a quota, or with fewer than 16 cores, there is none.
+
+The workers on the background's cores still exist. They count as having 32 more in their queues, so [sessions move](112-one-running-backend-and-sessions-that-move.md) there only at saturation.
+
+## What it gains
+
+Windows of 6 to 8 s that took turns within one run, by switches that were not kept. The first 2 s of each are left out. 20 to 25 million bookings, the machine otherwise idle, only
+the safekeepers on the disk and the rest in memory, a build without LTO. The p99 is the median second's, in ms. The shares were then 8 for the background and 17 for transactions.
+
+| | p99 at 40,000, with analysts | Closed loop, thousands a second |
+|---|--:|--:|
+| All of it | 18.9 · 9.5 · 10.4 · 14.6 · 12.2, and 219 under a steal of 5 cores | 82.9 · 81.1 · 77.9 |
+| Not divided, and the rest as it is | 312 | 65.7 |
+| Not divided, and several backends at a time | | 65.2 · 70.4 |
+| Divided, and never on the background's cores | | 66.6 |
+| `7f11d97`, in a cluster of its own | It made 35,700 | 51.7 |
+
+At 40,000 the divided machine was also less busy: 18 to 21 cores against 25.
+
+## What it costs
+
+Beside more than about 8,000 writes a second, analysts share 11 cores of 32 with the pageservers, however idle the transactions' cores are. Shares that follow the measured load would mend that.
+The prototype's 8 were too few. With about 28 million bookings, just after a closed loop, they were full, the queries' p95 rose to 25 s, and the writers' p99 was over 25 ms in half
+of the seconds. The transactions used 9 to 11 of their 17. With 11 and 14, and about 30 million, six windows had a p99 of 13 · 14 · 12 · 178 · 109 · 18 ms. In the two bad ones the background's cores were full again,
+and the queries' p95 was 1.7 and 5.4 s. **Why a full background reaches the writers was not found.** The primary fetched about 100 pages a second from the pageservers then, for up to 9 ms each, which is the first suspect.
+Only 32 cores were measured. The shares for other sizes are in proportion, and are guesses.
+
+## Failed, and wrong guesses
+
+- **A paced feed** (the log read every 4 ms, steps every 40 ms) showed no gain in three windows: a p99 of 16, 12 and 109 ms, and at most one background core less. It was left out.
+- That the slow seconds which were left were the product's. Those that came every ten seconds were `bench`'s own row store, started for its checks on whichever core it liked. It now keeps to the background's.
+- That steal is only other tenants'. The 5 cores above came just after 20 GB had been freed. *Guess:* the host takes free memory back, and makes the guest wait when it touches it again.
+
+## For whoever goes on
+
+Ten minutes at 40,000 have not been run. With `--pageserver-disk 8GiB`, set to save room, and the store at 2 to 5 s, layers that waited for the bucket filled a pageserver's disk, its ingest
+stopped, and queries on the bookings failed with "it is still taking in a large change". That cluster had just taken 90 s of closed loop at twice the rate. Whether the publisher keeps up with 40,000 for good, now that it shares the background's cores, is the next question.
+
+Threads of the commit path are found by their names, in `COMMIT_THREADS`. The primary's other processes, such as autovacuum, still run anywhere.
+The commit path has the last cores because this machine's disk interrupts go to the last; nothing looks that up.
