@@ -29,6 +29,9 @@ Both stay in the latency.
 
 One backend made the 20 million bookings, on one core. Now eight do, in slices of 10,000, and each row gets the id that it would have had.
 The table's physical order differs from that of its ids within about 80,000 rows. The final comparisons with the row store, of which
-three scan the whole table from a cold cache, now run side by side.
+three scan the whole table from a cold cache, now run side by side. Loading took 60 s, and the checks after a run of 201 s took about 25 s. The old load took 340 s, but on a machine that was far busier, so that is no fair comparison.
+
+The row stores that `bench` starts for its checks, every ten seconds, keep off the writers' cores. The lateness still reaches 10 to 30 ms in about one second in six at 40,000, often just after
+such a start. *Guess:* the fork stops the process's other threads. The checks should move to a process of their own.
 
 To measure an older build, run its cluster and the new `tidemark bench`, with `--dir` or with `--oltp` and `--olap`. The latter also drives the peer.

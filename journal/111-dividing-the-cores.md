@@ -51,10 +51,17 @@ Only 32 cores were measured. The shares for other sizes are in proportion, and a
 ## Failed, and wrong guesses
 
 - **A paced feed** (the log read every 4 ms, steps every 40 ms) showed no gain in three windows: a p99 of 16, 12 and 109 ms, and at most one background core less. It was left out.
-- That the slow seconds which were left were the product's. Those that came every ten seconds were `bench`'s own row store, started for its checks on whichever core it liked. It now keeps to the background's.
+- That the slow seconds which were left were the product's. Those that came every ten seconds were `bench`'s own row store, started for its checks on whichever core it liked. It now keeps to the background's, which has not removed them all.
 - That steal is only other tenants'. The 5 cores above came just after 20 GB had been freed. *Guess:* the host takes free memory back, and makes the guest wait when it touches it again.
 
 ## For whoever goes on
+
+The one whole run, of 201 s, [missed the writers' p99](../docs/benchmarks.md#kestrels-job) and kept every other limit. Look at these first:
+
+1. Stalls of 100 to 300 ms, every 10 to 30 s. The load was late in half of the bad seconds, so part may be [its own](110-a-load-that-keeps-its-schedule.md), or the kernel's: memory was nearly all page cache, and it reclaimed and compacted directly.
+2. A stall feeds itself. In one, sampled every 100 ms, the gateway opened 70 backends and its queue grew to 1,300, after the held replies had gone. In another, 250 visits in 100 ms were sent to the crowd's nine turns.
+3. The first second of a load, before the cores are divided and the backends are on them, has a p99 of 70 ms or more.
+4. Three alternating runs against `7f11d97` with everything on a disk are owed, and so are the peer and `make bench-overload`. No test starts a cluster and loads it until it divides: the binding and its end were checked by hand, in `/proc`.
 
 Ten minutes at 40,000 have not been run. With `--pageserver-disk 8GiB`, set to save room, and the store at 2 to 5 s, layers that waited for the bucket filled a pageserver's disk, its ingest
 stopped, and queries on the bookings failed with "it is still taking in a large change". That cluster had just taken 90 s of closed loop at twice the rate. Whether the publisher keeps up with 40,000 for good, now that it shares the background's cores, is the next question.
