@@ -45,13 +45,14 @@ forgotten, and would take a new leader of that number for the old one, so the ot
 
 ## What was deleted
 
-Elections no longer ask query nodes and gateways, wait 4 s for silent nodes, or track which look at the bucket began when. The gate's stream lost the commit positions that made
-the gateway a witness, which halves it. What is left is the last check for a majority that went back: pageservers give a typed `Testimony`, and the candidate itself
+Elections no longer read `/status`, wait 4 s for silent nodes, or track which look at the bucket began when. What is left is the last check for the cases outside the
+promise: pageservers, query nodes and gateways give a typed `Testimony`, and the candidate itself
 says when the bucket must be read. That answer holds until any incarnation changes, so it needs no clock, and is in the simulation. The refusal of writes beside a forked bucket uses the same type.
 
 **Cost.**
 - With three safekeepers, a reboot of one while another is down stops writes until that one is back, or an operator acts.
-- If a majority, the pageservers and the bucket all go back, a query node or gateway that kept running no longer stops the election.
+- A query node or gateway that is slow to answer is no longer waited for. That matters only outside the promise.
+- A machine that goes back with its memory passes for sure. If its process then restarts, the election no longer waits for the bucket, nor the member for its peers, as they did after any restart.
 
 ## What failed
 
@@ -67,9 +68,10 @@ says when the bucket must be read. That answer holds until any incarnation chang
 | A copy from before `resize` from 1 to 3 elected a primary alone, and lost a commit. A gateway used to stop that | "Every voter" was judged by the roster on the old disk. Of three or more, another voter knows of each change; of one or two, none need. The storms begin with three or five | If the imprint shows it, the member is lost (`disk_from_before_the_cluster_grew`). After a reboot, such an election reads the bucket's list of safekeepers too (`a_disk_from_when_there_was_one_safekeeper_elects_nobody`) |
 | After `up --port` there and back, a stale imprint vouched for an old disk | An imprint vouches for any disk that is *ahead* of it, so any run that cannot update it leaves a trap: another user's, another machine's, an earlier version's | A start that finds no imprint draws a token, for the imprint and for the file `lock`. Earlier versions empty that file at each start, which a field in `control` would have needed a new format for (`an_imprint_does_not_vouch_for_a_disk_that_has_run_without_it`) |
 | Two reboots while the store was away stopped commits, with every node up | I had deleted the fallback to the pageservers' earlier looks as needless. Its test still passed, because killed processes no longer reach that path | It is back, in six lines (`so_do_safekeepers_that_have_rebooted`) |
+| One machine went back *with its memory*, and lost a commit beside a gateway that knew of it | I had deleted gateways and query nodes as witnesses, thinking that they mattered only when a majority goes back. But such a machine has an imprint that fits | They testify again, typed, and without being waited for (`a_gateway_is_a_witness_when_one_machine_has_gone_back_with_its_memory`) |
 
 ## What is left
 
-- A machine that goes back with its memory is found only by marks, as before.
+- A machine that goes back with its memory is found only by witnesses, as before.
 - `down`, `restore` and `up` still take positions from status pages, and so do the leases on rights (`primary/leases.rs`) and trimming (`pageserver/remote/trim.rs`).
 - The fault harness and the promise check have no fault that reboots a machine. Removing `safekeeper::imprint_path` of a stopped safekeeper is one.

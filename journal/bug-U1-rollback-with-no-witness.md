@@ -1,7 +1,7 @@
 # U1: a rollback of a safekeeper with no witness
 
 Mended by [the rule for a disk that may have gone back](87-a-disk-that-may-have-gone-back.md), and `tests/bugs/admitted/rollback_with_no_witness.sh` passes.
-What follows is the earlier attempt, with witnesses, most of which are gone. Its proof that nothing can detect the case was wrong in one step: the machine's memory
+What follows is the earlier attempt, with witnesses, which are now only a last check. Its proof that nothing can detect the case was wrong in one step: the machine's memory
 tells a crash of the process from a rollback, so only a reboot must wait for every safekeeper.
 
 **What was done.** An election now also hears the bucket (L2), the query nodes and the gateways, and waits for a pageserver (C3).

@@ -72,6 +72,9 @@ pub struct Status {
     /// From a pageserver, once it has looked: the furthest position of anything in the bucket.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bucket: Option<Lsn>,
+    /// From a gateway: the furthest that any primary has told it that the log is committed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub acknowledged: Option<Lsn>,
     /// From a pageserver: the bucket is of another history than the log, and must not be added to.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_forked: bool,
@@ -110,7 +113,7 @@ impl Status {
 
     /// How far the node can witness that the log was committed, should the safekeepers forget.
     pub fn seen(&self) -> Option<Lsn> {
-        self.consumed.max(self.bucket)
+        self.consumed.max(self.bucket).max(self.acknowledged)
     }
 
     pub fn is_serving(&self) -> bool {

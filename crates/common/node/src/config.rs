@@ -396,7 +396,7 @@ impl StoreConfig {
 impl Role {
     /// Whether it learns what is committed, and so can tell that safekeepers have forgotten some.
     pub fn is_witness(self) -> bool {
-        matches!(self, Role::Pageserver | Role::Query)
+        matches!(self, Role::Pageserver | Role::Query | Role::Gateway)
     }
 }
 

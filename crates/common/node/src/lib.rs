@@ -15,6 +15,7 @@ pub mod postgres;
 pub mod processes;
 pub mod roles_lease;
 pub mod sql;
+pub mod testimony;
 pub mod vitals;
 pub mod worker;
 

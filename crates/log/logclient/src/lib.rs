@@ -12,7 +12,6 @@ mod proposer;
 pub mod protocol;
 mod reader;
 pub mod signpost;
-pub mod testimony;
 mod witnesses;
 
 pub use change::Change;

@@ -1,12 +1,13 @@
-//! The last check of an election, for when most safekeepers' disks have gone back together: no less
-//! is adopted than the pageservers and the bucket have. The bucket is read only if no majority is
-//! beyond doubt, so a failover makes no request to the store.
+//! The last check of an election, for when most safekeepers' disks have gone back together, or a machine
+//! has with its memory: no less is adopted than the pageservers, query nodes and gateways that answer have
+//! seen. The bucket is read only if no majority is beyond doubt, so a failover makes no request to the store.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use base::{Lsn, Term};
 use futures::future::{join_all, select_ok};
+use node::testimony::Testimony;
 use node::{ClusterConfig, Member};
 use parking_lot::Mutex;
 use quorum::{Candidate, MemberId, Obstacle, Roster};
@@ -14,11 +15,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::proposer::Role;
 use crate::protocol::now;
-use crate::testimony::Testimony;
 use crate::{Directory, signpost};
 
-/// How often each pageserver is asked, and how often while the election waits for one.
+/// How often each witness is asked, and how long one that is silent holds up a new candidate.
 const INTERVAL: Duration = Duration::from_millis(400);
+
+/// How often they are asked while the election waits for them.
 const EAGER_INTERVAL: Duration = Duration::from_millis(20);
 
 /// One that is slow is still heard, and one that has gone does not count for ever.
@@ -33,7 +35,7 @@ const ROSTER_WAIT_MAX: Duration = Duration::from_secs(6);
 const QUIET_FOR: Duration = Duration::from_secs(2);
 
 pub enum Witnesses {
-    /// The pageservers are asked, and no ballot is opened while shard 0 is silent, without which nothing
+    /// No ballot is opened while shard 0 is silent, without which nothing
     /// could boot. The function is told why the election waits, and when it no longer does.
     Awaited(Box<dyn Fn(Option<String>) + Send + Sync>),
     /// The caller has read the bucket, and knows the log to have come this far.
@@ -85,12 +87,18 @@ impl<'a> Hearing<'a> {
 
     /// Never completes.
     pub async fn go_on(&self) {
-        let keep_asking = |pageserver| async move {
+        let witnesses = || self.cluster.members.iter().filter(|it| it.role.is_witness());
+        let ask = async |witness| {
+            self.hear(Testimony::of(self.cluster, witness, ANSWER_WAIT_MAX).await).ok();
+        };
+        timeout(INTERVAL, join_all(witnesses().map(ask))).await.ok();
+
+        let keep_asking = |witness| async move {
             let mut next = Instant::now();
             loop {
                 if self.obstacle() == Some(Obstacle::HeldBack) || Instant::now() >= next {
                     next = Instant::now() + INTERVAL;
-                    self.hear(Testimony::of(self.cluster, pageserver, ANSWER_WAIT_MAX).await).ok();
+                    ask(witness).await;
                 }
                 sleep(EAGER_INTERVAL).await;
             }
@@ -118,7 +126,7 @@ impl<'a> Hearing<'a> {
                 self.announce(problem.filter(|_| unhindered_at.elapsed() > QUIET_FOR));
             }
         };
-        tokio::join!(join_all(self.pageservers().map(keep_asking)), keep_checking, keep_announcing);
+        tokio::join!(join_all(witnesses().map(keep_asking)), keep_checking, keep_announcing);
     }
 
     pub fn announce(&self, problem: Option<String>) {
@@ -201,7 +209,7 @@ impl<'a> Hearing<'a> {
     fn hear(&self, answer: anyhow::Result<Testimony>) -> anyhow::Result<Testimony> {
         let testimony = answer?;
         self.with_candidate(|candidate| candidate.witness_consumed(testimony.term, testimony.seen));
-        anyhow::ensure!(testimony.has_read_disk, "it has yet to read its disk");
+        anyhow::ensure!(testimony.has_read_disk, "it speaks for no shard yet");
         self.shards.lock().insert(testimony.shard, Instant::now());
         Ok(testimony)
     }

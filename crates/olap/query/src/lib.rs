@@ -80,10 +80,13 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let hold = move |cut| holding.holder.grace(cut, grace);
     let catalog = lake::rest::router(lake, cluster, catalog_token(cluster), hold);
     let routes = axum::Router::new().nest(CATALOG_PATH, catalog);
+    let witness = positions.clone();
+    let seen = move || witness.available().map(|it| it.position).unwrap_or_default();
     node::admin::serve_with_outsiders(
         &config,
         move || watched.status(),
-        axum::Router::new().route("/tables", axum::routing::get(list_tables)),
+        node::testimony::routes(cluster.epoch, seen)
+            .route("/tables", axum::routing::get(list_tables)),
         routes,
     )
     .await?;

@@ -12,13 +12,13 @@ use anyhow::Result;
 use base::{Lsn, Term};
 use node::{ClusterConfig, Member};
 use parking_lot::Mutex;
-use shim::pooling::{GATE_PATH, GATE_REPEAT_MS, GATE_SHUT};
+use shim::pooling::{GATE_COMMIT, GATE_PATH, GATE_REPEAT_MS, GATE_SHUT, GATE_VERSION_2};
 use tokio::io::{AsyncReadExt, BufReader};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::backend::first_of_tries;
 use crate::metrics::{self, Counted};
-use crate::workers;
+use crate::{leader, workers};
 
 const SILENCE_MAX: Duration = Duration::from_millis(10 * GATE_REPEAT_MS);
 /// After this, the replies that are held are given up.
@@ -76,7 +76,7 @@ impl Gate {
 
     /// Listens to the primary until the gate is shut. While it cannot, replies are held.
     pub async fn follow(self: Arc<Self>, cluster: ClusterConfig, primary: Member, term: Term) {
-        let path = format!("{GATE_PATH}/{}/{}", cluster.epoch.0, term.0);
+        let path = format!("{GATE_PATH}/{}/{}?{GATE_VERSION_2}", cluster.epoch.0, term.0);
         let mut heard_at = Instant::now();
         while !self.is_shut() {
             let Err(error) = self.listen(&cluster, &primary, &path, &mut heard_at).await;
@@ -100,6 +100,7 @@ impl Gate {
         while !self.is_shut() {
             match timeout(SILENCE_MAX, positions.read_u64()).await?? {
                 GATE_SHUT => self.shut(),
+                commit @ GATE_COMMIT.. => leader::note_commit(Lsn(commit - GATE_COMMIT)),
                 position => self.open(Lsn(position)),
             }
             *heard_at = Instant::now();

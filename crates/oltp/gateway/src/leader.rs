@@ -1,9 +1,11 @@
 //! Keeps track of which primary leads, by asking each of them over and over.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use base::{Epoch, Term};
+use base::{Epoch, Lsn, Term};
 use futures::StreamExt;
 use node::{ClusterConfig, Member, Role, State};
 use parking_lot::Mutex;
@@ -59,6 +61,18 @@ struct Claim {
 }
 
 pub type LeaderWatch = watch::Receiver<Option<Leader>>;
+
+/// Of any term. The gate's own position is of no use as a witness: it counts rounds as well as log.
+static COMMIT: AtomicU64 = AtomicU64::new(0);
+
+pub fn furthest_commit() -> Lsn {
+    Lsn(COMMIT.load(SeqCst))
+}
+
+/// Comes before the gate lets go of any reply for that commit.
+pub fn note_commit(commit: Lsn) {
+    COMMIT.fetch_max(commit.0, SeqCst);
+}
 
 /// Starts following in the background.
 pub fn follow(cluster: ClusterConfig, gate_thread: Handle) -> LeaderWatch {
@@ -157,6 +171,7 @@ async fn next_claim(cluster: &ClusterConfig, primary: &Member) -> Claim {
         if let Ok(status) = node::admin::status_of(cluster, primary, ANSWER_WITHIN).await
             && let (State::Leading, Some(term)) = (status.state, status.term)
         {
+            note_commit(status.commit.unwrap_or_default());
             return Claim { name: primary.name.clone(), term };
         }
     }

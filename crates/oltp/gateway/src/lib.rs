@@ -98,9 +98,11 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
     let status = move || {
         let term = known.borrow().as_ref().map(|leader| leader.term);
         let problem = term.is_none().then(|| "no primary leads".to_owned());
-        Status { state: State::Up, term, problem, ..Status::default() }
+        let acknowledged = Some(leader::furthest_commit());
+        Status { state: State::Up, term, problem, acknowledged, ..Status::default() }
     };
-    node::admin::serve_with_outsiders(&config, status, axum::Router::new(), pages).await?;
+    let routes = node::testimony::routes(config.cluster.epoch, leader::furthest_commit);
+    node::admin::serve_with_outsiders(&config, status, routes, pages).await?;
 
     // A session takes two descriptors.
     let (files_max, _) = getrlimit(Resource::RLIMIT_NOFILE)?;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use logclient::testimony::Testimony;
+use node::testimony::Testimony;
 use node::{ClusterConfig, Role};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};

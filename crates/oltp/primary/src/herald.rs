@@ -11,7 +11,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use base::{Epoch, Lsn, Term};
 use parking_lot::Mutex;
-use shim::pooling::{GATE_PATH, GATE_REPEAT_MS, GATE_SHUT};
+use shim::pooling::{GATE_COMMIT, GATE_PATH, GATE_REPEAT_MS, GATE_SHUT, GATE_VERSION_2};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -21,12 +21,19 @@ use tokio::time::{MissedTickBehavior, interval};
 #[derive(Clone, Default)]
 pub struct Herald(Arc<Mutex<Option<(Term, Positions)>>>);
 
-type Positions = watch::Receiver<Lsn>;
+type Positions = watch::Receiver<News>;
+
+#[derive(Clone, Copy)]
+pub struct News {
+    pub open_to: Lsn,
+    /// It includes every commit whose reply `open_to` lets go.
+    pub commit: Lsn,
+}
 
 impl Herald {
     /// The term is over when the sender is dropped.
-    pub fn begin(&self, term: Term, commit: Lsn) -> watch::Sender<Lsn> {
-        let (sender, positions) = watch::channel(commit);
+    pub fn begin(&self, term: Term, commit: Lsn) -> watch::Sender<News> {
+        let (sender, positions) = watch::channel(News { open_to: commit, commit });
         *self.0.lock() = Some((term, positions));
         sender
     }
@@ -39,8 +46,10 @@ impl Herald {
             else {
                 return StatusCode::GONE.into_response();
             };
+            let with_commits = request.uri().query() == Some(GATE_VERSION_2);
             let (answer, stream) = node::admin::accept_stream(request);
-            commit_thread.spawn(async move { announce(positions, stream.await?).await });
+            commit_thread
+                .spawn(async move { announce(positions, with_commits, stream.await?).await });
             answer
         };
         Router::new().route(&format!("{GATE_PATH}/{}/{{term}}", epoch.0), get(answer))
@@ -48,19 +57,24 @@ impl Herald {
 }
 
 /// A gateway that does not read misses some positions, and holds up nobody.
-async fn announce(mut positions: Positions, mut gateway: impl AsyncWrite + Unpin) -> Result<()> {
+async fn announce(
+    mut positions: Positions,
+    with_commits: bool,
+    mut gateway: impl AsyncWrite + Unpin,
+) -> Result<()> {
     let mut repeats = interval(Duration::from_millis(GATE_REPEAT_MS));
     repeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut say = async |number: u64| {
-        gateway.write_u64(number).await?;
+    let mut say = async |numbers: &[[u8; 8]]| {
+        gateway.write_all(numbers.as_flattened()).await?;
         gateway.flush().await
     };
     loop {
-        let open_to = *positions.borrow_and_update();
-        say(open_to.0).await?;
+        let News { open_to, commit } = *positions.borrow_and_update();
+        let numbers = [commit.0 | GATE_COMMIT, open_to.0].map(u64::to_be_bytes);
+        say(if with_commits { &numbers } else { &numbers[1..] }).await?;
         tokio::select! {
             changed = positions.changed() => if changed.is_err() {
-                return Ok(say(GATE_SHUT).await?);
+                return Ok(say(&[GATE_SHUT.to_be_bytes()]).await?);
             },
             _ = repeats.tick() => {}
         }

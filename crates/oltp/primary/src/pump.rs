@@ -14,6 +14,7 @@ use shim::Channel;
 use tokio::sync::watch;
 use tokio::time::sleep_until;
 
+use crate::herald::News;
 use crate::metrics;
 use crate::throttle::Throttle;
 
@@ -31,7 +32,7 @@ pub async fn run(
     channel: Arc<Channel>,
     leader: Arc<Leader>,
     mut throttle: Throttle,
-    herald: watch::Sender<Lsn>,
+    herald: watch::Sender<News>,
 ) -> Result<Infallible> {
     let doorbell = channel.doorbell()?;
     let mut progress = leader.progress();
@@ -47,7 +48,10 @@ pub async fn run(
         let safe_log = log.open_to(now.commit, now.answered_round);
         let open_to = safe_log + rounds.count_over(safe_log, now.answered_round);
         channel.open_gate(open_to, now.lease_until);
-        herald.send_if_modified(|told| std::mem::replace(told, open_to.max(*told)) < open_to);
+        herald.send_if_modified(|told| {
+            let news = News { open_to: open_to.max(told.open_to), commit: now.commit };
+            std::mem::replace(told, news).open_to < open_to
+        });
         let uncommitted_bytes = log.sent().bytes_since(now.commit);
         metrics::UNCOMMITTED_BYTES.set(uncommitted_bytes as i64);
 

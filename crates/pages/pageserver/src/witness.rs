@@ -7,9 +7,9 @@ use axum::routing::get;
 use axum::{Json, Router};
 use base::{Epoch, Lsn};
 use futures::future::join_all;
-use logclient::testimony::{self, Testimony};
 use node::ClusterConfig;
 use node::bucket::retry;
+use node::testimony::{self, Testimony};
 use object_store::{Error, ObjectStore};
 
 use crate::archive::{self, Run};

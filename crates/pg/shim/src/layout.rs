@@ -89,6 +89,10 @@ pub mod pooling {
     pub const GATE_REPEAT_MS: u64 = 100;
     /// In place of a position: it will open no further.
     pub const GATE_SHUT: u64 = 0;
+    /// With this as its query, the stream has a second kind of number before each position: how far the
+    /// log is committed, with [`GATE_COMMIT`] set. An earlier version ignores the query.
+    pub const GATE_VERSION_2: &str = "version=2";
+    pub const GATE_COMMIT: u64 = 1 << 63;
 
     /// From the gateway: the sections of a session that moves in. From the shim, before a
     /// ReadyForQuery: the count of messages that it has taken in 64 bits, the version, the flags, and

@@ -1,7 +1,7 @@
 //! Nodes that come back on old copies of their disks, beside a bucket that has gone on.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use node::{NodeConfig, State};
@@ -19,11 +19,14 @@ async fn start_nodes(cluster: &Cluster, names: &[&str]) {
 
 const SAFEKEEPERS: [&str; 3] = ["safekeeper-1", "safekeeper-2", "safekeeper-3"];
 
+fn imprint_of(cluster: &Cluster, safekeeper: &str) -> PathBuf {
+    safekeeper::imprint_path(&NodeConfig::load(&cluster.config_file(safekeeper)).unwrap()).unwrap()
+}
+
 /// Takes what their machines remember of these safekeepers, which are stopped.
 fn reboot(cluster: &Cluster, safekeepers: &[&str]) {
     for name in safekeepers {
-        let config = NodeConfig::load(&cluster.config_file(name)).unwrap();
-        fs::remove_file(safekeeper::imprint_path(&config).unwrap()).unwrap();
+        fs::remove_file(imprint_of(cluster, name)).unwrap();
     }
 }
 
@@ -349,6 +352,86 @@ async fn a_bucket_of_another_history_is_never_adopted() {
     assert!(olap.simple_query(HISTORIES).await.is_err());
     cluster.down().await;
     assert!(written() == before, "the other history's bucket has been added to");
+}
+
+#[tokio::test]
+async fn a_query_node_is_a_witness_when_all_else_has_gone_back() {
+    is_the_only_witness("query-1").await;
+}
+
+#[tokio::test]
+async fn a_gateway_is_a_witness_when_all_else_has_gone_back() {
+    is_the_only_witness("gateway-1").await;
+}
+
+async fn is_the_only_witness(witness: &str) {
+    let cluster = Cluster::start().await;
+    let others = cluster.config().members.into_iter().filter(|it| it.name != witness);
+    let others = Vec::from_iter(others.map(|it| it.name));
+    let homes = others.iter().map(|name| cluster.node_dir(name)).chain([bucket(&cluster)]);
+    let homes = Vec::from_iter(homes.map(|home| (home.with_extension("old"), home)));
+    cluster.down().await;
+    for (copy, home) in &homes {
+        copy_dir(home, copy).await;
+    }
+    cluster.up(&[]).await;
+    cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n").await;
+    assert_eq!(cluster.olap(ROWS).await, "1000");
+    let read = cluster.status_of("query-1").await.consumed;
+    wait_until("it has heard", async || cluster.status_of(witness).await.seen() >= read).await;
+    for name in &others {
+        cluster.stop_node(name).await;
+    }
+    for (copy, home) in &homes {
+        copy_dir(copy, home).await;
+    }
+
+    start_nodes(&cluster, &SAFEKEEPERS).await;
+    start_nodes(&cluster, &["store-1", "pageserver-1", "primary-1"]).await;
+    wait_for_refusal(&cluster, "a disk has been rolled back").await;
+}
+
+#[tokio::test]
+async fn a_gateway_knows_of_a_commit_before_its_client_does() {
+    let cluster = Cluster::start_with(&["--own-backends", "0", "--query-nodes", "0"]).await;
+    cluster.psql("CREATE TABLE t (n int)").await;
+    let (config, client) = (cluster.config(), testkit::connect(&cluster.url()).await);
+    let gateway = config.member("gateway-1").unwrap();
+    for _ in 0..50 {
+        let insert = "INSERT INTO t VALUES (1) RETURNING pg_current_wal_insert_lsn()::text";
+        let before_commit = client.query_one(insert, &[]).await.unwrap().get::<_, String>(0);
+        let status = node::admin::status_of(&config, gateway, Duration::from_secs(100)).await;
+        assert!(status.unwrap().seen() > Some(before_commit.parse().unwrap()));
+    }
+}
+
+/// A snapshot of a running machine has an imprint that fits its disk.
+#[tokio::test]
+async fn a_gateway_is_a_witness_when_one_machine_has_gone_back_with_its_memory() {
+    let cluster = Cluster::start_with(&["--primaries", "1", "--query-nodes", "0"]).await;
+    let (disk, old) = (cluster.node_dir("safekeeper-1"), cluster.dir().join("old"));
+    let client = testkit::connect(&cluster.url()).await;
+    client.batch_execute("CREATE TABLE t AS SELECT 1 AS n").await.unwrap();
+    client.batch_execute("BEGIN; INSERT INTO t VALUES (2)").await.unwrap();
+    for name in ["pageserver-1", "pageserver-2", "safekeeper-2"] {
+        cluster.stop_node(name).await;
+    }
+    let memory = fs::read(imprint_of(&cluster, "safekeeper-1")).unwrap();
+    copy_dir(&disk, &old).await;
+    client.batch_execute("COMMIT").await.unwrap();
+    let commit = cluster.status_of("safekeeper-3").await.flushed;
+    wait_until("it has heard", async || cluster.status_of("gateway-1").await.seen() >= commit)
+        .await;
+    for name in ["primary-1", "safekeeper-1", "safekeeper-3"] {
+        cluster.stop_node(name).await;
+    }
+    copy_dir(&old, &disk).await;
+    fs::write(imprint_of(&cluster, "safekeeper-1"), memory).unwrap();
+
+    start_nodes(&cluster, &["safekeeper-1", "safekeeper-2", "pageserver-1", "primary-1"]).await;
+    wait_for_refusal(&cluster, "a disk has been rolled back").await;
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(ROWS).await, "2");
 }
 
 /// safekeeper-1 and safekeeper-3 acknowledge a second row, which nobody else hears of, and all crash.

@@ -1,22 +1,25 @@
-//! What a pageserver tells a primary of the log and the bucket. Elections and the refusal of writes
+//! What a node tells a primary of the log, and a pageserver of the bucket too. Elections and the refusal of writes
 //! rest on it, so unlike the status it has no defaults: an answer that lacks a field is no answer.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use axum::http::Method;
+use axum::routing::get;
+use axum::{Json, Router};
 use base::{Epoch, Lsn, Term};
-use node::admin::Method;
-use node::{ClusterConfig, Member};
 use serde::{Deserialize, Serialize};
+
+use crate::{ClusterConfig, Member, admin};
 
 /// A GET is answered at once, and a POST when the bucket has been read anew.
 pub const PATH: &str = "/testimony/1";
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Testimony {
     pub epoch: Epoch,
     pub shard: u32,
-    /// False while it has yet to find out how far its own disk has come.
+    /// Only of a pageserver, once it has found out how far its own disk has come.
     pub has_read_disk: bool,
     /// At some time since its start.
     pub has_read_bucket: bool,
@@ -28,9 +31,16 @@ pub struct Testimony {
     pub has_found_fork: bool,
 }
 
+/// For a node that knows only how far it has `seen` the log committed.
+pub fn routes(epoch: Epoch, seen: impl Fn() -> Lsn + Clone + Send + Sync + 'static) -> Router {
+    let testify =
+        move || std::future::ready(Json(Testimony { epoch, seen: seen(), ..Testimony::default() }));
+    Router::new().route(PATH, get(testify))
+}
+
 impl Testimony {
-    pub async fn of(cluster: &ClusterConfig, pageserver: &Member, wait: Duration) -> Result<Self> {
-        Testimony::ask(cluster, pageserver, Method::GET, wait).await
+    pub async fn of(cluster: &ClusterConfig, witness: &Member, wait: Duration) -> Result<Self> {
+        Testimony::ask(cluster, witness, Method::GET, wait).await
     }
 
     /// From a reading of the bucket that begins after this call.
@@ -44,14 +54,14 @@ impl Testimony {
 
     async fn ask(
         cluster: &ClusterConfig,
-        pageserver: &Member,
+        witness: &Member,
         method: Method,
         wait: Duration,
     ) -> Result<Self> {
-        let request = node::admin::request(cluster, pageserver, method, PATH).timeout(wait);
+        let request = admin::request(cluster, witness, method, PATH).timeout(wait);
         let testimony: Testimony = request.send().await?.error_for_status()?.json().await?;
-        let is_meant = (testimony.epoch, testimony.shard) == (cluster.epoch, pageserver.shard);
-        ensure!(is_meant, "{} is of another epoch or shard", pageserver.name);
+        let is_meant = (testimony.epoch, testimony.shard) == (cluster.epoch, witness.shard);
+        ensure!(is_meant, "{} is of another epoch or shard", witness.name);
         Ok(testimony)
     }
 }
