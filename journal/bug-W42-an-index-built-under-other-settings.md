@@ -46,3 +46,6 @@ before any row is copied, and names the indexes.
 turns null, predicates that gain and lose rows, and honest indexes that must pass.
 
 **Cost.** One scan and one lookup for each distinct key, for each such index, while the source's snapshot is held. Not measured at size. A source whose index is already stale is refused until it is reindexed.
+
+**Checked independently.** The comparison ran with the source's stored `app.x` in force, and the build without, so a function on `current_setting('app.x', true)` passed. Such settings are now emptied for the
+comparison, since a session cannot unset one. One that is only in the source's configuration file cannot be listed, and still passes. docs/limits.md says so.

@@ -20,4 +20,4 @@ So the session's record of each function says whether it had a user's type, in a
 
 In twelve of the review's conversations, the pool gave exactly what stock gives after an invalidation, which another database's temporary tables can cause at any time. No client can rely on the
 other answer. So the promise is now "an answer that its own backend could give". `tests/bugs/gateway/pooled_answers_against_an_invalidated_stock.sh` holds thirteen conversations to that.
-It replaces `pooled_session_makes_plans_anew.sh`, which demanded stock's quiet answer in a part of them. The fourteenth differs only in an error's context, after its function's schema is renamed.
+It takes over the two cases of `pooled_session_makes_plans_anew.sh` that demanded stock's quiet answer. That script was first deleted whole, and an independent check had its other cases put back. The fourteenth differs only in an error's context, after its function's schema is renamed.

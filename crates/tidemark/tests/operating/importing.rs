@@ -822,7 +822,8 @@ async fn an_index_is_built_under_the_settings_that_its_database_has_stored() {
 async fn an_index_that_would_get_other_entries_is_named() {
     let (cluster, ports) = (Cluster::start().await, Ports::reserve());
     let (_server, source) = stock_source(&ports).await;
-    let script = "CREATE ROLE app; CREATE ROLE third; CREATE DATABASE shop OWNER app; \\connect shop
+    let script = "CREATE ROLE app; CREATE ROLE third; CREATE DATABASE shop OWNER app;
+        ALTER DATABASE shop SET app.salt = 'x'; \\connect shop
         CREATE EXTENSION citext; GRANT CREATE ON SCHEMA public TO third; SET TimeZone = 'Asia/Tokyo';
         CREATE SCHEMA roots; CREATE TABLE roots.sale AS SELECT timestamptz '2020-01-02 03:00' AS at;
         CREATE FUNCTION roots.day(timestamptz) RETURNS date IMMUTABLE LANGUAGE internal AS 'timestamptz_date';
@@ -838,6 +839,9 @@ async fn an_index_that_would_get_other_entries_is_named() {
             FROM generate_series(1, 300) n;
         CREATE TABLE other AS SELECT 1 AS n; CREATE INDEX by_third ON other (thirds(n));
         CREATE INDEX odd_zone ON sale (m, day(at) DESC);
+        CREATE FUNCTION salted(int) RETURNS text IMMUTABLE LANGUAGE sql AS
+            $$SELECT concat($1, current_setting('app.salt', true))$$;
+        CREATE INDEX odd_own ON sale (salted(n));
         CREATE INDEX odd_path ON sale (is_a(c));
         CREATE INDEX odd_null ON sale (nullif(day(at), '2020-01-01'));
         CREATE INDEX odd_more ON sale (n) WHERE day(at) = '2020-01-02';
@@ -849,7 +853,7 @@ async fn an_index_that_would_get_other_entries_is_named() {
     let shop = with_database(&source, "shop");
 
     let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
-    let odd = "public.odd_fewer, public.odd_more, public.odd_null, public.odd_path, public.odd_zone, roots.odd_root";
+    let odd = "public.odd_fewer, public.odd_more, public.odd_null, public.odd_own, public.odd_path, public.odd_zone, roots.odd_root";
     assert!(said.contains(&format!("in these indexes: {odd};")), "{said}");
 
     psql(&shop, &format!("DROP INDEX {odd}")).await;

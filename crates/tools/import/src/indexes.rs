@@ -52,6 +52,12 @@ const BY_INDEX: &str = "SET enable_seqscan = off; SET enable_bitmapscan = off;
     SELECT FROM pg_settings WHERE CASE WHEN name IN ('jit', 'max_parallel_workers_per_gather')
                                        THEN set_config(name, '0', false) = '' END";
 
+/// The copy is built without an application's own settings. A session cannot be rid of one, but it can empty it.
+const WITHOUT_OWN_SETTINGS: &str = "
+    SELECT FROM pg_db_role_setting, unnest(setconfig) stored, split_part(stored, '=', 1) own
+    WHERE CASE WHEN own LIKE '%.%' AND own NOT IN (SELECT name FROM pg_settings) AND current_setting(own, true) <> ''
+               THEN set_config(own, '', false) <> '' END";
+
 #[derive(Deserialize)]
 pub struct Index {
     oid: u32,
@@ -114,7 +120,7 @@ async fn settings_of_restore(target: &Server) -> Result<String> {
         "SELECT format('SET %I = %L;', name, reset_val) AS name FROM pg_settings WHERE name ~* '^({CONVENTIONS})$'"
     );
     let settings = target.query::<Name>(&query).await?.into_iter().map(|it| it.name);
-    Ok(format!("{} SET search_path = ''; {BY_INDEX}", String::from_iter(settings)))
+    Ok(format!("{} {WITHOUT_OWN_SETTINGS}; SET search_path = ''; {BY_INDEX}", String::from_iter(settings)))
 }
 
 impl Index {
