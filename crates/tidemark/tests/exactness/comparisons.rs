@@ -107,6 +107,7 @@ async fn names_are_not_taken_for_others() {
         CREATE TABLE "Stock" AS SELECT 1 AS n; CREATE TABLE stock AS SELECT 2 AS n;
         CREATE SCHEMA "Acme" CREATE TABLE t (n int); CREATE SCHEMA acme CREATE TABLE t (n int);
         CREATE TABLE pair AS SELECT 1 AS "N", 2 AS n, 3 AS other;
+        CREATE TABLE delay AS SELECT interval '1 day' AS "Wait", 2 AS wait;
         CREATE SCHEMA "Old Data" CREATE TABLE "Order Lines" (n int);
         CREATE TABLE "a+b" (plus int); CREATE TABLE "a b" (space int)"#;
     cluster.psql(setup).await;
@@ -115,6 +116,7 @@ async fn names_are_not_taken_for_others() {
         r#"SELECT a.n, b.n FROM "Stock" a, stock b -- differs only in case"#,
         "SELECT n FROM acme.t -- differs only in case",
         "SELECT n FROM pair -- n__2",
+        r#"SELECT "Wait" FROM delay -- wait__2"#,
         "SELECT other FROM pair",
         r#"SELECT plus, space FROM "a+b", "a b""#,
     ];

@@ -239,7 +239,13 @@ impl Schema {
     pub fn to_json(&self) -> Json {
         let mut names = Names::new(self.fields.iter().map(|field| &field.name));
         let mut uses = HashMap::<_, usize>::new();
-        self.fields.iter().for_each(|it| *uses.entry(it.name.to_lowercase()).or_default() += 1);
+        // A column that has given up its own name must not leave it to its twin.
+        let given_up = self.fields.iter().filter_map(|Field { name, .. }| {
+            let own = name.strip_suffix("__text").or(name.strip_suffix("__pending"))?;
+            self.fields.iter().all(|it| it.name != own).then_some(own)
+        });
+        let all = self.fields.iter().map(|it| it.name.as_str()).chain(given_up);
+        all.for_each(|name| *uses.entry(name.to_lowercase()).or_default() += 1);
         let to_json = |Field { id, name, kind, .. }: &Field| {
             let twin = (uses[&name.to_lowercase()] > 1).then(|| format!("__{}", id % OVERFLOW_IDS));
             let partial = if self.has_overflow(*id) { "__partial" } else { "" };
