@@ -120,7 +120,10 @@ async fn settings_of_restore(target: &Server) -> Result<String> {
         "SELECT format('SET %I = %L;', name, reset_val) AS name FROM pg_settings WHERE name ~* '^({CONVENTIONS})$'"
     );
     let settings = target.query::<Name>(&query).await?.into_iter().map(|it| it.name);
-    Ok(format!("{} {WITHOUT_OWN_SETTINGS}; SET search_path = ''; {BY_INDEX}", String::from_iter(settings)))
+    Ok(format!(
+        "{} {WITHOUT_OWN_SETTINGS}; SET search_path = ''; {BY_INDEX}",
+        String::from_iter(settings)
+    ))
 }
 
 impl Index {

@@ -220,7 +220,7 @@ mod tests {
 
     const SILENCE: Duration = Duration::from_secs(3);
     const STEPS: usize = 60;
-    const STEP: Duration = Duration::from_millis(100);
+    const STEP: Duration = Duration::from_millis(150);
 
     async fn ask<F>(upload: Vec<u8>, serve: impl Fn(TcpStream) -> F) -> Result<Bytes, HttpError>
     where
