@@ -24,7 +24,7 @@ use crate::shard::Shard;
 /// A layer is held in memory while it is fetched, and a table's pages while they are rebuilt.
 const FETCH_BYTES_MIN: u32 = 16 << 20;
 
-/// Warming up leaves some fetches to reads, and some disk to new layers.
+/// Warming up, and fetching ahead, leave some fetches to reads. The first leaves some disk to new layers.
 const WARM_PERCENT_OF_FETCHES: u32 = 66;
 const WARM_PERCENT_OF_DISK: u64 = 90;
 
@@ -36,6 +36,7 @@ const REDUCED_AT_ONCE: usize = 2;
 
 pub struct Fetches {
     room: Semaphore,
+    ahead: Semaphore,
     checks: Semaphore,
     /// Rebuilding leaves most cores to other work.
     cores: Semaphore,
@@ -49,7 +50,9 @@ impl Fetches {
         let (room, (read_ahead, turns)) =
             (Semaphore::new(shares.transfers as usize), Default::default());
         let checks = Semaphore::new(checking_bytes(shares) as usize);
-        Fetches { room, checks, cores: Semaphore::new(shares.large_tasks), read_ahead, turns }
+        let (ahead, cores) =
+            (Semaphore::new(warming_bytes(shares) as usize), Semaphore::new(shares.large_tasks));
+        Fetches { room, ahead, checks, cores, read_ahead, turns }
     }
 
     fn turn(&self, id: LayerId) -> Arc<tokio::sync::Mutex<()>> {
@@ -78,6 +81,20 @@ pub async fn fetch_for_read(
     let published = layers.iter().filter_map(|layer| map.published(layer));
     let readers = try_join_all(published.map(|published| fetch(shard, published))).await?;
     Ok(readers.into_iter().flatten().collect())
+}
+
+/// As [`fetch_for_read`], for a read that has yet to miss them. If one fails, that read finds out.
+pub async fn fetch_ahead(shard: &Arc<Shard>, layers: &[Arc<Layer>]) -> Vec<Arc<LayerReader>> {
+    let map = shard.layers();
+    let in_turn = |published: Published| async move {
+        let _room = shard.fetches.ahead.acquire_many(weight(shard, &published.layer)).await;
+        fetch(shard, published).await.ok().flatten()
+    };
+    let published = Vec::from_iter(layers.iter().filter_map(|layer| map.published(layer)));
+    // Only so many queue up, or one task would keep all others waiting.
+    let fetches_max = (warming_bytes(&shard.shares) / FETCH_BYTES_MIN).max(1) as usize;
+    let fetches = futures::stream::iter(published).map(in_turn).buffer_unordered(fetches_max);
+    fetches.filter_map(std::future::ready).collect().await
 }
 
 fn read_ahead(shard: &Arc<Shard>, missed: &Layer, map: &LayerMap) {
@@ -153,7 +170,7 @@ pub async fn check_heirs(
 pub async fn warm_up(shard: &Arc<Shard>, layers: Vec<Published>) {
     let count = |published| (published, Counted::new(&METRICS.warming_layers));
     let wanted: Vec<_> = layers.into_iter().map(count).collect();
-    let room = &Semaphore::new(warming_bytes(shard) as usize);
+    let room = &Semaphore::new(warming_bytes(&shard.shares) as usize);
     let warm = |(published, counted): (Published, Counted)| async move {
         let _counted = counted;
         let _room = room.acquire_many(weight(shard, &published.layer)).await;
@@ -161,7 +178,7 @@ pub async fn warm_up(shard: &Arc<Shard>, layers: Vec<Published>) {
             tracing::warn!("cannot warm up: {refusal}");
         }
     };
-    let fetches_max = (warming_bytes(shard) / FETCH_BYTES_MIN) as usize;
+    let fetches_max = (warming_bytes(&shard.shares) / FETCH_BYTES_MIN) as usize;
     futures::stream::iter(wanted).for_each_concurrent(fetches_max, warm).await;
 }
 
@@ -175,11 +192,12 @@ async fn fetch(
     if !shard.disk.has(&layer) {
         eviction::until_room(shard).await;
         let room = shard.fetches.room.acquire_many(weight(shard, &layer)).await;
+        let counted = Counted::new(&METRICS.fetches_in_flight);
         let fetched = match layer.table_part() {
             Some(part) => rebuild(shard, &layer, part).await,
             None => download(shard, &published).await,
         };
-        drop(room);
+        drop((room, counted));
         match fetched {
             Ok(stored) => stored.map_err(unstored)?,
             Err(fault) => do_without(shard, &published, fault).await?,
@@ -202,12 +220,12 @@ fn checking_bytes(shares: &Shares) -> u32 {
     shares.transfers / 100 * CHECK_PERCENT_OF_FETCHES
 }
 
-fn warming_bytes(shard: &Shard) -> u32 {
-    shard.shares.transfers / 100 * WARM_PERCENT_OF_FETCHES
+fn warming_bytes(shares: &Shares) -> u32 {
+    shares.transfers / 100 * WARM_PERCENT_OF_FETCHES
 }
 
 fn weight(shard: &Shard, layer: &Layer) -> u32 {
-    object_bytes(layer).clamp(FETCH_BYTES_MIN.into(), warming_bytes(shard).into()) as u32
+    object_bytes(layer).clamp(FETCH_BYTES_MIN.into(), warming_bytes(&shard.shares).into()) as u32
 }
 
 pub fn object_bytes(layer: &Layer) -> u64 {

@@ -37,6 +37,7 @@ pub struct Metrics {
     pub warming_layers: IntGauge,
     pub evictions: IntCounter,
     pub fetches: IntCounter,
+    pub fetches_in_flight: IntGauge,
     pub damaged_layers: IntCounter,
     pub rebuilds: IntCounter,
 
@@ -89,6 +90,7 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     warming_layers: gauge("warming_layers", "Layers still to be fetched before anyone asks"),
     evictions: counter("evictions_total", "Layers removed from local disk to make room"),
     fetches: counter("fetches_total", "Layers fetched from the bucket"),
+    fetches_in_flight: gauge("fetches_in_flight", "Layers on their way from the bucket"),
     damaged_layers: counter("damaged_layers_total", "Local layers found damaged"),
     rebuilds: counter("rebuilds_total", "Fresh starts from the bucket"),
 

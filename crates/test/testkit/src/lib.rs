@@ -23,6 +23,7 @@ mod faults;
 mod forgery;
 pub mod oracle;
 mod ports;
+mod sparse;
 mod sql;
 mod status;
 pub mod still;

@@ -1,6 +1,7 @@
 //! Pageservers in a whole cluster, under load and under faults.
 
 mod bounds;
+mod cold;
 mod damage;
 mod losses;
 mod replicas;

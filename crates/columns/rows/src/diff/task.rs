@@ -6,7 +6,7 @@ use base::Lsn;
 use pgformat::PAGE_BYTES;
 use pgformat::heap::{HeapAddress, HeapPage, Malformed, Tuple};
 use pgformat::page::PageBytes;
-use pgformat::relation::{BlockNumber, Fork};
+use pgformat::relation::{BlockNumber, Fork, PageId};
 use pgformat::state::{ClusterState, Xid};
 
 use super::plan::{Comparison, Foresight, Subject};
@@ -69,6 +69,15 @@ impl Task {
 
     pub fn blocks(&self) -> usize {
         self.blocks.len()
+    }
+
+    /// The pages that it compares, each with a position. Those of TOAST values are not known yet.
+    pub fn reads(&self) -> impl Iterator<Item = (PageId, Lsn)> {
+        let Comparison { storage, before, after, .. } = &*self.comparison;
+        self.blocks.iter().flat_map(move |&block| {
+            let page = storage.file.fork(Fork::Main).page(block);
+            before.iter().chain([after]).map(move |snapshot| (page, snapshot.position))
+        })
     }
 
     pub fn key(&self) -> TaskKey {

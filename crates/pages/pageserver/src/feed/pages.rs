@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use base::Lsn;
 use bytes::Bytes;
+use itertools::Itertools;
 use node::ClusterConfig;
 use pageclient::{PageClient, ReadAt, Stripe};
 use pgformat::redo::ApplyError;
@@ -15,6 +16,7 @@ use rows::diff::ChangedBlocks;
 use tokio::runtime::Handle;
 
 use super::changed;
+use crate::layer::Layer;
 use crate::memory::Shares;
 use crate::metrics::METRICS;
 use crate::read::{Page, ReadError, Reader};
@@ -69,14 +71,7 @@ impl rows::Pages for Pages<'_, '_> {
         if !self.shard.holds(Stripe::of(page)) {
             return self.fetch(page, at, out).map_err(wrap_error);
         }
-        let read = match self.source.recent.get(&page).filter(|recent| recent.0 <= at) {
-            Some(recent) => {
-                *out = recent.1;
-                self.reader.advance_page(page, recent.0, at, out)
-            }
-            None => self.reader.page(page, at, out).map(drop),
-        };
-        read.map_err(wrap_error)
+        self.read_own(page, at, out).map_err(wrap_error)
     }
 
     fn advance(
@@ -107,6 +102,26 @@ impl rows::Pages for Pages<'_, '_> {
 }
 
 impl Pages<'_, '_> {
+    /// The layers that these reads lack. They are tried, since only that tells which a page needs.
+    pub fn absent_for(&mut self, reads: impl Iterator<Item = (PageId, Lsn)>) -> Vec<Arc<Layer>> {
+        let mut unused = [0; size_of::<Page>()];
+        let absent = reads.flat_map(|(page, at)| match self.read_own(page, at, &mut unused) {
+            Err(ReadError::Absent(layers)) => layers,
+            _ => Vec::new(),
+        });
+        absent.unique_by(|layer| layer.id).collect()
+    }
+
+    fn read_own(&mut self, page: PageId, at: Lsn, out: &mut Page) -> Result<(), ReadError> {
+        match self.source.recent.get(&page).filter(|recent| recent.0 <= at) {
+            Some(recent) => {
+                *out = recent.1;
+                self.reader.advance_page(page, recent.0, at, out)
+            }
+            None => self.reader.page(page, at, out).map(drop),
+        }
+    }
+
     fn changed_on_all_shards(
         &self,
         files: &[RelFile],

@@ -1,5 +1,6 @@
 //! Makes a task's piece: this process compares pages and gathers tuples, and a worker decodes them.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,14 +10,15 @@ use pageclient::protocol::Refusal;
 use rows::diff::{Piece, Task};
 use rows::{BatchBuilder, Portion, Tuples};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
 use super::pages;
 use crate::memory::until_room;
 use crate::metrics::METRICS;
-use crate::read::Reader;
+use crate::read::{ReadError, Reader};
 use crate::replica::Replica;
 use crate::shard::Shard;
-use crate::workers;
+use crate::{cache, workers};
 
 /// Of stored rows, for one piece of a small difference and of a large one.
 const SMALL_PORTION: Portion = Portion { bytes: 1 << 20, rows: usize::MAX, row_bytes_max: 1 << 20 };
@@ -88,7 +90,7 @@ pub async fn make(
 
 /// `None` if the rows are not as small as they look, or anything is wrong with them.
 async fn make_quickly(replica: &Replica, task: &Task) -> Result<Option<(Piece, Bytes)>, Refusal> {
-    let piece = replica.shard.read(comparison(replica, task, SMALL_PORTION)).await?;
+    let piece = compare_fetching(replica, task, SMALL_PORTION).await?;
     if piece.born.is_empty() {
         return Ok(piece.progress.stop.is_none().then(|| (piece, Bytes::new())));
     }
@@ -115,7 +117,7 @@ async fn make_in_turn(
         Err(_) => {
             // A task that must wait for the bucket gives up its turn, or a slow store could take them all.
             drop(turn);
-            let piece = shard.read(comparison(replica, task, portion)).await?;
+            let piece = compare_fetching(replica, task, portion).await?;
             turn = turns.acquire().await;
             piece
         }
@@ -144,11 +146,43 @@ async fn make_in_turn(
     })
 }
 
+/// A comparison stops at the first page that is not here. From then on the layers of all its pages are
+/// fetched beside it, or it would wait for the store once for each.
+async fn compare_fetching(
+    replica: &Replica,
+    task: &Task,
+    portion: Portion,
+) -> Result<Piece, Refusal> {
+    let (shard, missed) = (&replica.shard, Arc::new(Notify::new()));
+    let (compare, miss) = (comparison(replica, task, portion), missed.clone());
+    let compare = move |shard: &Shard, reader: &mut Reader| {
+        let outcome = compare(shard, reader);
+        if matches!(outcome, Err(ReadError::Absent(_))) {
+            miss.notify_one();
+        }
+        outcome
+    };
+    let fetch_ahead = async {
+        missed.notified().await;
+        let (feed, task) = (replica.feed.clone(), task.clone());
+        let find = move |shard: &Shard, reader: &mut Reader| {
+            feed.pages.open(shard, reader).absent_for(task.reads())
+        };
+        let absent = shard.blocking(|shard| shard.read_local(find)).await;
+        let _held = cache::fetch_ahead(shard, &absent).await;
+        std::future::pending::<Infallible>().await
+    };
+    tokio::select! {
+        piece = shard.read(compare) => piece,
+        never = fetch_ahead => match never {},
+    }
+}
+
 fn comparison(
     replica: &Replica,
     task: &Task,
     portion: Portion,
-) -> impl Fn(&Shard, &mut Reader) -> Result<Piece, crate::read::ReadError> + use<> {
+) -> impl Fn(&Shard, &mut Reader) -> Result<Piece, ReadError> + use<> {
     let (feed, task) = (replica.feed.clone(), task.clone());
     move |shard, reader| {
         task.run(&mut feed.pages.open(shard, reader), portion).map_err(pages::unwrap_error)
