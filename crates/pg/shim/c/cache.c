@@ -29,6 +29,10 @@
 /* About how many of the held pages are looked at again in one epoch. */
 #define REVIEWED_PAGES 8192
 
+/* A look-up costs as much as walking past about so many slots. A walk also drops all fetches in flight. */
+#define SLOTS_PER_LOOKUP 16
+#define WALK_PAGES_MIN 16384
+
 /* Slot 0 is never used, so that zeroed memory is an empty cache. */
 typedef uint32 SlotNumber;
 
@@ -62,6 +66,8 @@ typedef struct {
 typedef struct {
     _Alignas(64) Queue queues[QUEUES];
     uint32 slots_made;
+    /* Counts as a change of each of its buckets' versions. */
+    uint32 walks;
 } Partition;
 
 typedef struct {
@@ -100,6 +106,11 @@ static LWLock *lock_of(uint32 bucket_or_slot)
 static uint32 bucket_of(PageKey key)
 {
     return hash_bytes((const unsigned char *) &key, sizeof(key)) % bucket_count;
+}
+
+static uint32 version_of(uint32 bucket)
+{
+    return buckets[bucket].version + partition_of(bucket)->walks;
 }
 
 static off_t offset_of(SlotNumber slot)
@@ -325,7 +336,7 @@ bool cache_lacks(PageKey key, uint32 *version)
 
     LWLockAcquire(lock_of(bucket), LW_SHARED);
     lacks = *link_to(bucket, key) == 0;
-    *version = buckets[bucket].version;
+    *version = version_of(bucket);
     LWLockRelease(lock_of(bucket));
     return lacks;
 }
@@ -337,12 +348,12 @@ void cache_fill(PageKey key, const char *page, uint32 version)
     SlotNumber slot;
 
     LWLockAcquire(lock_of(bucket), LW_EXCLUSIVE);
-    if (buckets[bucket].version == version && *link_to(bucket, key) == 0 && (slot = store(bucket, key, page)) != 0)
+    if (version_of(bucket) == version && *link_to(bucket, key) == 0 && (slot = store(bucket, key, page)) != 0)
         move_to(slot, EVICTABLE);
     LWLockRelease(lock_of(bucket));
 }
 
-void cache_forget(PageKey key)
+static void forget_page(PageKey key)
 {
     uint32 bucket = bucket_of(key);
     SlotNumber slot;
@@ -352,6 +363,46 @@ void cache_forget(PageKey key)
     if ((slot = *link_to(bucket, key)) != 0)
         release(slot);
     LWLockRelease(lock_of(bucket));
+}
+
+/* No slot from this on has been used yet. */
+static SlotNumber slots_end(void)
+{
+    uint64 made = 0;
+
+    for (uint32 number = 0; number < partition_count; number++)
+        made = Max(made, partition_of(number)->slots_made);
+    return Min((made + 1) * partition_count, slot_count);
+}
+
+/*
+ * Once fetches in flight are outdated, no page of the range can come in, and one that is in keeps its slot
+ * until it goes. So keys can be read without a lock: one that is stale or torn only costs a look-up.
+ */
+static void forget_by_walking(PageKey first, uint32 count)
+{
+    for (uint32 number = 0; number < partition_count; number++) {
+        LWLockAcquire(lock_of(number), LW_EXCLUSIVE);
+        partition_of(number)->walks++;
+        LWLockRelease(lock_of(number));
+    }
+    for (SlotNumber slot = slots_end(); slot-- > 1;) {
+        PageKey key = *(volatile PageKey *) &slots[slot].key;
+
+        if (memcmp(&key, &first, offsetof(PageKey, block)) == 0 && key.block - first.block < count)
+            forget_page(key);
+    }
+}
+
+/* The pages must be gone from their file already. */
+void cache_forget(PageKey first, uint32 count)
+{
+    if (count >= WALK_PAGES_MIN && count >= slots_end() / SLOTS_PER_LOOKUP) {
+        forget_by_walking(first, count);
+        return;
+    }
+    for (; count > 0; count--, first.block++)
+        forget_page(first);
 }
 
 /* A page that the cache lacked before this call has no change in the log after this position. */

@@ -392,8 +392,8 @@ int posix_fadvise(int fd, off_t offset, off_t length, int advice)
  */
 static int forget_if_gone(int result, PageKey first_page, off_t new_size, off_t old_size)
 {
-    for (off_t offset = new_size; result == 0 && offset < old_size; offset += BLCKSZ)
-        cache_forget(page_at(first_page, offset));
+    if (result == 0 && new_size < old_size)
+        cache_forget(page_at(first_page, new_size), (old_size - new_size + BLCKSZ - 1) / BLCKSZ);
     return result;
 }
 
@@ -414,11 +414,31 @@ int ftruncate(int fd, off_t size)
     return forget_if_gone(REAL(ftruncate)(fd, size), open_files[fd].first_page, size, before.st_size);
 }
 
+/* PostgreSQL would empty them next, one by one, and each would cost a search of the cache. */
+static void empty_later_segments(const char *path, PageKey first_page)
+{
+    const off_t segment_bytes = (off_t) RELSEG_SIZE * BLCKSZ;
+    off_t end = 0;
+
+    for (uint32 segment = 1;; segment++) {
+        char later[MAXPGPATH];
+        struct stat file;
+
+        snprintf(later, sizeof(later), "%s.%u", path, segment);
+        if (stat(later, &file) < 0 || file.st_size == 0 || REAL(truncate)(later, 0) < 0)
+            break;
+        end = segment * segment_bytes + file.st_size;
+    }
+    forget_if_gone(0, first_page, segment_bytes, end);
+}
+
 /* PostgreSQL calls it only to remove a relation's file. */
 int truncate(const char *path, off_t size)
 {
     int fd = open(path, O_WRONLY), result = fd < 0 ? -1 : ftruncate(fd, size);
 
+    if (result == 0 && size == 0 && file_of_kind(fd, PLACEHOLDER) && open_files[fd].first_page.block == 0)
+        empty_later_segments(path, open_files[fd].first_page);
     note_removal(path);
     if (fd >= 0)
         close(fd);

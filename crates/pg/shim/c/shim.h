@@ -136,7 +136,7 @@ bool cache_write(PageKey key, const char *page, Pin pin);
 bool cache_is_kept(PageKey key);
 bool cache_lacks(PageKey key, uint32 *version);
 void cache_fill(PageKey key, const char *page, uint32 version);
-void cache_forget(PageKey key);
+void cache_forget(PageKey first, uint32 count);
 XLogRecPtr cache_evicted_through(void);
 bool cache_end_epoch(uint64 *ended);
 void cache_unpin(uint64 epoch, XLogRecPtr logged_through);

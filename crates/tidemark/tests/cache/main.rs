@@ -1,6 +1,7 @@
 //! The primary's cache keeps to its bound, evicts nothing too early, and believes nothing damaged.
 
 mod extensions;
+mod large;
 mod pins;
 
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};

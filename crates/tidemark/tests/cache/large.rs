@@ -1,0 +1,52 @@
+//! What a primary does for a table of terabytes does not follow its size.
+
+use testkit::{Cluster, connect, wait_until};
+
+const OPTIONS: &[&str] = &["--query-nodes", "0", "--replicas", "1", "--primary-cache", "256MB"];
+
+/// In hundredths of a second.
+fn cpu_ticks(pid: i32) -> u64 {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+    let fields = stat.rsplit_once(") ").unwrap().1.split(' ');
+    fields.skip(11).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
+}
+
+#[tokio::test]
+async fn dropping_a_table_forgets_its_pages_alone_and_does_not_look_for_each() {
+    let cluster = Cluster::start_with(OPTIONS).await;
+    let (_library, leader) = (cluster.prepare_sparse_table().await, cluster.leader().await.name);
+    let client = connect(&cluster.url_of(&leader)).await;
+    // The pages of unlogged tables stay until they are forgotten, and exist nowhere else.
+    let script = "CREATE UNLOGGED TABLE kept AS SELECT generate_series(1, 1000) AS n;
+                  CREATE UNLOGGED TABLE huge (n int);
+                  SELECT skip_to('huge', n * 32768) FROM generate_series(1::bigint, 4096) n";
+    client.batch_execute(script).await.unwrap();
+    let pinned_pages =
+        async || cluster.metric(&leader, "tidemark_primary_cache_pinned_bytes").await / 8192.0;
+    wait_until("its pages to be pinned", async || pinned_pages().await >= 4096.0).await;
+
+    let pid = client.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0);
+    let before = cpu_ticks(pid);
+    client.batch_execute("DROP TABLE huge").await.unwrap();
+    // A look-up for each of its 134 million blocks takes ten times this.
+    let ticks = cpu_ticks(pid) - before;
+    assert!(ticks < 200, "it took {ticks} ticks of CPU time");
+    wait_until("its pages to be forgotten", async || pinned_pages().await < 200.0).await;
+    assert_eq!(cluster.psql("SELECT sum(n) FROM kept").await, "500500");
+}
+
+#[tokio::test]
+async fn a_block_that_comes_back_after_a_large_truncation_is_another_page() {
+    let cluster = Cluster::start_with(&[OPTIONS, &["--set", "shared_buffers=1MB"]].concat()).await;
+    let _library = cluster.prepare_sparse_table().await;
+    // A table of the same transaction is truncated in place. The filler pushes its row out to the cache.
+    let script = "BEGIN; CREATE TABLE again (n int);
+                  INSERT INTO again SELECT skip_to('again', 200000);
+                  CREATE TABLE filler AS SELECT generate_series(1, 200000) AS n;
+                  SELECT count(*) FROM again WHERE ctid = '(200000,1)';
+                  TRUNCATE again;
+                  INSERT INTO again SELECT skip_to('again', 200001);
+                  SELECT count(*) FROM again WHERE ctid = '(200000,1)';
+                  ROLLBACK";
+    assert_eq!(cluster.psql(script).await, "1\n0");
+}
