@@ -125,6 +125,7 @@ int open(const char *path, int flags, ...)
 {
     OpenFile file = {.kind = ORDINARY_FILE};
     mode_t mode = 0;
+    Oid relation;
     int fd;
 
     if ((flags & O_CREAT) || (flags & O_TMPFILE) == O_TMPFILE) {
@@ -167,6 +168,8 @@ int open(const char *path, int flags, ...)
     }
     if (fd >= 0)
         open_files[fd] = file;
+    if (fd >= 0 && (flags & O_EXCL) && is_own_free_space_map(path, &relation))
+        size_free_space_map(fd, path, relation);
     return insist(file.kind, fd);
 }
 

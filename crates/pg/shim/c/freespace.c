@@ -3,7 +3,7 @@
  *
  * A free-space map is not logged, so a boot has none, and a vacuum records only the pages that it
  * reads. Each vacuum of an inherited table therefore ends by reading a stretch of those that it
- * skips, at its own pace, until the table has been covered once.
+ * skips, at its own pace, until the table has been covered once. A large table's new map begins as a hole.
  */
 #include "shim.h"
 
@@ -16,11 +16,57 @@
 #include "commands/vacuum.h"
 #include "storage/bufmgr.h"
 #include "storage/freespace.h"
+#include "storage/fsm_internals.h"
 #include "storage/proc.h"
 #include "utils/rel.h"
 
 /* 256 MB, so that a huge table is not kept from its next vacuum. */
 #define STRETCH_BLOCKS 32768
+
+#define MAP_LEVELS 3
+
+/* 0 for a relation of one segment. */
+static uint64 blocks_if_large(Oid number)
+{
+    uint64 blocks = 0;
+
+    for (uint64 segment = 1;; segment++) {
+        char path[MAXPGPATH];
+        struct stat file;
+
+        snprintf(path, sizeof(path), "base/%u/%u." UINT64_FORMAT, MyDatabaseId, number, segment);
+        if (stat(path, &file) < 0 || file.st_size == 0)
+            return blocks;
+        blocks = segment * RELSEG_SIZE + file.st_size / BLCKSZ;
+    }
+}
+
+/*
+ * For a map that PostgreSQL has just created, under the relation's extension lock. It would go on to write every
+ * page of it, 256 MB for each TB, while all inserts wait. It takes zeros for an empty page, and asks for the size
+ * first. A map that is left too short is still a map, which it extends.
+ */
+void size_free_space_map(int fd, const char *path, Oid number)
+{
+    uint64 pages = 0, below = blocks_if_large(number);
+
+    for (int level = 0; level < MAP_LEVELS; level++)
+        pages += below = (below + SlotsPerFSMPage - 1) / SlotsPerFSMPage;
+    if (pages == 0 || ftruncate(fd, Min(pages, RELSEG_SIZE) * BLCKSZ) < 0)
+        return;
+    for (uint64 first = RELSEG_SIZE; first < pages; first += RELSEG_SIZE) {
+        char later[MAXPGPATH];
+        int result;
+
+        snprintf(later, sizeof(later), "%s." UINT64_FORMAT, path, first / RELSEG_SIZE);
+        if ((fd = open(later, O_RDWR | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR)) < 0)
+            return;
+        result = ftruncate(fd, Min(pages - first, RELSEG_SIZE) * BLCKSZ);
+        close(fd);
+        if (result < 0)
+            return;
+    }
+}
 
 static void record_free_space(Relation table, BlockNumber from, BlockNumber to)
 {

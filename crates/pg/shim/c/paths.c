@@ -81,6 +81,15 @@ bool is_placeholder(const char *path, PageKey *first_page)
     return *path == '\0';
 }
 
+/* The first segment of one in this process's database, and so not a part of a database's copy. */
+bool is_own_free_space_map(const char *path, Oid *number)
+{
+    Oid database;
+
+    return skip_text(&path, "base/") && skip_number(&path, &database) && database == MyDatabaseId &&
+           skip_text(&path, "/") && skip_number(&path, number) && strcmp(path, "_fsm") == 0;
+}
+
 bool is_log_segment(const char *path, XLogRecPtr *start)
 {
     TimeLineID timeline;

@@ -229,12 +229,14 @@ bool checked_take_sums(int fd, int sums);
 /* paths.c */
 const char *within_directory(const char *path);
 bool is_placeholder(const char *path, PageKey *first_page);
+bool is_own_free_space_map(const char *path, Oid *number);
 bool is_log_segment(const char *path, XLogRecPtr *start);
 FileKind kind_of_own_file(const char *path);
 bool is_rationed(const char *path);
 bool is_unlogged(PageKey key);
 
 /* freespace.c */
+void size_free_space_map(int fd, const char *path, Oid number);
 void recover_free_space(void);
 
 /* hooks.c */

@@ -1,5 +1,7 @@
 //! What a primary does for a table of terabytes does not follow its size.
 
+use std::os::unix::fs::MetadataExt;
+
 use testkit::{Cluster, connect, wait_until};
 
 const OPTIONS: &[&str] = &["--query-nodes", "0", "--replicas", "1", "--primary-cache", "256MB"];
@@ -49,4 +51,30 @@ async fn a_block_that_comes_back_after_a_large_truncation_is_another_page() {
                   SELECT count(*) FROM again WHERE ctid = '(200000,1)';
                   ROLLBACK";
     assert_eq!(cluster.psql(script).await, "1\n0");
+}
+
+#[tokio::test]
+async fn a_free_space_map_begins_as_a_hole_of_the_right_size() {
+    // The map of 4.5 TB has two segments.
+    const LAST_BLOCK: u64 = 600_000_000;
+
+    let cluster = Cluster::start_with(OPTIONS).await;
+    let _library = cluster.prepare_sparse_table().await;
+    cluster.psql(&format!("INSERT INTO t SELECT 0, skip_to('t', {LAST_BLOCK})")).await;
+    let leader = cluster.failover().await.name;
+    let fill = "INSERT INTO t SELECT n, 0, repeat('x', 1500) FROM generate_series(1, 8) n";
+    cluster.psql(&format!("{fill}; CHECKPOINT")).await;
+
+    // A page of the map covers 4,069 of the level below it.
+    let leaves = LAST_BLOCK / 4069 + 1;
+    let pages = cluster.psql("SELECT pg_relation_size('t', 'fsm') / 8192").await;
+    assert_eq!(pages, (leaves + leaves.div_ceil(4069) + 1).to_string());
+    let data = cluster.node_dir(&leader).read_dir().unwrap().next().unwrap().unwrap().path();
+    let path = cluster.psql("SELECT pg_relation_filepath('t')").await;
+    let taken = |end| data.join(format!("{path}_fsm{end}")).metadata().unwrap().blocks() * 512;
+    assert!(taken("") + taken(".1") < 1 << 20, "{} and {} bytes", taken(""), taken(".1"));
+
+    // The room that the first page had left is recorded.
+    cluster.psql("CREATE EXTENSION pg_freespacemap").await;
+    assert_eq!(cluster.psql(&format!("SELECT pg_freespace('t', {LAST_BLOCK}) > 0")).await, "t");
 }
