@@ -18,13 +18,11 @@ use tempfile::NamedTempFile;
 use crate::layer::{Damage, Layer, LayerId, LayerKind, LayerReader, LayerWriter, Scan, packed};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::metrics::METRICS;
+use crate::open_layers::OpenLayers;
 use crate::read::Page;
 use crate::sealed::{seal_manifest, unseal_manifest};
 
 const UNCHECKED: &str = "unchecked";
-
-/// An open layer costs a descriptor, and memory for its index.
-const OPEN_LAYERS_MAX: usize = 4096;
 
 /// Whose directory this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,8 +38,7 @@ pub struct Disk {
     /// Nothing else says what the own layers hold, and they may be a last copy.
     spare_catalog_path: PathBuf,
     layers_dir: PathBuf,
-    index_bytes_max: u64,
-    files: Mutex<HashMap<LayerId, LocalFile>>,
+    files: Mutex<Files>,
     /// By the layer that each is of. Their files are among the others.
     excerpts: Mutex<HashMap<LayerId, Arc<Layer>>>,
     aside_bytes: AtomicU64,
@@ -52,12 +49,31 @@ struct LocalFile {
     used: Instant,
     was_fetched: bool,
     was_read: bool,
-    reader: Option<Arc<LayerReader>>,
 }
 
-impl LocalFile {
-    fn is_in_use(&self) -> bool {
-        self.reader.as_ref().is_some_and(|reader| Arc::strong_count(reader) > 1)
+struct Files {
+    all: HashMap<LayerId, LocalFile>,
+    bytes: u64,
+    open: OpenLayers<LayerReader>,
+}
+
+impl Files {
+    /// Gives whether there was one before.
+    fn replace(&mut self, id: LayerId, file: Option<LocalFile>) -> bool {
+        self.bytes += file.as_ref().map_or(0, |file| file.layer.bytes);
+        let old = match file {
+            Some(file) => self.all.insert(id, file),
+            None => self.all.remove(&id),
+        };
+        self.bytes -= old.as_ref().map_or(0, |old| old.layer.bytes);
+        self.open.close(id);
+        self.measure();
+        old.is_some()
+    }
+
+    fn measure(&self) {
+        METRICS.disk_bytes.set(self.bytes as i64);
+        METRICS.index_bytes.set(self.open.bytes() as i64);
     }
 }
 
@@ -77,14 +93,14 @@ impl Disk {
         let layers_dir = dir.join("layers");
         fs::create_dir_all(&layers_dir)
             .with_context(|| format!("cannot create {}", layers_dir.display()))?;
+        let files = Files { all: HashMap::new(), bytes: 0, open: OpenLayers::new(index_bytes_max) };
         Ok(Disk {
             owner,
-            index_bytes_max,
             catalog_path: dir.join("catalog"),
             spare_catalog_path: dir.join("catalog.spare"),
             aside_bytes: AtomicU64::new(0),
             layers_dir,
-            files: Mutex::default(),
+            files: Mutex::new(files),
             excerpts: Mutex::default(),
         })
     }
@@ -197,16 +213,9 @@ impl Disk {
     }
 
     fn insert(&self, layer: &Arc<Layer>, was_fetched: bool) {
-        let file = LocalFile {
-            layer: layer.clone(),
-            used: Instant::now(),
-            was_fetched,
-            was_read: false,
-            reader: None,
-        };
-        let mut files = self.files.lock();
-        files.insert(layer.id, file);
-        measure(&files);
+        let file =
+            LocalFile { layer: layer.clone(), used: Instant::now(), was_fetched, was_read: false };
+        self.files.lock().replace(layer.id, Some(file));
     }
 
     pub fn store_fetched(&self, layer: &Arc<Layer>, bytes: &[u8]) -> io::Result<()> {
@@ -269,13 +278,12 @@ impl Disk {
     }
 
     pub fn has(&self, layer: &Layer) -> bool {
-        self.files.lock().contains_key(&layer.id)
+        self.files.lock().all.contains_key(&layer.id)
     }
 
     /// Of all the layers that are here, also those that are set aside.
     pub fn bytes(&self) -> u64 {
-        let in_use: u64 = self.files.lock().values().map(|file| file.layer.bytes).sum();
-        in_use + self.aside_bytes.load(Ordering::Relaxed)
+        self.files.lock().bytes + self.aside_bytes.load(Ordering::Relaxed)
     }
 
     pub fn set_aside_bytes(&self, bytes: u64) {
@@ -285,25 +293,26 @@ impl Disk {
     pub fn residents(&self) -> Vec<Residence> {
         let wholes: HashMap<_, _> =
             self.excerpts.lock().iter().map(|(whole, excerpt)| (excerpt.id, *whole)).collect();
+        let files = self.files.lock();
         let residence = |file: &LocalFile| Residence {
             layer: file.layer.clone(),
             used: file.used,
             was_fetched: file.was_fetched,
             was_read: file.was_read,
-            is_in_use: file.is_in_use(),
+            is_in_use: files.open.is_in_use(file.layer.id),
             excerpt_of: wholes.get(&file.layer.id).copied(),
         };
-        self.files.lock().values().map(residence).collect()
+        files.all.values().map(residence).collect()
     }
 
     /// `None` if the layer is not here.
     pub fn reader(&self, layer: &Arc<Layer>) -> Result<Option<Arc<LayerReader>>, Damage> {
         {
             let mut files = self.files.lock();
-            let Some(file) = files.get_mut(&layer.id) else { return Ok(None) };
+            let Some(file) = files.all.get_mut(&layer.id) else { return Ok(None) };
             (file.used, file.was_read) = (Instant::now(), true);
-            if file.reader.is_some() {
-                return Ok(file.reader.clone());
+            if let Some(reader) = files.open.get(layer.id) {
+                return Ok(Some(reader));
             }
         }
         let file = match File::open(self.path(layer)) {
@@ -312,10 +321,10 @@ impl Disk {
         };
         let reader = Arc::new(LayerReader::open(layer, file)?);
         let mut files = self.files.lock();
-        if let Some(file) = files.get_mut(&layer.id) {
-            file.reader = Some(reader.clone());
+        if files.all.contains_key(&layer.id) {
+            files.open.insert(layer.id, reader.clone(), reader.memory_bytes() as u64);
+            files.measure();
         }
-        close_idle(&mut files, self.index_bytes_max);
         Ok(Some(reader))
     }
 
@@ -363,15 +372,8 @@ impl Disk {
     }
 
     fn remove_file(&self, layer: &Layer) {
-        let removed = {
-            let mut files = self.files.lock();
-            let removed = files.remove(&layer.id);
-            measure(&files);
-            removed
-        };
-        if removed.is_some()
-            && let Err(error) = fs::remove_file(self.path(layer))
-        {
+        let was_here = self.files.lock().replace(layer.id, None);
+        if was_here && let Err(error) = fs::remove_file(self.path(layer)) {
             tracing::warn!("cannot delete {}: {error}", self.path(layer).display());
         }
     }
@@ -397,24 +399,4 @@ pub fn persist(file: NamedTempFile, path: &Path) -> io::Result<()> {
     node::disk::sync_in_pieces(file.as_file())?;
     file.persist(path)?;
     Ok(())
-}
-
-fn close_idle(files: &mut HashMap<LayerId, LocalFile>, index_bytes_max: u64) {
-    let mut open: Vec<_> = files.values_mut().filter(|file| file.reader.is_some()).collect();
-    open.sort_unstable_by_key(|file| std::cmp::Reverse(file.used));
-    let mut kept_bytes = 0;
-    for (kept, file) in open.into_iter().enumerate() {
-        let bytes = file.reader.as_ref().map_or(0, |reader| reader.memory_bytes());
-        let fits = kept < OPEN_LAYERS_MAX && (kept_bytes + bytes) as u64 <= index_bytes_max;
-        if fits || file.is_in_use() {
-            kept_bytes += bytes;
-        } else {
-            file.reader = None;
-        }
-    }
-    METRICS.index_bytes.set(kept_bytes as i64);
-}
-
-fn measure(files: &HashMap<LayerId, LocalFile>) {
-    METRICS.disk_bytes.set(files.values().map(|file| file.layer.bytes as i64).sum());
 }

@@ -23,6 +23,7 @@ mod manifest;
 mod memory;
 mod memtable;
 mod metrics;
+mod open_layers;
 mod read;
 mod read_ahead;
 mod reclaim;
