@@ -237,6 +237,12 @@ bench-queries: build
 	dir=$$(mktemp -d); trap 'target/release/tidemark down --dir $$dir/cluster; rm -rf $$dir' EXIT; \
 	scripts/python crates/test/benchmarks/queries.py target/release/tidemark $$dir/cluster $(BOOKINGS)
 
+# What grows with a database's size, on real rows, thin tables and sparse ones. About a quarter of an hour.
+# ARGS picks kinds and sizes: ARGS="real=12GB thin=128GB sparse=12TB --seconds 600 -- --shards 8".
+.PHONY: bench-size
+bench-size: build
+	target/release/bench-size $(ARGS)
+
 # The bytes that a manifest costs in each round, by simulation, for a shard of 1.5 TB.
 .PHONY: bench-manifest
 bench-manifest:

@@ -1,0 +1,119 @@
+//! What the store and the pageservers count, which a busy machine does not change.
+
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use node::Role;
+use pageclient::{PageClient, ReadAt};
+use pgformat::page::PageBytes;
+use pgformat::relation::{Fork, RelFile};
+use testkit::{Cluster, run, wait_until};
+
+use crate::{Options, Report};
+
+pub struct Counters {
+    at: Instant,
+    requests: f64,
+    bytes_in: f64,
+    bytes_out: f64,
+    log_bytes: f64,
+    lake_objects: f64,
+    layers: f64,
+    fetched_layers: f64,
+    memory_bytes: f64,
+}
+
+impl Counters {
+    pub async fn read(cluster: &Cluster) -> Counters {
+        let store = async |metric| sum(cluster, Role::Store, metric).await;
+        let shards = async |metric| sum(cluster, Role::Pageserver, metric).await;
+        // The first shard reads the whole log as any does, and it publishes the cuts.
+        let first = async |metric| cluster.metric("pageserver-1", metric).await;
+        Counters {
+            at: Instant::now(),
+            requests: store("tidemark_store_requests_total").await,
+            bytes_in: store(r#"tidemark_store_bytes_total{direction="in"}"#).await,
+            bytes_out: store(r#"tidemark_store_bytes_total{direction="out"}"#).await,
+            log_bytes: first("tidemark_pageserver_ingested_bytes_total").await,
+            lake_objects: first("tidemark_lake_files_written_total").await,
+            layers: shards("tidemark_pageserver_layers").await,
+            fetched_layers: shards("tidemark_pageserver_fetches_total").await,
+            memory_bytes: first("process_resident_memory_bytes").await,
+        }
+    }
+
+    pub fn report_since(&self, before: &Counters, report: &Report) {
+        let minutes = (self.at - before.at).as_secs_f64() / 60.0;
+        for (what, growth) in [
+            ("MB of log", (self.log_bytes - before.log_bytes) / 1e6),
+            ("requests to the store", self.requests - before.requests),
+            ("MB uploaded", (self.bytes_in - before.bytes_in) / 1e6),
+            ("MB fetched", (self.bytes_out - before.bytes_out) / 1e6),
+            (
+                "objects that the first shard adds to the lake",
+                self.lake_objects - before.lake_objects,
+            ),
+        ] {
+            report.add(&format!("{what}, a minute"), growth / minutes);
+        }
+        report.add("layers of all shards", self.layers);
+        report.add("MB of memory of the first pageserver", self.memory_bytes / 1e6);
+    }
+}
+
+async fn sum(cluster: &Cluster, role: Role, metric: &str) -> f64 {
+    let (config, mut sum) = (cluster.config(), 0.0);
+    for member in config.with_role(role) {
+        sum += cluster.metric(&member.name, metric).await;
+    }
+    sum
+}
+
+/// The table's last page, from pageservers that have lost their disks and have little room to warm up.
+/// The store's counts include whatever else the cluster asks for meanwhile.
+pub async fn of_a_cold_page(
+    cluster: &Cluster,
+    table: &str,
+    options: &Options,
+    report: &Report,
+) -> Result<()> {
+    let place = format!(
+        "SELECT oid, pg_relation_filenode('{table}'), (pg_relation_size('{table}') / 8192 - 1)::oid
+         FROM pg_database WHERE datname = current_database()"
+    );
+    let place = cluster.connect().await.query_one(&place, &[]).await?;
+    let fork = RelFile { database: place.get(0), number: place.get(1) }.fork(Fork::Main);
+    let at = ReadAt::exactly(cluster.position().await);
+    let read = async || -> Result<PageBytes> {
+        let pages = PageClient::new(&cluster.config()).pages(fork, place.get(2), 1, at).await?;
+        let mut page: PageBytes = pages[0][..].try_into()?;
+        pgformat::heap::clear_free_space(&mut page);
+        Ok(page)
+    };
+    let expected = read().await?;
+
+    run(&mut cluster.command(&["down"])).await;
+    for member in cluster.config().with_role(Role::Pageserver) {
+        cluster.wipe(&member.name).await;
+    }
+    cluster.up(&["--pageserver-disk", "8MB"]).await;
+    let warming =
+        async || sum(cluster, Role::Pageserver, "tidemark_pageserver_warming_layers").await;
+    wait_until("warming to end", async || warming().await == 0.0).await;
+    cluster.tidemark(&["store-faults", "--latency", &options.latency]).await;
+
+    let before = Counters::read(cluster).await;
+    ensure!(read().await? == expected, "a cold page is not as it was");
+    let after = Counters::read(cluster).await;
+    report.add("a cold page: seconds", (after.at - before.at).as_secs_f64());
+    report.add(
+        "a cold page: layers, or 0 if it was not cold",
+        after.fetched_layers - before.fetched_layers,
+    );
+    report.add(
+        "a cold page: MB from the store meanwhile",
+        (after.bytes_out - before.bytes_out) / 1e6,
+    );
+    cluster.tidemark(&["store-faults", "--clear"]).await;
+    Ok(())
+}

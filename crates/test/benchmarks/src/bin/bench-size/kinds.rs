@@ -1,0 +1,141 @@
+//! The three kinds of database: how each is loaded, written to and checked.
+
+use std::str::FromStr;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::ValueEnum;
+use pageclient::{PAGE_BYTES, STRIPE_BLOCKS};
+use serde_json::Value;
+use testkit::{Cluster, run};
+
+use crate::updates::{self, Updated};
+use crate::{Options, Report};
+
+/// With its indexes, and its share of the other tables.
+const BYTES_PER_BOOKING: u64 = 200;
+const ROWS_PER_INSERT: u64 = 1 << 17;
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum Kind {
+    /// Tests everything, and costs most of its size in disk.
+    Real,
+    /// Has real pages, files and deletion vectors, but few rows and bytes.
+    Thin,
+    /// Has only the stripes, segments and manifests of its size.
+    Sparse,
+}
+
+impl Kind {
+    pub fn name(self) -> String {
+        self.to_possible_value().expect("none is hidden").get_name().to_owned()
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Database {
+    pub kind: Kind,
+    bytes: u64,
+}
+
+impl FromStr for Database {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Database, String> {
+        let (kind, size) = text.split_once('=').ok_or("write KIND=SIZE, such as thin=8GB")?;
+        Ok(Database { kind: Kind::from_str(kind, false)?, bytes: size.parse::<ByteSize>()?.0 })
+    }
+}
+
+impl Database {
+    pub fn table(self) -> &'static str {
+        if self.kind == Kind::Real { "booking" } else { "t" }
+    }
+
+    fn rows(self) -> u64 {
+        let row_bytes = match self.kind {
+            Kind::Real => BYTES_PER_BOOKING,
+            Kind::Thin => PAGE_BYTES as u64,
+            Kind::Sparse => PAGE_BYTES as u64 * u64::from(STRIPE_BLOCKS),
+        };
+        (self.bytes / row_bytes).max(1)
+    }
+
+    pub async fn load(self, cluster: &Cluster) -> Result<()> {
+        let client = cluster.connect().await;
+        let (_library, values) = match self.kind {
+            Kind::Real => {
+                let rows = self.rows().to_string();
+                run(&mut cluster.command(&["bench", "--time", "0", "--bookings", &rows])).await;
+                return Ok(());
+            }
+            Kind::Thin => {
+                let create = "CREATE TABLE t (id bigint PRIMARY KEY, v int, pad text)
+                              WITH (fillfactor = 10, autovacuum_enabled = off)";
+                client.batch_execute(create).await?;
+                (None, "0, repeat('x', 370)".to_owned())
+            }
+            Kind::Sparse => {
+                let skip = format!("skip_to('t', (n + 1) * {STRIPE_BLOCKS} - 1)");
+                (Some(cluster.prepare_sparse_table().await), skip)
+            }
+        };
+        for first in (0..self.rows()).step_by(ROWS_PER_INSERT as usize) {
+            let last = (first + ROWS_PER_INSERT).min(self.rows()) - 1;
+            let series = format!("generate_series({first}::bigint, {last}) n");
+            client
+                .batch_execute(&format!("INSERT INTO t SELECT n, {values} FROM {series}"))
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Kestrel's job checks its own answers, and names no updates.
+    pub async fn write(
+        self,
+        cluster: &Cluster,
+        options: &Options,
+        report: &Report,
+    ) -> Result<Updated> {
+        if self.kind != Kind::Real {
+            return updates::scatter(cluster, self.rows(), options, report).await;
+        }
+        let (rate, seconds) = (options.rate.to_string(), options.seconds.to_string());
+        let mut job = cluster.command(&["bench", "--json", "--rate", &rate, "--time", &seconds]);
+        let printed = run(job.args(["--connections", "64", "--analysts", "10"])).await;
+        let json: Value = serde_json::from_str(printed.lines().last().unwrap_or_default())?;
+        for (what, at) in [
+            ("commits a second", "/writes_per_second"),
+            ("writers' p99, ms", "/writes/p99_ms"),
+            ("freshness p99, ms", "/freshness_wait/p99_ms"),
+            ("demand_now p95, ms", "/queries/demand_now/p95_ms"),
+        ] {
+            let figure = json.pointer(at).and_then(Value::as_f64);
+            report.add(what, figure.with_context(|| format!("the job's report lacks {at}"))?);
+        }
+        Ok(Updated::new())
+    }
+
+    pub async fn check_analytic(self, cluster: &Cluster, updated: &Updated) -> Result<()> {
+        if self.kind == Kind::Real {
+            run(&mut cluster.command(&["verify"])).await;
+            return Ok(());
+        }
+        let client = cluster.connect_olap().await;
+        client.batch_execute("SET tidemark.max_wait = '1h'").await?;
+        let rows: i64 = client.query_one("SELECT count(*) FROM t", &[]).await?.get(0);
+        ensure!(rows as u64 == self.rows(), "the analytic view has {rows} rows");
+        let found = client.query("SELECT id, v FROM t WHERE v <> 0", &[]).await?;
+        updates::check("the analytic view", &found, updated)
+    }
+
+    /// By the index, since a sparse table cannot be scanned.
+    pub async fn check_primary(self, cluster: &Cluster, updated: &Updated) -> Result<()> {
+        if self.kind == Kind::Real {
+            return self.check_analytic(cluster, updated).await;
+        }
+        let (client, ids) = (updates::connect(cluster).await?, Vec::from_iter(updated.keys()));
+        let found = client.query("SELECT id, v FROM t WHERE id = ANY ($1)", &[&ids]).await?;
+        updates::check("the primary", &found, updated)
+    }
+}
