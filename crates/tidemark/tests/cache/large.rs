@@ -30,7 +30,7 @@ async fn dropping_a_table_forgets_its_pages_alone_and_does_not_look_for_each() {
     let pid = client.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0);
     let before = cpu_ticks(pid);
     client.batch_execute("DROP TABLE huge").await.unwrap();
-    // A look-up for each of its 134 million blocks takes ten times this.
+    // A look-up for each of its 134 million blocks takes many times this.
     let ticks = cpu_ticks(pid) - before;
     assert!(ticks < 200, "it took {ticks} ticks of CPU time");
     wait_until("its pages to be forgotten", async || pinned_pages().await < 200.0).await;
