@@ -51,6 +51,8 @@ pub async fn backup(dir: &ClusterDir, options: BackupOptions) -> Result<()> {
 
     let mut started = Vec::new();
     let run = async {
+        // This fails if they refuse the configuration, which must not pass for their being down.
+        restore::voters::census(&cluster, Default::default()).await?;
         let mut nodes = cluster.members.iter().zip(status::ask_all(&cluster).await);
         let mut committed = Lsn::ZERO;
         if nodes.any(|(member, it)| member.role != Role::Store && it.state != State::Down) {
@@ -121,13 +123,17 @@ async fn update(
         let survey = Survey::take(cluster).await?;
         ensure!(survey.reach >= committed, "the bucket lacks the log from {}", survey.reach);
         if let Some(position) = earlier.index.position {
+            let follows =
+                async { survey.follows(&earlier.index.survey(to.store.clone()).await?).await };
             ensure!(
-                survey.follows(earlier.index.cluster.epoch, position),
+                follows
+                    .await
+                    .context("cannot compare the cluster with the backup that is there")?,
                 "the backup that is there reaches {position}, with commits that the cluster's \
                  bucket lacks; keep it, and give another destination"
             );
         }
-        let image = survey.image().await?;
+        let image = survey.image(sizes.keys().map(|key| Path::from(&**key))).await?;
         match copy(&survey, &image, to, &earlier, &mut sizes).await.map_err(|it| it.downcast()) {
             Ok(()) => break (survey, image),
             // It may have expired before the hold took effect. Then the next manifest does without it.

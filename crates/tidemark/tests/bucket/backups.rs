@@ -166,3 +166,65 @@ async fn a_backup_in_a_bucket_outlasts_one_that_fails() {
     assert_eq!(restore(to, &copy, &["--store", "s3://lake/copy"]).await, second);
     assert_eq!(copy.psql(COUNT).await, "2");
 }
+
+#[tokio::test]
+async fn a_backup_is_not_misled_by_an_old_file_a_lost_run_or_another_history() {
+    let cluster = Cluster::start_with(&["--replicas=1", "--query-nodes=0"]).await;
+    let [backup, first, file] = ["1", "2", "3"].map(|it| cluster.dir().join(it));
+    let to = backup.to_str().unwrap();
+    let secret = cluster.config().secret.reveal().to_owned();
+    let config = fs::read_to_string(cluster.config_file("gateway-1")).unwrap();
+    fs::write(&file, config.replace(&secret, "another")).unwrap();
+    let by_old_file = ["backup", to, "--config", file.to_str().unwrap()];
+    assert_fails(cluster.try_tidemark(&by_old_file).await, "may be up");
+
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    cluster.checkpoint().await;
+    cluster.psql("INSERT INTO t VALUES (1)").await;
+    cluster.down().await;
+    cluster.tidemark(&["backup", to]).await;
+    let log = files(&backup.join("log"));
+    let lost = log.keys().next().unwrap().strip_prefix(&backup).unwrap();
+    fs::remove_file(bucket(&cluster).join(lost)).unwrap();
+    cluster.tidemark(&["backup", to]).await;
+    assert_eq!(files(&backup.join("log")), log);
+
+    // Two histories of the same epoch, from the same position. The second is the longer.
+    copy_dir(&backup, &first).await;
+    for (rows, is_refused) in [(10, false), (10_000, true)] {
+        fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+        copy_dir(&first, &bucket(&cluster)).await;
+        let config = fs::read_to_string(cluster.dir().join("cluster.toml")).unwrap();
+        fs::write(cluster.dir().join("cluster.toml"), config.replace("epoch = 1", "epoch = 0"))
+            .unwrap();
+        cluster.tidemark(&["restore"]).await;
+        cluster.up(&[]).await;
+        cluster.psql(&format!("INSERT INTO t SELECT generate_series(1, {rows})")).await;
+        let outcome = cluster.try_tidemark(&["backup", to]).await;
+        assert_eq!(outcome.is_err_and(|it| it.contains("bucket lacks; keep it")), is_refused);
+        cluster.tidemark(&["down", "--now"]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_bucket_that_is_emptied_for_a_backup_does_not_get_its_later_log_back() {
+    let (store, cluster) = Seaweed::with_cluster(&["--query-nodes=0"]).await;
+    let backup = cluster.dir().join("backup");
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    let position = cluster.tidemark(&["backup", backup.to_str().unwrap()]).await;
+    cluster.psql("DROP TABLE t").await;
+    cluster.down().await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+
+    let client = store.client();
+    for key in store.keys().await {
+        client.delete(&key.into()).await.unwrap();
+    }
+    for file in files(&backup).into_keys() {
+        let key = file.strip_prefix(&backup).unwrap().to_str().unwrap().into();
+        client.put(&key, fs::read(&file).unwrap().into()).await.unwrap();
+    }
+    assert_eq!(cluster.tidemark(&["restore"]).await, position);
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(COUNT).await, "1");
+}

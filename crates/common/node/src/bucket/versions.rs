@@ -4,6 +4,7 @@
 //! S3 has no condition that would stop it. So nothing is deleted unless it could be undone.
 
 use std::collections::HashMap;
+use std::time::SystemTime;
 
 use anyhow::Context;
 use backon::Retryable;
@@ -57,6 +58,8 @@ pub struct Deleted {
     /// Its last.
     pub version: String,
     pub size: u64,
+    /// By the store's clock.
+    pub at: SystemTime,
     markers: Vec<String>,
 }
 
@@ -97,8 +100,16 @@ struct Entry {
     key: String,
     version_id: String,
     is_latest: bool,
+    #[serde(with = "humantime_serde")]
+    last_modified: SystemTime,
     #[serde(default)]
     size: u64,
+}
+
+#[derive(Default)]
+struct History {
+    last: Option<Entry>,
+    markers: Vec<Entry>,
 }
 
 struct Answer {
@@ -150,39 +161,56 @@ impl Versions {
 
     /// What has been deleted below `directory` and can be brought back.
     pub async fn deleted(&self, directory: &str) -> Result<HashMap<Path, Deleted>> {
+        let deleted = self.histories(&format!("{directory}/")).await?.into_iter();
+        let deleted = deleted.filter_map(|(path, History { last, markers })| {
+            let Entry { version_id, size, .. } = last.filter(|it| !it.is_latest)?;
+            let at = markers.iter().map(|it| it.last_modified).max()?;
+            let markers = markers.into_iter().map(|it| it.version_id).collect();
+            Some((path, Deleted { version: version_id, size, at, markers }))
+        });
+        Ok(deleted.collect())
+    }
+
+    /// Tells the deletions that came after `path` was last written. The store's clock may count whole
+    /// seconds. One of the same second is taken to be earlier if `path` has itself been deleted before.
+    pub async fn is_since(&self, path: &Path) -> Result<impl Fn(&Deleted) -> bool + use<>> {
+        let history = self.histories(path.as_ref()).await?.remove(path).unwrap_or_default();
+        let written = history.last.map(|it| it.last_modified);
+        let was_deleted = !history.markers.is_empty();
+        Ok(move |it: &Deleted| Some(it.at) > written || Some(it.at) == written && !was_deleted)
+    }
+
+    /// Of the objects whose names begin so.
+    async fn histories(&self, start: &str) -> Result<HashMap<Path, History>> {
+        let (root, prefix) = (self.key(""), self.key(start));
+        let path_of = |entry: &Entry| Path::parse(entry.key.strip_prefix(&root)?).ok();
+        let (mut all, mut after) = (HashMap::<_, History>::new(), (String::new(), String::new()));
         if self.is_local {
-            return Ok(HashMap::new());
+            return Ok(all);
         }
-        let (root, prefix) = (self.key(""), self.key(&format!("{directory}/")));
-        let mut last: HashMap<String, Entry> = HashMap::new();
-        let mut markers: HashMap<String, Vec<String>> = HashMap::new();
-        let mut after = (String::new(), String::new());
         loop {
             let marks = [("key-marker", &*after.0), ("version-id-marker", &*after.1)];
             let mut query = vec![("versions", ""), ("prefix", &prefix)];
             query.extend(marks.into_iter().filter(|(_, mark)| !mark.is_empty()));
             let answer = self.ask(Method::GET, "", &query).await?;
             if answer.status == StatusCode::NOT_IMPLEMENTED {
-                return Ok(HashMap::new());
+                return Ok(all);
             }
             let page: Page = answer.parse()?;
-            for entry in page.version {
-                last.entry(entry.key.clone()).or_insert(entry);
+            for (path, entry) in page.version.into_iter().filter_map(|it| Some((path_of(&it)?, it)))
+            {
+                all.entry(path).or_default().last.get_or_insert(entry);
             }
-            for Entry { key, version_id, .. } in page.delete_marker {
-                markers.entry(key).or_default().push(version_id);
+            for (path, entry) in
+                page.delete_marker.into_iter().filter_map(|it| Some((path_of(&it)?, it)))
+            {
+                all.entry(path).or_default().markers.push(entry);
             }
             match page.next_key_marker.filter(|_| page.is_truncated) {
                 Some(key) => after = (key, page.next_version_id_marker.unwrap_or_default()),
-                None => break,
+                None => return Ok(all),
             }
         }
-        let deleted = markers.into_iter().filter_map(|(key, markers)| {
-            let Entry { version_id, size, .. } = last.remove(&key).filter(|it| !it.is_latest)?;
-            let path = Path::parse(key.strip_prefix(&root)?).ok()?;
-            Some((path, Deleted { version: version_id, size, markers }))
-        });
-        Ok(deleted.collect())
     }
 
     pub async fn undelete(&self, path: &Path, deleted: &Deleted) -> Result<()> {

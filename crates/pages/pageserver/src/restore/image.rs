@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
-use base::{Epoch, Lsn};
+use base::Lsn;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use node::ClusterConfig;
@@ -18,7 +18,7 @@ use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt};
 use super::Survey;
 use super::contents::{self, Content, Contents};
 use super::view::{Objects, View};
-use crate::archive;
+use crate::archive::Run;
 use crate::manifest::Manifest;
 use crate::remote::Stored;
 
@@ -30,16 +30,19 @@ pub struct Image {
 }
 
 impl Survey {
-    /// With every position that is retained.
-    pub async fn image(&self) -> Result<Image> {
+    /// With every position that is retained. Runs of log that an earlier image `has` stay in it for as
+    /// long as that, since the bucket may have lost them.
+    pub async fn image(&self, has: impl Iterator<Item = Path>) -> Result<Image> {
         let (mut contents, scratch) = (Contents::new(), Arc::new(InMemory::new()));
         for (bucket, stored) in &self.shards {
             contents.extend(contents::of_layers(bucket, &stored.manifest));
             let manifest = Manifest::clone(&stored.manifest);
             bucket.in_store(scratch.clone()).publish(&Stored::default(), manifest).await?;
         }
-        let runs = archive::unbroken_runs(self.runs.clone(), self.shards[0].1.manifest.position);
-        let runs = runs.into_iter().filter(|run| run.range.end > self.oldest());
+        let runs =
+            has.filter_map(|path| Run::parse(&path, &self.restores)).chain(self.runs.clone());
+        let retained = self.oldest() + 1..=self.reach;
+        let runs = runs.filter(|run| !run.range.is_empty() && retained.contains(&run.range.end));
         contents.extend(runs.map(|run| (run.path.clone(), Content::Run(run))));
         contents.extend((self.genesis.end > Lsn::ZERO).then(|| (GENESIS.into(), Content::Sealed)));
 
@@ -73,9 +76,24 @@ impl Survey {
         &*self.store
     }
 
-    /// Whether the bucket has gone on from that position of that epoch.
-    pub fn follows(&self, epoch: Epoch, position: Lsn) -> bool {
-        epoch <= self.cluster.epoch && position <= self.restores.end_of(epoch).min(self.reach)
+    /// Whether the bucket has gone on from where `earlier` ends. Two histories may have the same epochs
+    /// and positions, so their log is compared too, unless it has expired.
+    pub async fn follows(&self, earlier: &Survey) -> Result<bool> {
+        let (epoch, end) = (earlier.cluster.epoch, earlier.reach);
+        if epoch > self.cluster.epoch || end > self.restores.end_of(epoch).min(self.reach) {
+            return Ok(false);
+        }
+        let has_end = |run: &&Run| run.range.start < end && end <= run.range.end;
+        let last = |survey: &Survey| survey.runs.iter().find(has_end).cloned();
+        let Some((ours, theirs)) = last(self).zip(last(earlier)) else { return Ok(true) };
+        let start = ours.range.start.max(theirs.range.start);
+        let part = async |run: &Run, survey: &Survey| {
+            let mut log = run.read(survey.store()).await?;
+            log.truncate(end.bytes_since(run.range.start) as usize);
+            anyhow::Ok(log.split_off(start.bytes_since(run.range.start) as usize))
+        };
+        let (ours, theirs) = tokio::try_join!(part(&ours, self), part(&theirs, earlier))?;
+        Ok(ours == theirs)
     }
 }
 

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use super::view::{Objects, View};
 use super::{Survey, TRANSFERS_MAX, contents};
 use crate::archive::{self, Run};
+use crate::remote::manifest_path;
 
 const CACHE: CacheLimits = CacheLimits { disk_bytes: 64 << 20, memory_bytes: 64 << 20 };
 
@@ -97,7 +98,7 @@ impl Survey {
         for (bucket, stored) in &first.shards {
             contents::of_layers(bucket, &stored.manifest).keys().for_each(|it| undeleted.need(it));
         }
-        first.need_log(&undeleted).await;
+        first.need_log(&undeleted).await.context("cannot list the versions in the bucket")?;
         // Cuts can be made again, so a lake that cannot be read stops nothing.
         if let Err(error) = first.need_cuts(&undeleted).await {
             tracing::warn!("cannot tell which of the lake's deleted files are needed: {error:#}");
@@ -106,11 +107,16 @@ impl Survey {
     }
 
     /// The deleted runs that fill a gap in the retained log, or lead on from its end.
-    async fn need_log(&self, undeleted: &Arc<Undeleted>) {
+    async fn need_log(&self, undeleted: &Arc<Undeleted>) -> Result<()> {
         let deleted = undeleted.deleted.keys().filter_map(|it| Run::parse(it, &self.restores));
         let mut runs = Vec::from_iter(deleted.chain(self.runs.iter().cloned()));
         let (mut reached, published) = (self.oldest(), self.shards[0].1.manifest.position);
         runs.retain(|run| run.range.end > reached.max(run.range.start));
+        // What was gone when the manifest was put there has been given up on purpose, as for a backup.
+        let is_since = undeleted.versions.is_since(&manifest_path(0)).await?;
+        runs.retain(|run| {
+            run.range.end <= published || undeleted.deleted.get(&run.path).is_none_or(&is_since)
+        });
         let mut last: Option<Run> = None;
         loop {
             let has_next = |run: &&Run| run.range.contains(&reached);
@@ -119,7 +125,7 @@ impl Survey {
                 let starts = runs.iter().map(|run| run.range.start);
                 match starts.filter(|start| (reached + 1..=published).contains(start)).min() {
                     Some(start) => reached = start,
-                    None => return,
+                    None => return Ok(()),
                 }
                 continue;
             };
