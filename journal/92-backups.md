@@ -29,7 +29,7 @@ An object that the index lists is known by its size, so only `restore --from --d
 
 **What failed.** On a mock that misbehaves in all of S3's documented ways at once, the second backup ended with an error: the store had deleted only some keys of a request, which the client does not repeat. `delete_all` does.
 
-**Found by independent review,** by reading. Each is in `bucket/backups`.
+**Found by independent testing.** Each is in `bucket/backups`.
 
 | Fault | Fix |
 |---|---|
