@@ -21,3 +21,5 @@ If those cannot be read either, `down` says that the log is not in the bucket. R
 | B84 | With `nodes` a link to another disk, `down` left a killed primary's paused backends: the kernel gives their directory with the link resolved | Each node's directory is resolved too. Not `nodes` itself, whose target may hold another PostgreSQL | `down_ends_orphans_whose_directory_is_a_link` |
 | B85 | Safekeepers that were changed between `deploy prepare` and `deploy found` could never be founded | It is refused, with the two ways on. Taking the new ones as founders would meet those that were already started with the old list | `a_deployment_is_founded_once` |
 | B86 | `import` failed at its closing `ANALYZE`, after all the copying, if a foreign partition was out of reach | A table with a foreign table below it is not analysed; its other partitions are | `a_foreign_partition_that_is_out_of_reach_comes_in` |
+
+**Checked independently.** A file that parses, with a new `secret`, made the nodes refuse `down`'s questions, and it discarded unlogged rows unasked. Stopping goes by the nodes' files then too.

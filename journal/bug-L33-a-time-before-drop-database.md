@@ -19,3 +19,6 @@ on an idle cluster that commit is older than the retention, and a position clamp
 **Cost.** A restore reads the gap's log once more. A read at a new time opens one more ledger. Neither was measured.
 
 **Test.** `bucket/past`: `a_time_has_nothing_that_took_effect_later_without_a_commit`, which fails on the older build.
+
+**Checked independently.** The fix refused a time before a restored cluster's first commit, since such a cluster has no log from before its last layer. The gap now begins no earlier than the archived log.
+Test: `a_copy_can_go_back_to_before_its_first_commit`.

@@ -156,10 +156,15 @@ impl ClusterDir {
 
     /// For stopping nodes. The file may be half edited for the next start, and they run by their own.
     pub fn load_as_running(&self) -> Result<ClusterConfig> {
-        self.load().or_else(|error| {
-            let latest = self.started_nodes().into_iter().next().ok_or(error)?;
-            self.load_unless(Some(&self.config_file(&latest)))
-        })
+        let latest = self.started_nodes().into_iter().next();
+        let running = latest.and_then(|name| NodeConfig::load(&self.config_file(&name)).ok());
+        match (self.load(), running.map(|node| node.cluster)) {
+            (Ok(edited), Some(running)) if edited.secret.reveal() != running.secret.reveal() => {
+                Ok(running)
+            }
+            (Err(_), Some(running)) => Ok(running),
+            (loaded, _) => loaded,
+        }
     }
 
     /// The cluster in a node's configuration file, if one is named, and otherwise this one.

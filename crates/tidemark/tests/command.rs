@@ -199,9 +199,12 @@ async fn down_stops_cleanly_although_the_file_has_a_slip() {
     let cluster = Cluster::start().await;
     let file = cluster.dir().join("cluster.toml");
     let good = fs::read_to_string(&file).unwrap();
-    fs::write(&file, format!("retention = 48h\n{good}")).unwrap();
     cluster.psql("CREATE UNLOGGED TABLE cart AS SELECT 1 AS n").await;
-    assert_fails(cluster.try_tidemark(&["down"]).await, "unlogged tables have rows");
+    let new_secret = good.replace(cluster.config().secret.reveal(), &"0".repeat(32));
+    for edited in [new_secret, format!("retention = 48h\n{good}")] {
+        fs::write(&file, edited).unwrap();
+        assert_fails(cluster.try_tidemark(&["down"]).await, "unlogged tables have rows");
+    }
     cluster.psql("DROP TABLE cart; CREATE TABLE t AS SELECT 1 AS n").await;
     cluster.down().await;
 

@@ -105,6 +105,23 @@ async fn a_time_has_nothing_that_took_effect_later_without_a_commit() {
     assert_eq!(copy.psql(state).await, "t|5MB|early");
 }
 
+#[tokio::test]
+async fn a_copy_can_go_back_to_before_its_first_commit() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n; VACUUM t; CHECKPOINT").await;
+    let position = cluster.tidemark(&["checkpoint"]).await;
+    let (copy, again) = (cluster.prepare_another(), cluster.prepare_another());
+    restore(&cluster, &position, &copy).await.unwrap();
+    drop(cluster);
+    copy.up(&[]).await;
+    let time = now(&copy).await;
+    copy.psql("DELETE FROM t").await;
+    copy.checkpoint().await;
+    restore(&copy, &time, &again).await.unwrap();
+    again.up(&[]).await;
+    assert_eq!(again.psql(ROWS).await, "1");
+}
+
 /// Starts the cluster anew under `clock_ahead.c`, and gives the name that it looks for.
 async fn restart_with_clock(cluster: &Cluster, dir: &Path) -> PathBuf {
     restart_with_clock_as(cluster, dir, &[]).await

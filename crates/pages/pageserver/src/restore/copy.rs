@@ -89,6 +89,8 @@ impl Survey {
     /// and `ALTER SYSTEM` take effect at once.
     async fn last_stamped(&self, time: Timestamp, oldest: Lsn, end: Lsn) -> Result<Lsn> {
         let manifest = &self.shards[0].1.manifest;
+        // A cluster that was made by a restore has no log from before its last layer's end.
+        let oldest = oldest.max(self.runs.iter().map(|it| it.range.start).min().unwrap_or(oldest));
         let at_last_commit = |reader: &Reader| {
             let ledger = reader.ledger(end.min(manifest.position))?;
             match ledger.last_commit_end() {
