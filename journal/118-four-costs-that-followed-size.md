@@ -48,5 +48,5 @@ Eviction (`eviction::surplus`) still sorts all local layers while the disk is ov
 
 ## `make bench-size`
 
-It was tried only at 8 GB sparse, 200 MB thin and 20 MB real, so it has given no figure worth keeping. At those sizes a disk of 8 MB can hold the page that should be cold, and the report then says 0 layers.
+It was tried only at 8 GB sparse, 2 GB thin and 64 MB real, for seconds each. At 2 GB thin a cold page fetched 31 layers, of 0.45 MB together. At smaller sizes a disk of 8 MB can hold the page that should be cold, and the report then says 0 layers.
 It does not scale time, which a day's rounds would need, and does not yet report held-back tables or the time to plan a query.
