@@ -49,3 +49,5 @@ turns null, predicates that gain and lose rows, and honest indexes that must pas
 
 **Checked independently.** The comparison ran with the source's stored `app.x` in force, and the build without, so a function on `current_setting('app.x', true)` passed. Such settings are now emptied for the
 comparison, since a session cannot unset one. One that is only in the source's configuration file cannot be listed, and still passes. docs/limits.md says so.
+The same check found an index on a user's operator class neither compared nor named, and two sound ones refused: `citext` under `text_pattern_ops`, and a composite of nulls. Keys are now grouped as
+their class's type, and the other two kinds are named.

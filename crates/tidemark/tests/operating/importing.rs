@@ -828,6 +828,9 @@ async fn an_index_that_would_get_other_entries_is_named() {
         CREATE SCHEMA roots; CREATE TABLE roots.sale AS SELECT timestamptz '2020-01-02 03:00' AS at;
         CREATE FUNCTION roots.day(timestamptz) RETURNS date IMMUTABLE LANGUAGE internal AS 'timestamptz_date';
         CREATE INDEX odd_root ON roots.sale (roots.day(at));
+        CREATE FUNCTION roots.cmp(int, int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 - $2; END';
+        CREATE OPERATOR CLASS roots.own FOR TYPE int USING btree AS OPERATOR 3 =, FUNCTION 1 roots.cmp(int, int);
+        CREATE TABLE classed (n int); CREATE INDEX by_class ON classed (n roots.own);
         SET ROLE third;
         CREATE FUNCTION thirds(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
         SET ROLE app;
@@ -847,6 +850,8 @@ async fn an_index_that_would_get_other_entries_is_named() {
         CREATE INDEX odd_more ON sale (n) WHERE day(at) = '2020-01-02';
         CREATE INDEX odd_fewer ON sale (n) WHERE day(at) = '2020-01-01';
         CREATE INDEX right_keys ON sale (honest(n) COLLATE \"C\" text_pattern_ops, c) INCLUDE (n);
+        CREATE TABLE mixed AS SELECT 1 AS n, unnest('{A,a}'::citext[]) AS c;
+        CREATE INDEX right_cases ON mixed (honest(n), c text_pattern_ops);
         CREATE INDEX right_part ON sale (at) WHERE honest(n) = '1';
         CREATE INDEX by_hash ON sale USING hash (honest(m))";
     psql(&source, script).await;
@@ -862,7 +867,8 @@ async fn an_index_that_would_get_other_entries_is_named() {
     let passed_over = said.lines().filter_map(|line| line.split_once(" cannot be compared"));
     let passed_over = Vec::from_iter(passed_over.map(|(index, _)| index));
     assert!(import.status.success(), "{said}");
-    assert_eq!(passed_over, ["The index public.by_hash", "The index public.by_third"], "{said}");
+    let expected = ["class", "hash", "third"].map(|name| format!("The index public.by_{name}"));
+    assert_eq!(passed_over, expected, "{said}");
 }
 
 #[tokio::test]

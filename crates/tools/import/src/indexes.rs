@@ -17,11 +17,21 @@ use crate::snapshot::{Snapshot, Table};
 const NULLABLE_KEYS_MAX: usize = 6;
 
 /// The indexes that call a function which is neither built in nor an extension's compiled one.
+///
+/// Rows are grouped as the type that their operator class takes. `IS NULL` cannot look a composite up.
 pub const LISTING: &str = r"
+    WITH users_functions AS (
+        SELECT p.oid FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+        WHERE p.oid >= 16384 AND NOT (lanname IN ('c', 'internal') AND EXISTS (
+            SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'))),
+    users_classes AS (
+        SELECT class.oid FROM pg_opclass class JOIN pg_amproc ON amprocfamily = opcfamily
+        WHERE amproc::oid IN (TABLE users_functions))
     SELECT indexrelid::bigint AS oid, indrelid::bigint AS table, indexrelid::regclass::text AS name,
            pg_get_expr(indpred, indrelid) AS predicate,
            (SELECT jsonb_agg(key ORDER BY place) FROM (
-                SELECT place, format('(%s)', pg_get_indexdef(indexrelid, place + 1, false)) || coalesce((
+                SELECT place, format('(%s)', pg_get_indexdef(indexrelid, place + 1, false)) ||
+                       CASE WHEN typtype = 'p' THEN '' ELSE '::' || format_type(opcintype, -1) END || coalesce((
                            SELECT format(' COLLATE %I.%I', nspname, collname)
                            FROM pg_collation k JOIN pg_namespace n ON n.oid = collnamespace
                            WHERE k.oid = indcollation[place]), '') AS expression,
@@ -29,9 +39,12 @@ pub const LISTING: &str = r"
                        NOT EXISTS (SELECT FROM pg_attribute WHERE (attrelid, attnum) = (indrelid, indkey[place])
                                    AND attnotnull) AS is_nullable
                 FROM generate_subscripts(indclass, 1) place JOIN pg_opclass class ON class.oid = indclass[place]
+                     AND class.oid NOT IN (TABLE users_classes) AND opcintype <> 'record'::regtype
+                JOIN pg_type input ON input.oid = opcintype
                 JOIN pg_am method ON method.oid = opcmethod AND amname = 'btree'
                 JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)
-                JOIN pg_operator o ON o.oid = amopopr JOIN pg_namespace n ON n.oid = oprnamespace) key) AS keys,
+                JOIN pg_operator o ON o.oid = amopopr JOIN pg_namespace n ON n.oid = oprnamespace) key
+            HAVING count(*) = array_length(indclass, 1)) AS keys,
            NOT EXISTS (
                SELECT FROM pg_depend, pg_identify_object(refclassid, refobjid, 0) named
                JOIN pg_namespace n ON quote_ident(nspname) = named.schema
@@ -40,11 +53,9 @@ pub const LISTING: &str = r"
                WHERE classid = 'pg_class'::regclass AND objid = indexrelid
                  AND NOT rolsuper AND keeper.oid <> relowner AND rolname <> session_user) AS has_firm_names
     FROM pg_index JOIN pg_class c ON c.oid = indrelid
-    WHERE indisvalid AND EXISTS (
+    WHERE indisvalid AND (indclass::oid[] && array(TABLE users_classes) OR EXISTS (
         SELECT FROM regexp_matches(concat(indexprs, indpred), ':(?:op)?funcid (\d+)', 'g') called
-        JOIN pg_proc p ON p.oid = called[1]::oid JOIN pg_language l ON l.oid = prolang
-        WHERE p.oid >= 16384 AND NOT (lanname IN ('c', 'internal') AND EXISTS (
-            SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')))
+        WHERE called[1]::oid IN (TABLE users_functions)))
     ORDER BY name";
 
 /// Scans of the table are then left to what no index can answer, and those of the index are counted here.
@@ -64,7 +75,7 @@ pub struct Index {
     table: u32,
     name: String,
     predicate: Option<String>,
-    /// Only of a B-tree.
+    /// Only of a B-tree whose keys can all be looked up.
     keys: Option<Vec<Key>>,
     /// No third role could put something of its own under a name that the comparison uses.
     has_firm_names: bool,
@@ -128,7 +139,9 @@ async fn settings_of_restore(target: &Server) -> Result<String> {
 
 impl Index {
     async fn is_same(&self, source: &Snapshot, table: &Table, settings: &str) -> Result<bool> {
-        let Some(keys) = &self.keys else { anyhow::bail!("it is not a B-tree") };
+        let Some(keys) = &self.keys else {
+            anyhow::bail!("it is not a B-tree, or has a composite or a user's operator class")
+        };
         ensure!(
             table.is_safe_to_plan && self.has_firm_names,
             "that could run one role's code with another's rights"
