@@ -129,7 +129,10 @@ impl Survey {
     /// Fails as a restore would, once the archived log has been brought up to `reach`.
     pub async fn rehearse(&self, reach: Lsn) -> Result<()> {
         let mut then = Survey { reach, ..self.clone() };
-        then.runs.push(archive::Run::new(self.cluster.epoch, self.reach..reach));
+        // An empty run would hide that the bucket has no log.
+        if reach > self.reach {
+            then.runs.push(archive::Run::new(self.cluster.epoch, self.reach..reach));
+        }
         then.plan(self.reach).await.map(drop)
     }
 
