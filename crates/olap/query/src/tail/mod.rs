@@ -70,7 +70,16 @@ impl Tail {
         }
         let Some(Changes { ended, born, .. }) = changes else { return Ok(()) };
         self.end_rows(&ended, space)?;
-        self.apply(Lsn::MAX, Vec::new(), born, space)
+        if born.is_empty() {
+            return Ok(());
+        }
+        let part = Part::new(born, Lsn::MAX, space)?;
+        let unmerged = [&self.parts[..], std::slice::from_ref(&part)].concat();
+        // A merge needs room for a second copy. Lacking that is no reason to read them all again.
+        self.add_part(part, space).or_else(|error| {
+            self.parts = unmerged;
+            if error.is::<crate::spill::Full>() { Ok(()) } else { Err(error) }
+        })
     }
 
     /// Lets what was foreseen happen, in the step that ends at `step`. No value is copied.

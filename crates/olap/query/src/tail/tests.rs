@@ -172,3 +172,14 @@ fn a_tail_that_cannot_be_spilled_stays_in_memory() {
     step(&mut tail, &Model::new(), &model, 1, &space).unwrap();
     assert!(read(&Model::new(), &tail) == model);
 }
+
+#[test]
+fn foreseen_rows_that_fit_are_not_refused_for_the_room_that_a_merge_would_take() {
+    let rows = Model::from_iter((0..2000).map(|at| (at, format!("{at:1000}"))));
+    let (space, mut tail) = (space(0, 3 << 20), Tail::default());
+    for half in [0..1000, 1000..2000] {
+        let (table, born) = (Default::default(), batch(rows.range(half)));
+        tail.foresee(vec![], Some(Changes { table, ended: vec![], born }), &space).unwrap();
+    }
+    assert!(tail.parts().len() == 2 && read(&Model::new(), &tail) == rows);
+}
