@@ -17,6 +17,9 @@ Gathering the checks showed three that came too late or never:
 Refusing every missing layer would keep a whole database down for a file that only the past needs, or that a pageserver makes again. So a restore refuses only if the newest pages need it, the bucket cannot make it again, and no pageserver's
 directory is at hand. Others are named. `--accept-losses` is off by default since it gives a database with unreadable pages: use it when the object is gone for good, or is on a pageserver elsewhere.
 
+**A slip.** To rehearse a survivor's log, the dry run adds a run for it. It added an empty one where there was none, so a bucket that had lost all its log looked as if that led on, and only the restore refused.
+`a_restore_does_not_go_back_to_a_first_manifest_whose_log_has_expired` showed it, once a restore wrote something between the two.
+
 **Test.** `bucket/dry_runs`, with a missing and a damaged layer, a missing image and a damaged run, in place and with `--to`.
 
 **Left.** A restore in place lists the layers that it does not need itself, and does not read them: that would be the whole database. `verify` does.
