@@ -18,6 +18,7 @@ Lower-casing a `citext` would have changed the values that are read, and `email 
 
 **Left as it is.** Order among strings is the engine's: for collations, enums, ranges and addresses. Equality is right for these, and is what they are
 mostly used for. Renaming them would fail nearly every query on any table. `jsonb` that differs only in a number's last zeros is unequal as text.
+That equality is right was too much to say: see [W68](bug-W68-json-is-compared-as-text.md).
 
 **Test.** `exactness/comparisons`, and `exactness/older_lake` for what 7f11d97 wrote. `outside.py` now compares numerics without their last zeros and
 `char(n)` without its padding, which other engines no longer get. The analytic endpoint and `verify` are still compared to the byte.

@@ -37,6 +37,8 @@ pub struct UpOptions {
     /// Return once the cluster answers, and leave it running
     #[arg(long)]
     pub detach: bool,
+    // 18 gains years of support; its speed is not measured. It is not the default until it passes every suite.
+    // Choose it to try it out. See journal/105.
     /// The major version of PostgreSQL, 15 or 18, which is fixed when the cluster is made [default: 15]
     #[arg(long, value_name = "VERSION")]
     postgres: Option<Version>,
