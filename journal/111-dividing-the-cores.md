@@ -40,6 +40,54 @@ the safekeepers on the disk and the rest in memory, a build without LTO. The p99
 
 At 40,000 the divided machine was also less busy: 18 to 21 cores against 25.
 
+## The first whole run
+
+These are **single runs, which did not alternate**. Only the safekeepers were on the disk, and the other nodes' files were in memory, which is easier than the job.
+The build had no link-time optimisation, and had switches for the experiments above, set as `705e931` has them.
+
+`tidemark bench --rate 40000 --time 201`, with 2,000 connections, 300 analysts, 20 million bookings just loaded, the store at 2 to 5 s, and a steal of 0.4 cores:
+
+| | Measured | Limit |
+|---|--:|--:|
+| Writes a second | 40,017 | |
+| Writes, p50 and p99, ms | 3.4, **938** | 25 |
+| Seconds whose own p99 was over 25 ms | **60 of 201** | |
+| The worst p95 of the first three queries, ms | 571 | 1,000 |
+| The worst p95 of the scans, ms | 1,934 | 10,000 |
+| Freshness, p50 and p99, ms | 23, 598 | 100, 1,000 |
+| Errors and wrong answers | 0 | 0 |
+| The load's own lateness, p99, ms | 5.3 | |
+
+The 938 ms is from the first ten seconds, when a test suite was still ending on the machine and the steal was 2 to 3 cores. The limit is missed without them too: later seconds reached 336 ms.
+In half of the bad seconds the load itself was 8 ms late or more. The stalls' cause is not known.
+
+| In that run | Primary | Gateway | Pageservers | Query node | Safekeepers | Store | The load |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Cores | 7.7 | 3.7 | 2.9 | 2.5 | 1.3 | 0.1 | 2.1 |
+| Memory, MB | 2,062 | 62 | 3,281 | 3,698 | 117 | 163 | 185 |
+
+Against `7f11d97`, driven by the same load generator, in stretches of 6 to 12 s on tables that had been read into the primary. These were stopped before the final checks.
+
+| | `7f11d97` | Divided |
+|---|--:|--:|
+| p99 of the median second, and of the worst, in ms: 15,000 a second | 14, 21 | |
+| 20,000 | 18, 46 | |
+| 30,000 | 33, 290 | |
+| 40,000 | It made 35,700 | 13, 30 · 14, 47 · **178, 256** · 18, 192 |
+| Closed loop without analysts, writes a second | 51,700 | 82,900 · 81,100 · 77,900 |
+
+"Divided" had about 30 million bookings at 40,000, against 20, and its closed loop had 8 cores for the background where there are now 11.
+
+## On the disk, in turns
+
+The [alternating runs](../docs/benchmarks.md#kestrels-job), with everything on a disk, came out clearly worse than that run, even the one without steal.
+The rate is higher than `7f11d97`'s in all three. But the writers' p99 is over the limit in most seconds, and freshness and the short queries, which had kept their limits, miss them.
+They differ from that run in the disk, the machine, the build and the length, and begin right after the loading. Which of these matters was not traced.
+
+The short queries were slower than in two of the old build's three runs, although the query node used under half the cores. *Guess:* they wait for freshness, since the p95 of that wait
+is close to theirs in each run (953, 1,863 and 1,547 ms), and ingest now shares the background's cores.
+One run lost 3 cores to the host, and fell 4 s behind. Whether bound threads suffer more from steal than free ones was not measured.
+
 ## What it costs
 
 Beside more than about 8,000 writes a second, analysts share 11 cores of 32 with the pageservers, however idle the transactions' cores are. Shares that follow the measured load would mend that.
@@ -56,12 +104,12 @@ Only 32 cores were measured. The shares for other sizes are in proportion, and a
 
 ## For whoever goes on
 
-The one whole run, of 201 s, [missed the writers' p99](../docs/benchmarks.md#kestrels-job) and kept every other limit. Look at these first:
+The run of 201 s missed only the writers' p99, and those on the disk missed freshness and the short queries too. Look at these first:
 
 1. Stalls of 100 to 300 ms, every 10 to 30 s. The load was late in half of the bad seconds, so part may be [its own](110-a-load-that-keeps-its-schedule.md), or the kernel's: memory was nearly all page cache, and it reclaimed and compacted directly.
 2. A stall feeds itself. In one, sampled every 100 ms, the gateway opened 70 backends and its queue grew to 1,300, after the held replies had gone. In another, 250 visits in 100 ms were sent to the crowd's nine turns.
 3. The first second of a load, before the cores are divided and the backends are on them, has a p99 of 70 ms or more.
-4. Three alternating runs against `7f11d97` with everything on a disk are owed, and so are the peer and `make bench-overload`. No test starts a cluster and loads it until it divides: the binding and its end were checked by hand, in `/proc`.
+4. The wait for freshness on a disk. The peer and `make bench-overload` are owed. No test starts a cluster and loads it until it divides: the binding and its end were checked by hand, in `/proc`.
 
 Ten minutes at 40,000 have not been run. With `--pageserver-disk 8GiB`, set to save room, and the store at 2 to 5 s, layers that waited for the bucket filled a pageserver's disk, its ingest
 stopped, and queries on the bookings failed with "it is still taking in a large change". That cluster had just taken 90 s of closed loop at twice the rate. Whether the publisher keeps up with 40,000 for good, now that it shares the background's cores, is the next question.
