@@ -8,3 +8,6 @@
 
 **Left.** Older snapshots keep the parts from before a merge for some seconds, so new rows can still find no room. And committed rows are still refused for a merge's room. Letting those stay unmerged too was tried:
 more rows then fit, and their addresses passed the bound that `a_large_tail_goes_to_disk_until_that_is_full_too` puts on memory and addresses together.
+
+**It came again,** once in 16 runs beside the whole suite, with that fix; that run's message was not kept. So a foreseen piece of 64 kB or more now stays unmerged once an eighth of the room is taken, and no snapshot can hold copies of more than that.
+The commit merges the pieces as before. This too is by reading.

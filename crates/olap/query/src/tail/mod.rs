@@ -74,6 +74,10 @@ impl Tail {
             return Ok(());
         }
         let part = Part::new(born, Lsn::MAX, space)?;
+        if space.is_too_tight_to_merge(part.value_bytes()) {
+            self.parts.push(part);
+            return Ok(());
+        }
         let unmerged = [&self.parts[..], std::slice::from_ref(&part)].concat();
         // A merge needs room for a second copy. Lacking that is no reason to read them all again.
         self.add_part(part, space).or_else(|error| {

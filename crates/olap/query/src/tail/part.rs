@@ -133,6 +133,10 @@ impl Part {
         Ok((later.live_rows > 0).then_some(later))
     }
 
+    pub fn value_bytes(&self) -> usize {
+        self.rows.values.bytes
+    }
+
     pub fn is_worth_merging(&self, newer: &Part) -> bool {
         let (own, other) = (&self.rows, &newer.rows);
         is_of_a_size(self.live_rows, newer.live_rows)

@@ -79,6 +79,12 @@ impl Space {
         self.disk.damage.notified().await
     }
 
+    /// Whether a piece of this size had better stay as it is. Older snapshots keep what a merge has replaced.
+    pub(super) fn is_too_tight_to_merge(&self, bytes: usize) -> bool {
+        let account = &self.disk.account;
+        bytes >= SPILLED_BYTES_MIN && account.bytes() > account.bytes_max / 8
+    }
+
     pub(super) fn charge_addresses(&self, bytes: usize) -> Result<Charge, Full> {
         self.addresses.try_charge(bytes).ok_or(Full("memory for the addresses of changed rows"))
     }
