@@ -50,3 +50,9 @@ Eviction (`eviction::surplus`) still sorts all local layers while the disk is ov
 
 It was tried only at 8 GB sparse, 2 GB thin and 64 MB real, for seconds each. At 2 GB thin a cold page fetched 31 layers, of 0.45 MB together. At smaller sizes a disk of 8 MB can hold the page that should be cold, and the report then says 0 layers.
 It does not scale time, which a day's rounds would need, and does not yet report held-back tables or the time to plan a query.
+
+## A test that failed by chance
+
+`a_block_that_comes_back_after_a_large_truncation_is_another_page` found the old row once in CI. Its block is one that the test's C function skips, which PostgreSQL itself never does: it writes each block that it adds,
+and the cache pins that. A skipped block is fetched, and the pageserver had the insert but not yet the truncation. Waiting for the first and not the second gave the old row in two runs of three.
+The test now waits for both, so that only a page which the cache has kept can give the row.

@@ -42,15 +42,23 @@ async fn a_block_that_comes_back_after_a_large_truncation_is_another_page() {
     let cluster = Cluster::start_with(&[OPTIONS, &["--set", "shared_buffers=1MB"]].concat()).await;
     let _library = cluster.prepare_sparse_table().await;
     // A table of the same transaction is truncated in place. The filler pushes its row out to the cache.
-    let script = "BEGIN; CREATE TABLE again (n int);
+    let fill = "BEGIN; CREATE TABLE again (n int);
                   INSERT INTO again SELECT skip_to('again', 200000);
-                  CREATE TABLE filler AS SELECT generate_series(1, 200000) AS n;
-                  SELECT count(*) FROM again WHERE ctid = '(200000,1)';
-                  TRUNCATE again;
-                  INSERT INTO again SELECT skip_to('again', 200001);
-                  SELECT count(*) FROM again WHERE ctid = '(200000,1)';
-                  ROLLBACK";
-    assert_eq!(cluster.psql(script).await, "1\n0");
+                  CREATE TABLE filler AS SELECT generate_series(1, 200000) AS n";
+    let truncate = "TRUNCATE again; INSERT INTO again SELECT skip_to('again', 200001)";
+    let count = "SELECT count(*) FROM again WHERE ctid = '(200000,1)'";
+    let client = cluster.connect().await;
+    for (change, rows) in [(fill, 1_i64), (truncate, 0)] {
+        client.batch_execute(change).await.unwrap();
+        // PostgreSQL itself writes each block that it adds. One that was skipped is fetched, so the
+        // pageserver must know of the truncation too.
+        let end =
+            cluster.psql("SELECT FROM pg_current_xact_id(); SELECT pg_current_wal_lsn()").await;
+        let end = Some(end.trim().parse().unwrap());
+        let has_it = async || cluster.status_of("pageserver-1").await.consumed >= end;
+        wait_until("the pageserver to have the change", has_it).await;
+        assert_eq!(client.query_one(count, &[]).await.unwrap().get::<_, i64>(0), rows);
+    }
 }
 
 #[tokio::test]
