@@ -18,9 +18,17 @@ which took 83 and 52 CPU-minutes side by side.
 
 **The design.** nextest runs every test as a process, in one queue. `scripts/test-queue` turns the recorded times into its configuration: longest first, and a quarter-core place for each quarter
 of a core that the test uses, between one core and four. The places follow the machine, so two cores run one or two clusters. The test kit's own limit, eight lock files, is gone.
-The linters and the release build run beside the development build, and the known issues' scripts beside the tests. Nothing is retried.
+The linters and the release build run beside the development build, and then the known issues' scripts beside the tests. Nothing is retried.
 
-RESULT
+| On 32 cores, single runs | Builds, s | Tests, s | All, s |
+|---|--:|--:|--:|
+| Before, by its last two runs | | | 2,297 and 3,751 |
+| With the dependencies built, beside much other work; the release build and clippy did not hold the tests back | 261 | 1,008 | 1,269 |
+| From a clean clone, beside a few other builds and clusters | 459 | 797 | 1,256 |
+
+**The goal of 20 minutes was missed by a minute there.** Its 1,151 tests took 20,141 s of CPU, so their 797 s are at 79% of the roofline, and the rest must come from cheaper tests or kept dependencies.
+In the first run the release build and clippy took 8 and 9 minutes, starved by the clusters, so the builds now end before any cluster starts. Each change's own share was not measured, and neither was a run on two cores.
+`tests/times.tsv` is from the loaded first measurement, and lacks the tests that came since: those get two cores and a minute.
 
 **The scheduler's autogroups.** Builds took ten minutes for one minute's work whenever tests ran. Linux shares the cores among sessions first, and every node and every backend calls `setsid`. All the builds and
 all the tests' own clients were one session, with the share of one backend. `nice` does nothing across sessions. Each test now gets a session of its own.
