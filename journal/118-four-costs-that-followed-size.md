@@ -53,6 +53,6 @@ It does not scale time, which a day's rounds would need, and does not yet report
 
 ## A test that failed by chance
 
-`a_block_that_comes_back_after_a_large_truncation_is_another_page` found the old row once in CI. Its block is one that the test's C function skips, which PostgreSQL itself never does: it writes each block that it adds,
+`a_block_that_comes_back_after_a_large_truncation_is_another_page` found the old row once in CI. Its block is one that the test's C function skips, which PostgreSQL itself never does in a table: it writes each block that it adds,
 and the cache pins that. A skipped block is fetched, and the pageserver had the insert but not yet the truncation. Waiting for the first and not the second gave the old row in two runs of three.
-The test now waits for both, so that only a page which the cache has kept can give the row.
+The test now waits for both, so that only a page which the cache has kept can give the row. That was checked independently, by reading. Hash indexes do skip blocks, but read none before they fill it.

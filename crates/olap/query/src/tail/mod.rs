@@ -92,7 +92,13 @@ impl Tail {
             self.end_rows(&doomed.addresses, space)?;
             self.add_ended(doomed.in_step(step, space)?.into(), space)?;
         }
-        foreseen.parts.into_iter().try_for_each(|part| self.add_part(part.born_in(step), space))
+        for part in foreseen.parts.into_iter().map(|part| part.born_in(step)) {
+            match space.is_too_tight_to_merge(part.value_bytes()) {
+                true => self.parts.push(part),
+                false => self.add_part(part, space)?,
+            }
+        }
+        Ok(())
     }
 
     /// The same table on a newer cut. `bridge` leads from that cut to `step`, which is one of this

@@ -182,4 +182,9 @@ fn foreseen_rows_that_fit_are_not_refused_for_the_room_that_a_merge_would_take()
         tail.foresee(vec![], Some(Changes { table, ended: vec![], born }), &space).unwrap();
     }
     assert!(tail.parts().len() == 2 && read(&Model::new(), &tail) == rows);
+
+    // Nor at their commit, while an older snapshot still has them.
+    let mut committed = Tail::default();
+    committed.append(tail.clone(), base::Lsn(1), &space).unwrap();
+    assert!(read(&Model::new(), &committed) == rows);
 }
