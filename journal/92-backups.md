@@ -35,5 +35,5 @@ An object that the index lists is known by its size, so only `restore --from --d
 |---|---|
 | Nodes that refused an old configuration were taken for stopped, and the backup lacked the last commits | The census of [L32](bug-L32-a-refusal-was-taken-for-silence.md) comes first |
 | A run that the bucket had lost made the backup drop its own copy, and all earlier runs | It keeps every run that it has, until that expires |
-| Two returns to one backup make two histories with the same epoch and positions, and the second replaced the first's backup | The log is compared where the backup ends. Once that has expired in the bucket, nothing can tell |
+| Two returns to one backup make two histories with the same epoch and positions, and the second replaced the first's backup | The log is compared where the backup ends. Once that has expired in the bucket, [a receipt](bug-L34-another-history-replaced-a-backup.md) tells |
 | In a bucket with versions that was emptied for a backup, `restore` undeleted the later log, and with it the mistake | Log beyond the manifest comes back only if it was deleted after the manifest was written, by the store's clock. The price: a pageserver that claims an older copy after a stray deletion hides that deletion, though then it also archives that log again if its safekeepers have it |

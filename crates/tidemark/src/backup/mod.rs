@@ -19,7 +19,7 @@ use node::{ClusterConfig, Role, State};
 use object_store::PutMode;
 use object_store::path::Path;
 use pageclient::Holder;
-use pageserver::restore::{Content, Image, Lost, Restores, Survey, TRANSFERS_MAX};
+use pageserver::restore::{Content, Image, Lost, Receipts, Restores, Survey, TRANSFERS_MAX};
 
 use crate::cluster_dir::ClusterDir;
 use crate::meter::Meter;
@@ -129,11 +129,20 @@ async fn update(
                 follows
                     .await
                     .context("cannot compare the cluster with the backup that is there")?,
-                "the backup that is there reaches {position}, with commits that the cluster's \
+                "the backup that is there reaches {position}, and may have commits that the cluster's \
                  bucket lacks; keep it, and give another destination"
             );
         }
-        let image = survey.image(sizes.keys().map(|key| Path::from(&**key))).await?;
+        let mut image = survey.image(sizes.keys().map(|key| Path::from(&**key))).await?;
+        // Before the copying, which shows that the bucket with the receipt still had this history.
+        // A bucket that takes no writes is all the more in need of a backup.
+        match Receipts::add(survey.store(), survey.reach).await {
+            Ok(receipts) => image.records.extend([receipts.object()]),
+            Err(error) => progress(format_args!(
+                "Once the log at {} has expired, the next backup will need a new destination: {error:#}.",
+                survey.reach
+            )),
+        }
         match copy(&survey, &image, to, &earlier, &mut sizes).await.map_err(|it| it.downcast()) {
             Ok(()) => break (survey, image),
             // It may have expired before the hold took effect. Then the next manifest does without it.

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
+use base::Lsn;
 use object_store::ObjectStoreExt;
 use testkit::{Cluster, wait_until};
 
@@ -204,6 +205,41 @@ async fn a_backup_is_not_misled_by_an_old_file_a_lost_run_or_another_history() {
         assert_eq!(outcome.is_err_and(|it| it.contains("bucket lacks; keep it")), is_refused);
         cluster.tidemark(&["down", "--now"]).await;
     }
+}
+
+#[tokio::test]
+async fn another_history_does_not_replace_a_backup_whose_log_has_expired() {
+    let options = ["--replicas=1", "--query-nodes=0", "--retention=1s", "--cut-interval=1s"];
+    let cluster = Cluster::start_with(&options).await;
+    let backup = cluster.dir().join("backup");
+    let to = backup.to_str().unwrap();
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    cluster.down().await;
+    let disks = [bucket(&cluster), cluster.dir().join("nodes")];
+    for disk in &disks {
+        copy_dir(disk, &disk.with_extension("snapshot")).await;
+    }
+    cluster.up(&[]).await;
+    cluster.psql("INSERT INTO t VALUES (1)").await;
+    let end: Lsn = cluster.tidemark(&["backup", to]).await.parse().unwrap();
+    let before = files(&backup);
+
+    // Every disk goes back, so there is no restore, and the epoch stays the same.
+    cluster.tidemark(&["down", "--now"]).await;
+    for disk in &disks {
+        copy_dir(&disk.with_extension("snapshot"), disk).await;
+    }
+    cluster.up(&[]).await;
+    let store = node::bucket::open(&cluster.config().store).unwrap();
+    wait_until("the log where the backup ends has expired", async || {
+        cluster.psql("INSERT INTO t SELECT generate_series(2, 10000)").await;
+        cluster.compact().await;
+        let runs = pageserver::archive::list(&*store).await.unwrap();
+        runs.iter().all(|run| run.range.start > end)
+    })
+    .await;
+    assert_fails(cluster.try_tidemark(&["backup", to]).await, "keep it");
+    assert_eq!(files(&backup), before);
 }
 
 #[tokio::test]

@@ -15,9 +15,9 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt};
 
-use super::Survey;
 use super::contents::{self, Content, Contents};
 use super::view::{Objects, View};
+use super::{Receipts, Survey};
 use crate::archive::Run;
 use crate::manifest::Manifest;
 use crate::remote::Stored;
@@ -76,8 +76,8 @@ impl Survey {
         &*self.store
     }
 
-    /// Whether the bucket has gone on from where `earlier` ends. Two histories may have the same epochs
-    /// and positions, so their log is compared too, unless it has expired.
+    /// Whether the bucket is proved to have gone on from where `earlier` ends. Two histories may have the
+    /// same epochs and positions, so the proof is the same log or, once that has expired, a receipt.
     pub async fn follows(&self, earlier: &Survey) -> Result<bool> {
         let (epoch, end) = (earlier.cluster.epoch, earlier.reach);
         if epoch > self.cluster.epoch || end > self.restores.end_of(epoch).min(self.reach) {
@@ -85,7 +85,11 @@ impl Survey {
         }
         let has_end = |run: &&Run| run.range.start < end && end <= run.range.end;
         let last = |survey: &Survey| survey.runs.iter().find(has_end).cloned();
-        let Some((ours, theirs)) = last(self).zip(last(earlier)) else { return Ok(true) };
+        let Some((ours, theirs)) = last(self).zip(last(earlier)) else {
+            let (ours, theirs) = (Receipts::read(self.store()), Receipts::read(earlier.store()));
+            let ((ours, _), (theirs, _)) = tokio::try_join!(ours, theirs)?;
+            return Ok(ours.has_that_of(&theirs));
+        };
         let start = ours.range.start.max(theirs.range.start);
         let part = async |run: &Run, survey: &Survey| {
             let mut log = run.read(survey.store()).await?;

@@ -9,6 +9,7 @@ mod checks;
 mod contents;
 mod copy;
 mod image;
+mod receipts;
 mod record;
 mod undelete;
 mod view;
@@ -37,6 +38,7 @@ pub use checks::Missing;
 pub use contents::{Content, Lost};
 pub use copy::Target;
 pub use image::Image;
+pub use receipts::Receipts;
 pub use record::{Restore, Restores, get as get_versioned, put as put_if, take_founders_ticket};
 pub(crate) use record::{expiries, note_expiry};
 
@@ -192,6 +194,7 @@ impl Survey {
         try_join_all(writes.map(|((bucket, stored), next)| bucket.publish(stored, next))).await?;
         let identity = Identity { epoch: restore.epoch, ..self.cluster.identity() };
         lake::rewind(&*self.store, identity, generation, oldest..=self.reach).await?;
+        Receipts::strike_out_after(&*self.store, self.reach).await?;
         self.restores.add(&*self.store, restore.clone()).await?;
         Ok(restore)
     }

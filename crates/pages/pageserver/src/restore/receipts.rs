@@ -1,0 +1,70 @@
+//! What the bucket remembers of backups, in `epochs/backups`.
+//!
+//! A backup may replace an earlier one only if the cluster's history goes on from it. Epochs and
+//! positions do not show that, since a cluster that has gone back uses them again, and the log expires.
+//! So each backup leaves a receipt in the bucket. A bucket that goes back loses the later receipts with
+//! the later log, and a restore strikes out those whose log it gives up.
+
+use anyhow::Result;
+use base::Lsn;
+use bytes::Bytes;
+use object_store::path::Path;
+use object_store::{ObjectStore, PutMode};
+use serde::{Deserialize, Serialize};
+
+use super::record::{get, put};
+
+const KEY: &str = "epochs/backups";
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    id: u64,
+    /// Where the backup ends.
+    position: Lsn,
+}
+
+/// Oldest first. In a backup, the last is its own.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Receipts {
+    backups: Vec<Receipt>,
+}
+
+impl Receipts {
+    /// A damaged record counts as empty, which proves nothing.
+    pub async fn read(store: &dyn ObjectStore) -> Result<(Receipts, PutMode)> {
+        Ok(match get(store, KEY).await? {
+            None => (Receipts::default(), PutMode::Create),
+            Some((bytes, version)) => {
+                (serde_json::from_slice(&bytes).unwrap_or_default(), PutMode::Update(version))
+            }
+        })
+    }
+
+    pub async fn add(store: &dyn ObjectStore, position: Lsn) -> Result<Receipts> {
+        let receipt = Receipt { id: rand::random(), position };
+        Receipts::change(store, |all| all.push(receipt)).await
+    }
+
+    pub async fn strike_out_after(store: &dyn ObjectStore, position: Lsn) -> Result<()> {
+        Receipts::change(store, |all| all.retain(|it| it.position <= position)).await.map(drop)
+    }
+
+    async fn change(store: &dyn ObjectStore, edit: impl Fn(&mut Vec<Receipt>)) -> Result<Receipts> {
+        loop {
+            let (found, mode) = Receipts::read(store).await?;
+            let mut next = found.clone();
+            edit(&mut next.backups);
+            if next == found || put(store, KEY, next.object().1.into(), mode).await? {
+                return Ok(next);
+            }
+        }
+    }
+
+    pub fn has_that_of(&self, backup: &Receipts) -> bool {
+        backup.backups.last().is_some_and(|its_own| self.backups.contains(its_own))
+    }
+
+    pub fn object(&self) -> (Path, Bytes) {
+        (KEY.into(), serde_json::to_vec(self).expect("it is plain data").into())
+    }
+}
