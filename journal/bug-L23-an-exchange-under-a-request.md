@@ -69,11 +69,25 @@ A minute of Kestrel's job at 200 writes a second, with a retention of 5 s, delet
 **Deletions: what is open.**
 
 - A store outside the cluster gets no witness, since S3 has no condition on another key. `storage/outside_bucket_is_exchanged_under_a_deletion` shows it.
-- An older copy that is copied *over* the live directory leaves the witness in place. The second script, changed to do so, loses the run.
 - By reading, two exchanges within three requests, as above.
 
 For S3 one could copy a staged tombstone over the object, and delete on condition of its tag. That was not built. What a crash would leave was made by hand, for 35 swept objects, on 9498a74.
 With the last manifest, `restore` and `up` gave all rows. With an earlier one, the tombstones got past the check that all it names is there, and only the note of expired log made `restore` refuse.
 So every listing would first have to learn of tombstones. Besides, `object_store` has no conditional deletion, each object would take a copy of its own, and a store that ignores the condition gains nothing.
+
+**A copy that is written over the directory** leaves the witness in place, and lost a run (found by independent testing). `storage/bucket_is_overwritten_under_a_deletion` fails on dedc42e, and passes now.
+
+| Option | |
+|---|---|
+| Delete no file whose change time is after the witness's | Built. No copy can set that time. It is not enough: `rsync` passes over a file that is the same in both, and garbage is just that |
+| Refuse the request if the manifest's change time is after the witness's, and is not one that the store gave it | Built too. Every copy of another state must write the manifest |
+| A condition on the manifest's tag | The uploader writes manifests beside its sweeps, so on a slow store no deletion would ever get through |
+| Keep deleted objects, as a versioned bucket does | It alone would cover a slow copy, but for no longer than the garbage is kept, and a local disk would hold all of that |
+
+A change time in the future is ignored, or a clock that was set back would stop all deletion. Test: the store's `a_deletion_spares_a_copy_that_was_written_over_the_directory`.
+All of a deletion now goes through one open directory, as a copy does.
+
+A copy is no single step. Until it has reached the manifest, the bucket is still the running cluster's, which goes on writing and sweeping there.
+Such a sweep has left its notes, and by reading `restore` then refuses the older manifest ([L3](bug-L3-lost-manifest-restores-nothing.md)). The copy's source is untouched.
 
 **What avoids it.** Stop the cluster before its bucket is exchanged. A store that is only restarted on another bucket fails the requests that are under way, and L21's fix covers those.

@@ -5,7 +5,7 @@ use std::io::{self, Seek, SeekFrom};
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use node::bucket::{ONLY_IF_PRESENT, WITNESS_HEADER};
+use node::bucket::{ONLY_IF_PRESENT, ONLY_IF_UNTOUCHED, WITNESS_HEADER};
 use node::deed::Directory;
 use s3s::dto::{self, ETag, ETagCondition, StreamingBlob, Timestamp};
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
@@ -13,9 +13,10 @@ use tempfile::NamedTempFile;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
 use tokio_util::io::ReaderStream;
 
-use crate::bucket::{self, Bucket, Condition, Version};
+use crate::bucket::{self, Bucket, Condition, Tie, Version};
 use crate::link::Link;
 use crate::listing::Query;
+use crate::reserve;
 use crate::uploads::Uploads;
 
 const CHUNK_BYTES: usize = 256 * 1024;
@@ -98,6 +99,20 @@ impl Api {
         writer.flush().await.map_err(disk_error)?;
         Ok(staged)
     }
+
+    /// Into memory, so that it takes no room on the disk yet.
+    async fn receive_small(&self, body: Option<StreamingBlob>) -> S3Result<Vec<u8>> {
+        let Some(body) = body else { return Ok(Vec::new()) };
+        let bytes = body.map_ok(Vec::from).try_concat().await;
+        let bytes = bytes.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
+        self.received.carry(bytes.len()).await;
+        Ok(bytes)
+    }
+}
+
+enum Received {
+    Small(Vec<u8>),
+    Staged(NamedTempFile),
 }
 
 fn write_condition(
@@ -163,9 +178,17 @@ impl S3 for Api {
     ) -> S3Result<S3Response<dto::PutObjectOutput>> {
         let input = request.input;
         let condition = write_condition(input.if_match, input.if_none_match)?;
-        let staged = self.receive(&input.bucket, input.body).await?;
+        let received = match input.content_length.map(i64::cast_unsigned) {
+            Some(..=reserve::OBJECT_BYTES_MAX) => {
+                Received::Small(self.receive_small(input.body).await?)
+            }
+            _ => Received::Staged(self.receive(&input.bucket, input.body).await?),
+        };
         let is_claim = self.directory.as_ref().is_some_and(|it| it.is_claimed_by(&input.key));
-        let publish = move |bucket: &Bucket| bucket.publish(&input.key, staged, &condition);
+        let publish = move |bucket: &Bucket| match received {
+            Received::Small(bytes) => bucket.publish_small(&input.key, &bytes, &condition),
+            Received::Staged(staged) => bucket.publish(&input.key, staged, &condition),
+        };
         let version = match is_claim {
             true => self.on_any_directory(&input.bucket, publish).await?,
             false => self.on_bucket(&input.bucket, publish).await?,
@@ -271,11 +294,13 @@ impl S3 for Api {
         let input = request.input;
         let mut deleted = Vec::new();
         let objects = input.delete.objects;
-        let witness = objects.iter().find_map(|it| it.key.strip_suffix(ONLY_IF_PRESENT));
-        let witness = witness.map(str::to_owned);
+        let named =
+            |ending| objects.iter().find_map(|it| Some(it.key.strip_suffix(ending)?.to_owned()));
+        let untouched = named(ONLY_IF_UNTOUCHED);
+        let tie = named(ONLY_IF_PRESENT).map(|witness| Tie { witness, untouched });
         for object in objects {
-            let (key, witness) = (object.key.clone(), witness.clone());
-            let delete = move |bucket: &Bucket| bucket.delete(&key, witness.as_deref());
+            let (key, tie) = (object.key.clone(), tie.clone());
+            let delete = move |bucket: &Bucket| bucket.delete(&key, tie.as_ref());
             self.on_bucket(&input.bucket, delete).await?;
             deleted.push(dto::DeletedObject { key: Some(object.key), ..Default::default() });
         }

@@ -1,20 +1,18 @@
 //! A bucket as a tree of plain files, changed atomically and durably. README.md has the argument.
 
+use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File, Metadata};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock};
 use std::time::{Duration, SystemTime};
 
-use nix::errno::Errno;
-use nix::fcntl::AtFlags;
-use nix::sys::stat::fstatat;
-use nix::unistd::{UnlinkatFlags, unlinkat};
 use tempfile::NamedTempFile;
 
 use crate::listing::{self, Listing, Query};
+use crate::reserve::{self, Reserve};
 
 /// Why a request on the bucket failed.
 #[derive(Debug, thiserror::Error)]
@@ -38,6 +36,15 @@ pub enum Condition {
     Absent,
     Present,
     HasTag(String),
+}
+
+/// What ties a deletion to the bucket in which it was decided.
+#[derive(Debug, Clone)]
+pub struct Tie {
+    /// An object that must be there. Nothing is deleted that has been written since it was.
+    pub witness: String,
+    /// An object that must be there too, and that only this store may have written since.
+    pub untouched: Option<String>,
 }
 
 /// One version of an object.
@@ -70,17 +77,27 @@ pub struct Bucket {
     objects: PathBuf,
     staging: PathBuf,
     /// Held exclusively from a write's check until its directory is synced, so that checks and
-    /// writes are atomic and no reader sees what a power cut could take back. The value is the
-    /// newest modification time that was given out.
-    names: Arc<RwLock<SystemTime>>,
+    /// writes are atomic and no reader sees what a power cut could take back.
+    names: Arc<RwLock<Written>>,
+    reserve: Arc<Reserve>,
+}
+
+struct Written {
+    /// The newest modification time that was given out.
+    newest: SystemTime,
+    /// The change time that this store gave to each object that it replaced on a condition. There are few.
+    replaced: HashMap<String, SystemTime>,
 }
 
 impl Bucket {
-    /// Opens the objects under `objects`. `staging`, on the same file system, is emptied.
-    pub fn open(objects: &Path, staging: &Path) -> io::Result<Self> {
-        match fs::remove_dir_all(staging) {
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-            _ => fs::create_dir_all(staging)?,
+    /// Opens the objects under `objects`. The store's own files are under `own`, on the same file system.
+    pub fn open(objects: &Path, own: &Path) -> io::Result<Self> {
+        let (staging, reserve) = (own.join("staging"), own.join("reserve"));
+        for directory in [&staging, &reserve] {
+            match fs::remove_dir_all(directory) {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => fs::create_dir_all(directory)?,
+            }
         }
         DirBuilder::new().recursive(true).mode(0o700).create(objects)?;
         // A predecessor may have been killed between a rename and its sync.
@@ -88,8 +105,12 @@ impl Bucket {
         sync_directory(&objects.join(".."))?;
         Ok(Self {
             objects: objects.to_owned(),
-            staging: staging.to_owned(),
-            names: Arc::new(RwLock::new(SystemTime::UNIX_EPOCH)),
+            staging,
+            names: Arc::new(RwLock::new(Written {
+                newest: SystemTime::UNIX_EPOCH,
+                replaced: HashMap::new(),
+            })),
+            reserve: Arc::new(Reserve::new(&reserve)),
         })
     }
 
@@ -110,7 +131,7 @@ impl Bucket {
         node::disk::sync_in_pieces(staged.as_file())?;
         let version = Version::of(&staged.as_file().metadata()?)?;
 
-        let _names = self.names.write().expect("a writer never panics");
+        let mut written = self.names.write().expect("a writer never panics");
         let current = open_object(&path)?.map(|(_, version)| version);
         match (condition, current) {
             (Condition::Present | Condition::HasTag(_), None) => return Err(Error::NotFound),
@@ -122,19 +143,54 @@ impl Bucket {
         }
         let directory = path.parent().expect("a key is below the bucket");
         self.create_directories(directory).map_err(explain_collision)?;
-        staged.persist(&path).map_err(|failure| explain_collision(failure.error))?;
+        let file = staged.persist(&path).map_err(|failure| explain_collision(failure.error))?;
         sync_directory_or_stop(directory);
+        if let Condition::HasTag(_) = condition {
+            written.replaced.insert(key.to_owned(), change_time(&file)?);
+        }
         Ok(version)
+    }
+
+    /// For an object that may use the reserve, if the disk is full.
+    pub fn publish_small(
+        &self,
+        key: &str,
+        bytes: &[u8],
+        condition: &Condition,
+    ) -> Result<Version, Error> {
+        let attempt = || {
+            let mut staged = self.stage()?;
+            staged.write_all(bytes)?;
+            self.publish(key, staged, condition)
+        };
+        loop {
+            match attempt() {
+                Err(Error::Io(error))
+                    if error.kind() == ErrorKind::StorageFull && self.reserve.release() => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// The copy goes to the directory that had its source, even if that is exchanged meanwhile.
     pub fn copy(&self, from: &str, to: &str) -> Result<Version, Error> {
+        let (_directory, bucket) = self.pinned()?;
+        let (mut source, version) = bucket.read(from)?;
+        if version.size_bytes <= reserve::OBJECT_BYTES_MAX {
+            let mut bytes = Vec::new();
+            source.read_to_end(&mut bytes)?;
+            return bucket.publish_small(to, &bytes, &Condition::None);
+        }
+        let mut staged = bucket.stage()?;
+        io::copy(&mut source, staged.as_file_mut())?;
+        bucket.publish(to, staged, &Condition::None)
+    }
+
+    /// The bucket in the directory that it has now, whatever is renamed while that stays open.
+    fn pinned(&self) -> io::Result<(File, Bucket)> {
         let directory = File::open(&self.objects)?;
         let objects = format!("/proc/self/fd/{}", directory.as_raw_fd()).into();
-        let bucket = Bucket { objects, ..self.clone() };
-        let mut staged = bucket.stage()?;
-        io::copy(&mut bucket.read(from)?.0, staged.as_file_mut())?;
-        bucket.publish(to, staged, &Condition::None)
+        Ok((directory, Bucket { objects, ..self.clone() }))
     }
 
     /// Opens the current version, which stays readable whatever later happens to the key.
@@ -144,28 +200,46 @@ impl Bucket {
         open_object(&path)?.ok_or(Error::NotFound)
     }
 
-    /// Deletes the object, if there is one. Durable on return. Fails in a bucket that lacks `witness`.
-    pub fn delete(&self, key: &str, witness: Option<&str>) -> Result<(), Error> {
-        let path = self.path_of(key)?;
-        let _names = self.names.write().expect("a writer never panics");
-        // Another directory may take this one's name between the check and the deletion.
-        let root = File::open(&self.objects)?;
-        if let Some(witness) = witness {
-            self.path_of(witness)?;
-            fstatat(&root, witness, AtFlags::empty()).map_err(|errno| match errno {
-                Errno::ENOENT => Error::ConditionFailed,
-                errno => Error::Io(errno.into()),
-            })?;
-        }
+    /// Deletes the object, if there is one. Durable on return. Fails if `tie` does not hold.
+    pub fn delete(&self, key: &str, tie: Option<&Tie>) -> Result<(), Error> {
+        let (_directory, bucket) = self.pinned()?;
+        let path = bucket.path_of(key)?;
+        let written = self.names.write().expect("a writer never panics");
+        let witnessed = tie.map(|tie| bucket.check(tie, &written)).transpose()?;
         // Kept open so that the blocks are freed after the directory is synced, not before.
-        let Some(_object) = open_object(&path)? else { return Ok(()) };
-        unlinkat(&root, key, UnlinkatFlags::NoRemoveDir).map_err(io::Error::from)?;
+        let Some((object, _)) = open_object(&path)? else { return Ok(()) };
+        // A time in the future is from before the clock was set back.
+        let changed = change_time(&object)?;
+        if witnessed.is_some_and(|since| since < changed && changed <= SystemTime::now()) {
+            tracing::warn!("{key} stays, since it has been written after its deletion was decided");
+            return Ok(());
+        }
+        fs::remove_file(&path)?;
         let mut directory = path.parent().expect("a key is below the bucket");
-        while directory != self.objects && fs::remove_dir(directory).is_ok() {
+        while directory != bucket.objects && fs::remove_dir(directory).is_ok() {
             directory = directory.parent().expect("the loop ends at the bucket");
         }
         sync_directory_or_stop(directory);
+        drop(object);
+        self.reserve.refill();
         Ok(())
+    }
+
+    /// Gives the time at which the witness was written.
+    fn check(&self, tie: &Tie, written: &Written) -> Result<SystemTime, Error> {
+        let changed = |key: &str| -> Result<SystemTime, Error> {
+            let (file, _) = open_object(&self.path_of(key)?)?.ok_or(Error::ConditionFailed)?;
+            Ok(change_time(&file)?)
+        };
+        let witnessed = changed(&tie.witness)?;
+        if let Some(key) = &tie.untouched {
+            let changed = changed(key)?;
+            let is_own = written.replaced.get(key) == Some(&changed);
+            if !is_own && (witnessed..=SystemTime::now()).contains(&changed) {
+                return Err(Error::ConditionFailed);
+            }
+        }
+        Ok(witnessed)
     }
 
     pub fn list(&self, query: &Query) -> Result<Listing, Error> {
@@ -176,7 +250,7 @@ impl Bucket {
     /// Strictly increasing, because the kernel's own timestamps repeat within a tick and inodes
     /// are reused, which together could give two versions one tag.
     fn next_modification_time(&self) -> SystemTime {
-        let mut newest = self.names.write().expect("a writer never panics");
+        let newest = &mut self.names.write().expect("a writer never panics").newest;
         *newest = SystemTime::now().max(*newest + Duration::from_nanos(1));
         *newest
     }
@@ -221,6 +295,13 @@ fn open_object(path: &Path) -> io::Result<Option<(File, Version)>> {
     Ok(metadata.is_file().then_some((file, version)))
 }
 
+/// The kernel sets it at every write and rename. A copy can keep a modification time, but not this.
+fn change_time(file: &File) -> io::Result<SystemTime> {
+    let metadata = file.metadata()?;
+    Ok(SystemTime::UNIX_EPOCH
+        + Duration::new(metadata.ctime().cast_unsigned(), metadata.ctime_nsec() as u32))
+}
+
 fn explain_collision(error: io::Error) -> Error {
     match error.kind() {
         ErrorKind::AlreadyExists | ErrorKind::IsADirectory | ErrorKind::NotADirectory => {
@@ -259,7 +340,7 @@ mod tests {
     #[test]
     fn no_key_leads_out_of_the_bucket() {
         let dir = tempfile::tempdir().unwrap();
-        let bucket = Bucket::open(&dir.path().join("bucket"), &dir.path().join("staging")).unwrap();
+        let bucket = Bucket::open(&dir.path().join("bucket"), dir.path()).unwrap();
         for key in ["../outside", "a/../../outside", "/etc/passwd", "", "a//b", "a/", ".", "a\0"] {
             assert!(matches!(bucket.read(key), Err(Error::UnusableKey(_))), "{key}");
         }

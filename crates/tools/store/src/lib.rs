@@ -5,6 +5,7 @@ mod bucket;
 mod faults;
 mod link;
 mod listing;
+mod reserve;
 mod server;
 mod uploads;
 

@@ -49,7 +49,7 @@ impl Server {
             anyhow::bail!("a store node needs store.local, store.access_key and store.secret_key");
         };
         anyhow::ensure!(local.latency_min <= local.latency_max, "latency_min exceeds latency_max");
-        let bucket = Bucket::open(&local.dir, &node_dir.join("staging"))
+        let bucket = Bucket::open(&local.dir, node_dir)
             .with_context(|| format!("cannot open the bucket in {}", local.dir.display()))?;
 
         let latency = (local.latency_min, local.latency_max);

@@ -1,5 +1,6 @@
 //! The store as the rest of Tidemark sees it: through the object_store crate, over a socket.
 
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -342,6 +343,51 @@ async fn a_deletion_that_names_a_witness_needs_it() {
     delete().await.unwrap();
     assert!(!store.file("log/run").exists());
     assert!(store.file("witness").exists());
+}
+
+#[tokio::test]
+async fn a_deletion_spares_a_copy_that_was_written_over_the_directory() {
+    let store = Fixture::start().await;
+    let witness = format!("witness{}", node::bucket::ONLY_IF_PRESENT);
+    let manifest = format!("manifest{}", node::bucket::ONLY_IF_UNTOUCHED);
+    let delete = async || {
+        let keys = [&*witness, &manifest, "log/run"].map(|key| Ok(key.into()));
+        let deleted = store.client.delete_stream(futures::stream::iter(keys).boxed());
+        deleted.try_collect::<Vec<_>>().await
+    };
+    // As `cp -a` does. The kernel's clock for files moves in ticks.
+    let copy_over = |key: &str| {
+        let changed = |key| {
+            std::fs::metadata(store.file(key)).map(|it| (it.ctime(), it.ctime_nsec())).unwrap()
+        };
+        loop {
+            let file = std::fs::File::create(store.file(key)).unwrap();
+            file.set_modified(std::time::UNIX_EPOCH).unwrap();
+            if changed(key) > changed("witness") {
+                break;
+            }
+        }
+    };
+    for key in ["log/run", "manifest", "witness"] {
+        store.put(key, "", PutMode::Create).await.unwrap();
+    }
+
+    // The copy has come as far as the object.
+    copy_over("log/run");
+    delete().await.unwrap();
+    assert!(store.file("log/run").exists());
+
+    // It has passed over the object, which is the same in both, as `rsync` does.
+    store.put("witness", "", PutMode::Overwrite).await.unwrap();
+    copy_over("manifest");
+    assert!(delete().await.is_err());
+    assert!(store.file("log/run").exists());
+
+    // The cluster's own next manifest is no hindrance.
+    store.put("witness", "", PutMode::Overwrite).await.unwrap();
+    store.put("manifest", "next", store.get("manifest").await.unwrap().1).await.unwrap();
+    delete().await.unwrap();
+    assert!(!store.file("log/run").exists());
 }
 
 #[tokio::test]

@@ -41,6 +41,10 @@ pub const DIRECTORIES: [&str; 4] = ["epochs", "lake", "log", "pages"];
 /// only while it has `KEY`.
 pub const ONLY_IF_PRESENT: &str = ".only-if-present-v1";
 
+/// With this ending too, it deletes them only if nobody has written to the file of that `KEY` behind
+/// its back, since the other was written.
+pub const ONLY_IF_UNTOUCHED: &str = ".only-if-untouched-v1";
+
 /// Bytes may be damaged on the way, in either direction.
 const WRITE_ATTEMPTS: usize = 3;
 

@@ -7,15 +7,15 @@
 //! The bucket may still be exchanged between the look and the request. So an object is first [`stage`]d
 //! under a random name. After the look it is copied to its own name, which fails in a bucket that did
 //! not get it. A deletion names an empty staged object as its witness, and the local store refuses it
-//! in a bucket that lacks that. S3 has no such condition, so there nothing is deleted unless the bucket
-//! keeps versions, from which a restore takes back what it needs.
+//! in a bucket that lacks that, or whose manifest has been copied over since. S3 has no such condition, so
+//! there nothing is deleted unless the bucket keeps versions, from which a restore takes back what it needs.
 
 use std::collections::HashSet;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, future};
-use node::bucket::{ONLY_IF_PRESENT, Protection, retry};
+use node::bucket::{ONLY_IF_PRESENT, ONLY_IF_UNTOUCHED, Protection, retry};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
@@ -121,11 +121,14 @@ pub async fn delete(shard: &Shard, paths: &[Path]) -> Result<()> {
         };
         let store = store(shard).await?;
         hold(shard, Step::DeletionAllowed).await;
-        let condition =
-            witness.as_ref().map(|it| Path::from(format!("{}{ONLY_IF_PRESENT}", it.path)));
+        let manifest = super::bucket::manifest_path(shard.number);
+        let conditions = witness.iter().flat_map(|it| {
+            [format!("{}{ONLY_IF_PRESENT}", it.path), format!("{manifest}{ONLY_IF_UNTOUCHED}")]
+        });
+        let conditions = Vec::from_iter(conditions.map(Path::from));
         let paths = Vec::from_iter(left.lock().iter().cloned());
-        let requests = paths.chunks(KEYS_IN_A_REQUEST - 1);
-        let keys = requests.flat_map(|paths| condition.iter().chain(paths));
+        let requests = paths.chunks(KEYS_IN_A_REQUEST - conditions.len());
+        let keys = requests.flat_map(|paths| conditions.iter().chain(paths));
         let paths = Vec::from_iter(keys.cloned().map(Ok));
         let mut failure = Ok(());
         let note = |outcome| {
