@@ -1,4 +1,4 @@
-# W57: `SERIALIZABLE` on the analytic endpoint is only a snapshot (open)
+# W57: `SERIALIZABLE` on the analytic endpoint was only a snapshot
 
 **Found** by independent testing of clients, with PostgreSQL's own example of a report on a closed batch.
 
@@ -7,10 +7,27 @@ transaction endpoint the writer would get 40001, or a deferrable report would wa
 
 **Cause.** The primary's predicate locks know nothing of a query node's reads, and the log does not say which positions are safe snapshots.
 
-| Option | Why not, so far |
+| Option | Verdict |
 |---|---|
-| Refuse the level with 0A000, as a stock standby does | It is the one small fix. But the level is required to keep its first position, and tools that ask for it only to get one snapshot would stop |
+| Refuse the level with 0A000, as a stock standby does | The level is required to keep its first position, and tools that ask for it only to get one snapshot would stop |
 | Ask the primary for a safe snapshot | Analysts must not load it, and a snapshot is not a position |
-| Have the shim log each position at which no serializable writer is running, and read at the newest | It is right, and free where nobody writes at that level. It takes a record, and a wait that a busy primary can make long. Not built |
+| Abort every writer that commits with a conflict out, so that all positions are safe | No record at all, but applications would get failures that PostgreSQL does not give |
+| Log when serializable writers begin and cease to be running | No hook runs before a snapshot is taken. And writers that always overlap would starve every report |
+| **Do in the shim what `DEFERRABLE` does, for a range of positions, and log the outcome** | Chosen. It acts only where a serializable writer ends, from PostgreSQL's own lists |
 
-docs/sql.md and the known issues say what the level gives.
+The shim's README has the argument. A pageserver's ledger keeps one bit, which reaches query nodes with each step. Where that says *contested*, the node asks a
+pageserver for the first safe position from there on. `latest` and `available` move to it, and fail with 40001 after `tidemark.max_wait`. A position or time that was set
+is read if it is safe, and otherwise gets 40001 with the next that is.
+
+**Wrong guesses.**
+
+- "A position is safe once the writers that span it have ended without a conflict." Commits can become visible in another order than their records have. A reader on
+  the primary could see A without B, and ours B without A. So a candidate is taken only while no serializable commit is under way.
+- A writer can import the snapshot of one that then ends, and so be older than PostgreSQL's count says. The shim keeps the exporter's `xmin`.
+- `ShmemInitStruct` finds PostgreSQL's list only by its exact size, which is 88 bytes in 15 and depends on the settings in 18. Looking in the index instead crashed: the exported header is a copy without it.
+
+**Cost.** Nothing where nobody writes at that level. A lone serializable writer logs two small records for each commit, and takes `SerializableXactHashLock` three times more.
+Among writers that overlap, only the candidates are judged, so a position that a client picks there may be refused though it is safe. A log from before this has no marks, and all of it counts as safe.
+Layers with a journal have format 5, the feed has version 8 and the pages' protocol version 3.
+
+**Tests.** `crates/tidemark/tests/analytic/serializable.rs`: on 15 and 18, with set positions, an imported snapshot, a prepared writer through a failover, and writers that always overlap.

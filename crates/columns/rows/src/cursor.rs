@@ -23,6 +23,9 @@ pub struct Cursor {
     /// Of the log at the position, if known. Whoever stores or sends a cursor puts it alongside.
     #[serde(skip)]
     pub fingerprint: Option<Fingerprint>,
+    /// Whether the log up to the position is enough to show that it is safe for a serializable reader.
+    #[serde(skip)]
+    pub is_known_safe: bool,
 }
 
 /// Where a table was left, and why.
@@ -80,7 +83,7 @@ impl Cursor {
         let unsettled = self.unsettled.get(&table).map(|unsettled| (table, unsettled.clone()));
         let (position, unsettled) = (self.position_of(table), unsettled.into_iter().collect());
         let fingerprint = self.fingerprint.filter(|_| position == self.position);
-        Cursor { position, unsettled, behind: BTreeMap::new(), fingerprint }
+        Cursor { position, unsettled, fingerprint, ..Cursor::default() }
     }
 
     /// Takes the table from wherever it is in `other`, which must not be past this position.
@@ -105,7 +108,8 @@ impl Cursor {
 
     /// Begins to move to the far end of a difference. It is there once every piece is recorded.
     pub fn begin(&mut self, outline: &Outline, catalog: &Catalog) {
-        (self.position, self.fingerprint) = (Some(outline.position), None);
+        (self.position, self.fingerprint, self.is_known_safe) =
+            (Some(outline.position), None, false);
         let exists = |id: &TableId| catalog.table(*id).is_some_and(|it| it.file().is_some());
         self.behind.retain(|table, _| exists(table));
         self.unsettled.retain(|table, unsettled| {

@@ -18,6 +18,7 @@ mod protocol;
 mod reading;
 mod rights;
 mod scan;
+mod serializable;
 mod server;
 mod session;
 mod sessions;

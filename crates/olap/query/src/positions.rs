@@ -386,6 +386,10 @@ impl Positions {
         Ok(position)
     }
 
+    pub async fn first_safe_from(&self, position: Lsn) -> Result<Lsn> {
+        self.pages.first_safe(position).await.map_err(|error| self.explain(position, error.into()))
+    }
+
     async fn exactly(&self, position: Lsn, deadline: Instant) -> Result<Arc<View>> {
         let Some(newest) = self.reach(position, deadline).await else {
             let range = self.range(self.oldest().await);

@@ -25,6 +25,8 @@ const LOADS_AT_ONCE: usize = 8;
 pub struct View {
     pub position: Lsn,
     pub catalog: Arc<Catalog>,
+    /// For a serializable transaction. If not, the pageservers can tell.
+    pub is_known_safe: bool,
     /// At the position or before it.
     pub start: Arc<Snapshot>,
     /// Those that `start` has behind. If one is not here, it is as the cut has it.
@@ -47,11 +49,12 @@ impl View {
         laggards: BTreeMap<TableId, Laggard>,
         holder: &Holder,
     ) -> View {
-        View::at(start.target(), start, laggards, holder)
+        View::at(start.target(), start.cursor.is_known_safe, start, laggards, holder)
     }
 
     fn at(
         Target { position, catalog }: Target,
+        is_known_safe: bool,
         start: Arc<Snapshot>,
         laggards: BTreeMap<TableId, Laggard>,
         holder: &Holder,
@@ -59,7 +62,7 @@ impl View {
         let snapshots = laggards.values().map(|laggard| &laggard.rows).chain([&start]);
         let oldest = snapshots.filter_map(|snapshot| snapshot.oldest_cut()).min();
         let hold = holder.passing(oldest.unwrap_or(position));
-        View { position, catalog, start, laggards, loaded: Mutex::default(), hold }
+        View { position, catalog, is_known_safe, start, laggards, loaded: Mutex::default(), hold }
     }
 
     /// A later position, reached from where this one's tables are.
@@ -70,7 +73,8 @@ impl View {
             (Some([].into()), Known::AtStart(start.catalog.clone()));
         let mut diff = positions.feed.diff(request).await?;
         while diff.next().await?.is_some() {}
-        Ok(View::at(diff.target(), start.clone(), self.laggards.clone(), &positions.holder))
+        let (target, is_safe) = (diff.target(), diff.into_cursor().is_known_safe);
+        Ok(View::at(target, is_safe, start.clone(), self.laggards.clone(), &positions.holder))
     }
 
     /// The same, but that tables whose files are lost are read from their pages. `None` if there is none.
@@ -90,7 +94,7 @@ impl View {
         let mut laggards = self.laggards.clone();
         laggards.extend(hit.map(|(table, _)| from_nothing(*table)));
         let target = Target { position: self.position, catalog: self.catalog.clone() };
-        Some(View::at(target, self.start.clone(), laggards, holder))
+        Some(View::at(target, self.is_known_safe, self.start.clone(), laggards, holder))
     }
 
     /// The oldest position that must be retained to read from here.

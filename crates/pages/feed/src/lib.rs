@@ -128,7 +128,7 @@ impl FeedClient {
 
         // The first shard chooses the position, and the others must follow.
         let (link, reply) = self.shards[0].ask(None, &question, OPENING_HEAD_START).await?;
-        let Reply::Opening { outline, catalog, fingerprint, age } = reply else {
+        let Reply::Opening { outline, catalog, fingerprint, is_known_safe, age } = reply else {
             return Err(out_of_turn());
         };
         let catalog = catalog.apply(known.unwrap_or_default());
@@ -146,7 +146,7 @@ impl FeedClient {
         let streams = self.shards.iter().map(stream).collect();
         let mut cursor = Cursor::clone(&question.from);
         cursor.begin(&outline, &catalog);
-        cursor.fingerprint = Some(fingerprint);
+        (cursor.fingerprint, cursor.is_known_safe) = (Some(fingerprint), is_known_safe);
         let Outline { position, reset, fulfilled, .. } = outline;
         Ok(Diff { position, age, catalog, reset, fulfilled, start: question.from, cursor, streams })
     }

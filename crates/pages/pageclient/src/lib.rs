@@ -122,6 +122,18 @@ impl PageClient {
         }
     }
 
+    /// The first position from there on that is safe for a serializable reader. Waits for one.
+    pub async fn first_safe(&self, from: Lsn) -> Result<Lsn, Error> {
+        let question = &Question::FirstSafe { from };
+        loop {
+            match self.shards[0].ask(question).await? {
+                Answer::Safe(Some(position)) => return Ok(position),
+                Answer::Safe(None) => {}
+                _ => return Err(unexpected(question)),
+            }
+        }
+    }
+
     /// A position that some replica of every shard has applied.
     pub async fn applied(&self) -> Result<Lsn, Error> {
         self.ask_every_shard(&Question::Applied).await?.into_iter().try_fold(

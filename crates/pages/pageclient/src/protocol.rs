@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 const PART_BYTES: usize = 64 << 10;
 
 pub const PROTOCOL: wire::Protocol =
-    wire::Protocol { name: "pages", version: 2, frame_bytes_max: 1 << 30 };
+    wire::Protocol { name: "pages", version: 3, frame_bytes_max: 1 << 30 };
 
 pub const PAGES_PER_REQUEST_MAX: u32 = 128;
 
@@ -88,6 +88,10 @@ pub enum Question {
         after: Lsn,
         up_to: Lsn,
     },
+    /// The first position from there on that is safe for a serializable reader.
+    FirstSafe {
+        from: Lsn,
+    },
 }
 
 impl Question {
@@ -97,7 +101,7 @@ impl Question {
             Checkpoint { .. } | Image { .. } | EnterImages | ImageToast => true,
             Expire { .. } | Sweep => true,
             Pages { .. } | BootState { .. } | Applied | PositionAt { .. } => false,
-            Hold(_) | Changed { .. } => false,
+            Hold(_) | Changed { .. } | FirstSafe { .. } => false,
         }
     }
 }
@@ -151,6 +155,8 @@ pub enum Answer {
     Expired(Option<Lsn>),
     Swept,
     Changed(Vec<(RelFile, Vec<BlockNumber>)>),
+    /// `None` if none is known yet.
+    Safe(Option<Lsn>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]

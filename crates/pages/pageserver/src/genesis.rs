@@ -63,6 +63,7 @@ pub fn write_layers(
         setbacks,
         marking,
         unmarked_until,
+        is_contested: false,
     };
     Ok(vec![Arc::new(images.finish(LayerKind::Images, span)?), ledger.write_snapshot(disk, span)?])
 }

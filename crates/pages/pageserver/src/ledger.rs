@@ -40,12 +40,15 @@ pub struct Ledger {
     /// A snapshot has them next, from format 3 on.
     #[serde(skip)]
     pub setbacks: Setbacks,
-    /// A snapshot has these two last, from format 4 on.
+    /// A snapshot has these two next, from format 4 on.
     #[serde(skip)]
     pub marking: Marking,
     /// No later commit was made by a primary that does not mark.
     #[serde(skip)]
     pub unmarked_until: Lsn,
+    /// See [`Effect::Contested`]. A snapshot has it last, from format 5 on.
+    #[serde(skip)]
+    pub is_contested: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -159,6 +162,14 @@ impl Ledger {
         if self.marking == Marking::Unproven && mark.commit().is_some() {
             self.unmarked_until = log_end.end;
         }
+        match state.and_then(|change| change.effect.as_ref()) {
+            Some(Effect::Contested) => self.is_contested = true,
+            Some(Effect::Safe(positions)) => self.is_contested = *positions.end() != Lsn::MAX,
+            Some(Effect::ShutdownCheckpoint(_)) => {
+                self.is_contested = self.state.prepared_count() > 0
+            }
+            _ => {}
+        }
         self.log_end = log_end;
         self.last_commit = mark.commit().unwrap_or(self.last_commit);
         self.tail = match mark {
@@ -210,7 +221,7 @@ impl Ledger {
     }
 
     pub fn encode(&self) -> Result<Vec<u8>> {
-        let marks = (self.marking, Some(self.unmarked_until));
+        let marks = (self.marking, Some(self.unmarked_until), self.is_contested);
         Ok(postcard::to_stdvec(&(self, self.tail, &self.landmarks, &self.setbacks, marks))?)
     }
 
@@ -223,8 +234,10 @@ impl Ledger {
         let (landmarks, rest) = later_part(rest)?;
         let (setbacks, rest) = later_part(rest)?;
         let (marking, rest) = later_part(rest)?;
-        let unmarked_until = later_part::<Option<_>>(rest)?.0.unwrap_or(ledger.position());
-        Ok(Ledger { tail, landmarks, setbacks, marking, unmarked_until, ..ledger })
+        let (unmarked_until, rest) = later_part::<Option<_>>(rest)?;
+        let unmarked_until = unmarked_until.unwrap_or(ledger.position());
+        let (is_contested, _) = later_part(rest)?;
+        Ok(Ledger { tail, landmarks, setbacks, marking, unmarked_until, is_contested, ..ledger })
     }
 
     pub fn write_snapshot(&self, disk: &Disk, span: Span) -> Result<Arc<Layer>> {

@@ -33,6 +33,7 @@ mod repair;
 mod replica;
 pub mod restore;
 mod retention;
+mod safe;
 mod sealed;
 mod service;
 mod shard;

@@ -9,8 +9,9 @@ use serde::de::DeserializeOwned;
 const STORAGE_FORMAT: u16 = 1;
 
 /// Of layers that hold a journal or a snapshot. In format 1 they have nothing of the records' checksums,
-/// in format 2 nothing of a clock that was set back, and in format 3 not whether the log would tell of that.
-const LEDGER_FORMAT: u16 = 4;
+/// in format 2 nothing of a clock that was set back, in format 3 not whether the log would tell of that,
+/// and in format 4 nothing of safe positions.
+const LEDGER_FORMAT: u16 = 5;
 
 /// Of a manifest and the local catalog. In format 1, the manifest has no [`Origin`], and in format 2
 /// its fingerprint has no tail.

@@ -20,7 +20,7 @@ use crate::read::{ReadError, Reader};
 use crate::remote::not_the_uploader;
 use crate::replica::Replica;
 use crate::shard::Shard;
-use crate::{reclaim, unmarked};
+use crate::{reclaim, safe, unmarked};
 
 /// Beyond either of these, a connection's further requests are not read for the time being.
 const REQUESTS_IN_FLIGHT_MAX: usize = 256;
@@ -98,6 +98,10 @@ async fn answer(
         Question::PositionAt { time, applied } => {
             replica.reach(applied).await?;
             position_at(&replica.shard, time).await.map(Answer::Position)
+        }
+        Question::FirstSafe { from } => {
+            replica.reach(from).await?;
+            safe::first_from(&replica.shard, from).await.map(Answer::Safe)
         }
         Question::Checkpoint { at, compact } => {
             let checkpoint = checkpoint(replica, at, compact);

@@ -73,6 +73,7 @@ void _PG_init(void)
     withdrawals_init();
     stops_init();
     stamps_init();
+    serial_init();
     admit_init();
     operator_init();
     confinement_init();

@@ -285,6 +285,9 @@ void sequences_discard(void);
 void sequences_mark_unlogged(bool may_lack_value);
 void sequences_mark_copies(struct Node *creation);
 
+/* serial.c */
+void serial_init(void);
+
 /* stamps.c */
 void stamps_init(void);
 void stamps_note_utility(struct Node *statement);

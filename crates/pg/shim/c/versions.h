@@ -42,6 +42,7 @@
 #define first_waiter_for(lock) ((lock)->waitProcs.dlist.head.next)
 #define holds_lock_in_mode(tag, mode) LockHeldByMe(tag, mode, false)
 #define pause_vacuum() vacuum_delay_point(false)
+#define serializable_at(link) dlist_container(SERIALIZABLEXACT, xactLink, link)
 /* The first counts from 1 through the copy of all. The second takes an id from pg_stat_get_backend_idset. */
 #define status_at_index(index) (&pgstat_get_local_beentry_by_index(index)->backendStatus)
 #define status_with_id(id) pgstat_get_beentry_by_proc_number(id)
@@ -68,6 +69,7 @@
 #define first_waiter_for(lock) ((lock)->waitProcs.links.next)
 #define holds_lock_in_mode(tag, mode) LockHeldByMe(tag, mode)
 #define pause_vacuum() vacuum_delay_point()
+#define serializable_at(link) (&((PredXactListElement) (link))->sxact)
 #define status_at_index(index) pgstat_fetch_stat_beentry(index)
 #define status_with_id(id) pgstat_fetch_stat_beentry(id)
 #define cancel_key() MyCancelKey

@@ -47,6 +47,7 @@ impl SqlState {
     pub const INVALID_PASSWORD: Self = Self("28P01");
     pub const UNDEFINED_CURSOR: Self = Self("34000");
     pub const INVALID_SAVEPOINT: Self = Self("3B001");
+    pub const SERIALIZATION_FAILURE: Self = Self("40001");
     pub const UNDEFINED_DATABASE: Self = Self("3D000");
     pub const INSUFFICIENT_PRIVILEGE: Self = Self("42501");
     pub const SYNTAX_ERROR: Self = Self("42601");

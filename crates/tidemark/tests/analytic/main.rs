@@ -12,6 +12,7 @@ mod outages;
 mod past_privileges;
 mod positions;
 mod protocol;
+mod serializable;
 mod settings;
 mod statements;
 mod styles;

@@ -231,7 +231,10 @@ impl Session {
         if may_move && matches!(draft, Ok(Draft::Waiting(_))) {
             let (first, missing) = (&context.tables.reading, context.tables.missing());
             let moved = positions.read_again(choice, first, &missing, self.seen, deadline);
-            let moved = self.waiting(moved, wait).await?;
+            let mut moved = self.waiting(moved, wait).await?;
+            if self.settings.is_serializable() && !Arc::ptr_eq(&moved.view, &first.view) {
+                moved = self.waiting(positions.safe(choice, moved, deadline), wait).await?;
+            }
             if !Arc::ptr_eq(&moved.view, &first.view) {
                 context = self.begin_reading(moved, *wait)?;
                 draft = server.draft(query, parameters, &context).await;
@@ -268,12 +271,21 @@ impl Session {
     /// It also brings the node's roles up to date, since those of now apply at any position.
     async fn reading(&mut self) -> Result<Reading> {
         let (positions, choice) = (&self.server.positions, self.settings.read_at());
-        let (occupant, deadline) = (&self.seat.occupant, Instant::now() + self.settings.max_wait());
+        let (is_serializable, max_wait) =
+            (self.settings.is_serializable(), self.settings.max_wait());
+        let (occupant, deadline) = (&self.seat.occupant, Instant::now() + max_wait);
         let fixed = self.kept_reading();
         let is_fixed = fixed.is_some();
         let reading = async {
             match fixed {
                 Some(fixed) => Ok(fixed),
+                None if is_serializable => {
+                    // Opening a position of the past may have taken longer than `max_wait`.
+                    let first = positions.read(choice, deadline).await?;
+                    let is_named = matches!(choice, Choice::Exactly(_) | Choice::AtTime(_));
+                    let deadline = if is_named { Instant::now() + max_wait } else { deadline };
+                    positions.safe(choice, first, deadline).await
+                }
                 None => positions.read(choice, deadline).await,
             }
         };

@@ -326,6 +326,10 @@ impl Settings {
         ONE_POSITION_LEVELS.contains(&self.isolation())
     }
 
+    pub fn is_serializable(&self) -> bool {
+        self.isolation() == "serializable"
+    }
+
     pub fn keeps_totals(&self) -> bool {
         self.values[KEEP_TOTALS] == "on"
     }

@@ -51,6 +51,9 @@ pub struct Feed {
     large_tasks: Semaphore,
 }
 
+/// What an opening tells of where a difference ends. The last is whether that is known to be safe.
+type FarEnd = (CatalogUpdate, Fingerprint, bool);
+
 impl Feed {
     pub fn new(shard: &Shard) -> Feed {
         let cluster = &shard.config.cluster;
@@ -94,7 +97,7 @@ impl Feed {
         position: Lsn,
         shard: &Shard,
         reader: &mut Reader,
-    ) -> Result<(Plan, Option<(CatalogUpdate, Fingerprint)>), ReadError> {
+    ) -> Result<(Plan, Option<FarEnd>), ReadError> {
         let from = question.from.position();
         if let Some((position, theirs)) = from.zip(question.fingerprint)
             && !self.ledger(position, reader)?.fingerprint().agrees_with(theirs)
@@ -113,8 +116,9 @@ impl Feed {
             Opening::CatalogChanges => before.map(|before| before.catalog).unwrap_or_default(),
             Opening::NoCatalog => after.catalog.clone(),
         };
-        let fingerprint = self.ledger(position, reader)?.fingerprint();
-        Ok((plan, Some((CatalogUpdate::new(&after.catalog, &known), fingerprint))))
+        let (ledger, update) =
+            (self.ledger(position, reader)?, CatalogUpdate::new(&after.catalog, &known));
+        Ok((plan, Some((update, ledger.fingerprint(), !ledger.is_contested))))
     }
 }
 
@@ -190,10 +194,11 @@ async fn stream(
             Either::Right(tasks.map(Job::Compare))
         }
     });
-    let opening = catalog.map(|(catalog, fingerprint)| Reply::Opening {
+    let opening = catalog.map(|(catalog, fingerprint, is_known_safe)| Reply::Opening {
         outline: plan.outline,
         catalog,
         fingerprint,
+        is_known_safe,
         age,
     });
     let work = Work { replica, is_large, is_shared: scope.foresees.is_some(), deadline };

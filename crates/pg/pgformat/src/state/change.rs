@@ -1,5 +1,8 @@
 //! What each kind of record does to the state.
 
+use std::ops::RangeInclusive;
+
+use base::Lsn;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +15,8 @@ use crate::relation::Oid;
 
 /// A no-op record whose data starts with this carries the whole of `postgresql.auto.conf` after it.
 pub const AUTO_CONF_TAG: &[u8] = b"tidemark.auto.conf\0";
+const CONTESTED_TAG: &[u8] = b"tidemark.contested\0";
+const SAFE_TAG: &[u8] = b"tidemark.safe\0";
 
 pub(crate) const XLOG_CHECKPOINT_SHUTDOWN: u8 = 0x00;
 const XLOG_CHECKPOINT_ONLINE: u8 = 0x10;
@@ -90,6 +95,10 @@ pub enum Effect {
     },
     DropDatabase(Oid),
     AutoConf(Bytes),
+    /// From here on, a position is safe for a serializable reader only if a later record says so.
+    Contested,
+    /// If they end at [`Lsn::MAX`], all are safe until they are contested again.
+    Safe(RangeInclusive<Lsn>),
 }
 
 impl StateChange {
@@ -191,10 +200,7 @@ fn xlog_effect(
         XLOG_CHECKPOINT_SHUTDOWN => Some(Effect::ShutdownCheckpoint(checkpoint(data, xids)?)),
         XLOG_CHECKPOINT_ONLINE => Some(Effect::OnlineCheckpoint(checkpoint(data, xids)?)),
         XLOG_NEXT_OID => Some(Effect::NextOid(data.u32()?)),
-        XLOG_NOOP => {
-            let contents = data.rest().strip_prefix(AUTO_CONF_TAG);
-            contents.map(|contents| Effect::AutoConf(Bytes::copy_from_slice(contents)))
-        }
+        XLOG_NOOP => shim_effect(data.rest())?,
         XLOG_PARAMETER_CHANGE => {
             let limits = Limits::read(data)?;
             if data.u32()? < WAL_LEVEL_REPLICA {
@@ -210,6 +216,17 @@ fn xlog_effect(
         | XLOG_IMAGE => None,
         // The two other kinds are written at the end of recovery, which no primary goes through.
         _ => return Err(Problem::UnknownKind),
+    })
+}
+
+fn shim_effect(data: &[u8]) -> Result<Option<Effect>, Problem> {
+    let tag = data.split_inclusive(|byte| *byte == 0).next().unwrap_or_default();
+    let rest = &mut Reader::new(&data[tag.len()..]);
+    Ok(match tag {
+        AUTO_CONF_TAG => Some(Effect::AutoConf(Bytes::copy_from_slice(rest.rest()))),
+        CONTESTED_TAG => Some(Effect::Contested),
+        SAFE_TAG => Some(Effect::Safe(Lsn(rest.u64()?)..=Lsn(rest.u64()?))),
+        _ => None,
     })
 }
 

@@ -146,6 +146,7 @@ impl ClusterState {
                 // Readers take it together with the roles' and databases' own settings.
                 self.catalogs.changed(0);
             }
+            Effect::Contested | Effect::Safe(_) => {}
         }
     }
 
