@@ -83,7 +83,11 @@ async fn values_compare_as_in_postgresql_or_are_not_under_their_columns_name() {
             id uuid, ids uuid[], email citext, name text COLLATE caseless, wait interval);
         INSERT INTO client VALUES
             ('RETAIL', 'RETAIL', 'é  ', '{a, NULL}', 900, gen_random_uuid(), ARRAY[gen_random_uuid()], 'A@b', 'Al', '9 days'),
-            ('TRADE', '', 'é', '{abc}', 12000, gen_random_uuid(), NULL, 'a@b', 'AL', '10 days')";
+            ('TRADE', '', 'é', '{abc}', 12000, gen_random_uuid(), NULL, 'a@b', 'AL', '10 days');
+        CREATE TYPE pair AS (a numeric, b text);
+        CREATE TABLE parcel AS SELECT jsonb_build_object('kg', n) AS doc, numrange(n, 2) AS span, (n, 'a')::pair AS pair,
+            inet '::A' AS host, timetz '10:00Z' AS due, json_build_object('kg', 1) AS raw, B'101' AS flags
+        FROM unnest('{1, 1.0}'::numeric[]) n";
     cluster.psql(setup).await;
     check(&cluster).await;
     let queries = [
@@ -93,6 +97,12 @@ async fn values_compare_as_in_postgresql_or_are_not_under_their_columns_name() {
         "SELECT count(DISTINCT email) FROM client -- email__text",
         "SELECT count(*) FROM client WHERE name = 'AL' -- name__text",
         "SELECT max(wait) FROM client -- wait__text",
+        "SELECT count(DISTINCT doc) FROM parcel -- doc__text",
+        "SELECT count(DISTINCT span) FROM parcel -- span__text",
+        "SELECT count(DISTINCT pair) FROM parcel -- pair__text",
+        "SELECT count(*) FROM parcel WHERE host = '::A' -- host__text",
+        "SELECT count(*) FROM parcel WHERE due = '10:00Z' -- due__text",
+        "SELECT raw->>'kg' FROM parcel WHERE flags = '101'",
     ];
     ask(&cluster, &queries).await;
     cluster.compact().await;

@@ -13,6 +13,7 @@ use arrow_array::types::{Decimal128Type, Int32Type};
 use arrow_array::{Array, ArrayRef, Decimal128Array, Int32Array, StringViewArray};
 use rows::Column;
 use serde::{Deserialize, Serialize};
+use types::disk::Printer;
 use types::named::{Kind, Money};
 use types::{ColumnBuilder, Numeric, PgType, Rounding};
 
@@ -32,7 +33,7 @@ pub enum Form {
     Plain,
     /// A `uuid`, with no bounds in Parquet's footer. Java compares those as signed numbers.
     Unordered,
-    /// The text of a value that can equal one with another text, as a `citext` or an `interval` can.
+    /// The text of a value that can equal one with another text, as a `jsonb` or an `interval` can.
     /// Its field does not go by the column's name.
     Spelled,
     /// A `char(n)` without its padding.
@@ -50,10 +51,15 @@ impl Form {
         let is_loosely_collated = column.collation.as_ref().is_some_and(|it| !it.is_deterministic);
         match (ty, ty.kind()) {
             _ if is_loosely_collated => Form::Spelled,
-            (PgType::Interval(_), _) | (_, Kind::CaseInsensitive) => Form::Spelled,
             (PgType::Uuid, _) => Form::Unordered,
             (PgType::Bpchar(_), _) => Form::Trimmed,
             (_, Kind::Money) => Form::Cents,
+            (_, Kind::Bits(_) | Kind::Simple(Printer::Bits | Printer::Text | Printer::Xml)) => {
+                Form::Plain
+            }
+            (PgType::Interval(_) | PgType::TimeTz(_) | PgType::Jsonb | PgType::Printed(_), _) => {
+                Form::Spelled
+            }
             (PgType::Numeric(_), _) if ty.decimal().is_none() => Form::Decimal { scale: scale() },
             _ => Form::Plain,
         }
