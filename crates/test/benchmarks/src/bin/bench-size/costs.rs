@@ -1,5 +1,6 @@
 //! What the store and the pageservers count, which a busy machine does not change.
 
+use std::ops::RangeInclusive;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
@@ -21,6 +22,9 @@ pub struct Counters {
     layers: f64,
     fetched_layers: f64,
     memory_bytes: f64,
+    cpu_seconds: f64,
+    written_bytes: f64,
+    uploaded_bytes: f64,
 }
 
 impl Counters {
@@ -39,6 +43,24 @@ impl Counters {
             layers: shards("tidemark_pageserver_layers").await,
             fetched_layers: shards("tidemark_pageserver_fetches_total").await,
             memory_bytes: first("process_resident_memory_bytes").await,
+            cpu_seconds: first("process_cpu_seconds_total").await,
+            written_bytes: written_bytes(cluster).await.unwrap_or(f64::NAN),
+            uploaded_bytes: first("tidemark_pageserver_uploaded_bytes_total").await,
+        }
+    }
+
+    /// Of the first pageserver, without its publisher and its workers.
+    pub fn report_rounds(&self, before: &Counters, rounds: RangeInclusive<u32>, report: &Report) {
+        let (count, (first, last)) = (rounds.clone().count() as f64, rounds.into_inner());
+        for (what, figure) in [
+            ("seconds each", (self.at - before.at).as_secs_f64() / count),
+            ("CPU-seconds each", (self.cpu_seconds - before.cpu_seconds) / count),
+            ("MB of log each", (self.log_bytes - before.log_bytes) / 1e6 / count),
+            ("MB to the disk each", (self.written_bytes - before.written_bytes) / 1e6 / count),
+            ("MB uploaded each", (self.uploaded_bytes - before.uploaded_bytes) / 1e6 / count),
+            ("MB of memory at the end", self.memory_bytes / 1e6),
+        ] {
+            report.add(&format!("a pageserver in rounds {first} to {last}: {what}"), figure);
         }
     }
 
@@ -59,6 +81,13 @@ impl Counters {
         report.add("layers of all shards", self.layers);
         report.add("MB of memory of the first pageserver", self.memory_bytes / 1e6);
     }
+}
+
+async fn written_bytes(cluster: &Cluster) -> Option<f64> {
+    let nodes = cluster.status().await.nodes;
+    let pid = nodes.iter().find(|it| it.name == "pageserver-1")?.pids.first()?;
+    let counts = std::fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    counts.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse().ok()
 }
 
 async fn sum(cluster: &Cluster, role: Role, metric: &str) -> f64 {

@@ -52,7 +52,7 @@ impl Database {
         if self.kind == Kind::Real { "booking" } else { "t" }
     }
 
-    fn rows(self) -> u64 {
+    pub fn rows(self) -> u64 {
         let row_bytes = match self.kind {
             Kind::Real => BYTES_PER_BOOKING,
             Kind::Thin => PAGE_BYTES as u64,

@@ -6,6 +6,7 @@
 
 mod costs;
 mod kinds;
+mod rounds;
 mod updates;
 
 use std::time::Instant;
@@ -16,7 +17,7 @@ use clap::Parser;
 use testkit::{Cluster, run};
 
 use costs::Counters;
-use kinds::Database;
+use kinds::{Database, Kind};
 
 #[derive(Parser)]
 #[command(about = "What grows with the size of a database")]
@@ -31,6 +32,10 @@ struct Options {
     /// How long the writes go on
     #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
+    /// In place of the timed writes, so many rounds of ten seconds' updates, as fast as they go, on a
+    /// thin or sparse table that has not been imaged. A day has 8640
+    #[arg(long)]
+    rounds: Option<u32>,
     /// Of the store, after the load
     #[arg(long, default_value = "2s..5s")]
     latency: String,
@@ -51,6 +56,8 @@ impl Report {
 #[tokio::main]
 async fn main() -> Result<()> {
     let options = Options::parse();
+    let has_real = options.databases.iter().any(|it| it.kind == Kind::Real);
+    ensure!(options.rounds.is_none() || !has_real, "--rounds is for thin and sparse tables");
     for database in &options.databases {
         measure(*database, &options).await?;
     }
@@ -64,13 +71,18 @@ async fn measure(database: Database, options: &Options) -> Result<()> {
     database.load(&cluster).await?;
     let bytes = cluster.psql("SELECT pg_database_size(current_database())").await.parse()?;
     let report = Report(format!("{}, {}", database.kind.name(), ByteSize(bytes).display().si()));
-    run(&mut cluster.command(&["checkpoint", "--compact"])).await;
-    report.add("seconds to load and image", began.elapsed().as_secs_f64());
+    let updated = if let Some(rounds) = options.rounds {
+        rounds::pass(&cluster, database.rows(), rounds, options, &report).await?
+    } else {
+        run(&mut cluster.command(&["checkpoint", "--compact"])).await;
+        report.add("seconds to load and image", began.elapsed().as_secs_f64());
 
-    cluster.tidemark(&["store-faults", "--latency", &options.latency]).await;
-    let before = Counters::read(&cluster).await;
-    let updated = database.write(&cluster, options, &report).await?;
-    Counters::read(&cluster).await.report_since(&before, &report);
+        cluster.tidemark(&["store-faults", "--latency", &options.latency]).await;
+        let before = Counters::read(&cluster).await;
+        let updated = database.write(&cluster, options, &report).await?;
+        Counters::read(&cluster).await.report_since(&before, &report);
+        updated
+    };
 
     let began = Instant::now();
     database.check_analytic(&cluster, &updated).await?;
