@@ -237,6 +237,13 @@ bench-queries: build
 	dir=$$(mktemp -d); trap 'target/release/tidemark down --dir $$dir/cluster; rm -rf $$dir' EXIT; \
 	scripts/python crates/test/benchmarks/queries.py target/release/tidemark $$dir/cluster $(BOOKINGS)
 
+# TPC-H, TPC-DS and ordinary queries beside DuckDB. About half an hour, and 60 GB of disk.
+# ARGS picks suites, scales and queries: ARGS="tpch=1 tpcds=1 --only 1,18".
+.PHONY: bench-suites
+bench-suites: build
+	dir=$$(mktemp -d); trap 'rm -rf $$dir' EXIT; chmod a+x $$dir; \
+	scripts/python crates/test/benchmarks/suites.py target/release/tidemark $$dir $(ARGS)
+
 # What grows with a database's size, on real rows, thin tables and sparse ones. About a quarter of an hour.
 # ARGS picks kinds and sizes: ARGS="real=12GB thin=128GB sparse=12TB --seconds 600 -- --shards 8".
 .PHONY: bench-size

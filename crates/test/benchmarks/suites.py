@@ -1,0 +1,228 @@
+"""TPC-H, TPC-DS and ordinary queries of Kestrel's tables, on a query node and in DuckDB, in turn.
+
+Each suite gets a cluster in DIR, unless it has one. Its rows are loaded and put in files, and then one in a hundred
+is written anew. DuckDB reads the same rows from plain Parquet, and from its own tables in memory. No totals are kept,
+and every answer is compared with DuckDB's. Both use all the cores that they are given, so choose those with `taskset`.
+"""
+
+import argparse
+import importlib
+import json
+import math
+import os
+import re
+import shutil
+import statistics
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import duckdb
+import psycopg
+
+BENCH = Path(__file__).parents[3] / "bench"
+LOAD_ROWS = 500_000
+Rows = list[tuple[Any, ...]]
+
+
+class Times(NamedTuple):
+    wall: float
+    cpu: float
+
+
+# For each query and engine, its runs in order.
+Results = dict[str, dict[str, list[Times]]]
+
+
+class Suite:
+    def __init__(self, options: argparse.Namespace, spec: str) -> None:
+        self.options, (self.name, self.scale) = options, spec.split("=")
+        self.home = Path(options.dir, f"{self.name}-{self.scale}")
+
+    def tidemark(self, *arguments: str) -> bytes:
+        return subprocess.check_output([self.options.tidemark, *arguments, "--dir", self.home / "cluster"])
+
+    def connect(self, endpoint: str) -> psycopg.Connection:
+        url = json.loads(self.tidemark("status", "--json"))[endpoint]
+        return psycopg.connect(url, autocommit=True, prepare_threshold=None)
+
+    def duck(self) -> duckdb.DuckDBPyConnection:
+        duck = duckdb.connect(config={"threads": len(os.sched_getaffinity(0))})
+        if self.name != "ordinary":
+            package = Path(importlib.import_module(f"duckdb_extension_{self.name}").__path__[0])
+            duck.execute(f"LOAD '{next(package.rglob('*.duckdb_extension'))}'")
+        return duck.execute("""SET parquet_metadata_cache = true; SET enable_progress_bar = false; SET TimeZone = 'UTC';
+                               SET default_null_order = 'nulls_last_on_asc_first_on_desc'""")
+
+    def load_tpc(self) -> None:
+        with self.duck() as duck:
+            duck.execute(f"CALL {'dbgen' if self.name == 'tpch' else 'dsdgen'}(sf = {self.scale})")
+            for (table,) in duck.execute("SHOW TABLES").fetchall():
+                duck.execute(f"COPY {table} TO '{self.home / table}.parquet'")
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(self.copy_in, sorted(self.home.glob("*.parquet"), key=os.path.getsize, reverse=True)))
+
+    def copy_in(self, file: Path) -> None:
+        """By one writer, so that the rows keep their order."""
+        duck, csv = duckdb.connect(), file.with_suffix(".csv")
+        with self.connect("oltp_url") as rows:
+            columns = ", ".join(f"{it[0]} {it[1]}" for it in duck.execute(f"DESCRIBE FROM '{file}'").fetchall())
+            rows.execute(f"CREATE TABLE {file.stem} ({columns})")
+            for first in range(0, duck.execute(f"SELECT count(*) FROM '{file}'").fetchall()[0][0], LOAD_ROWS):
+                duck.execute(f"""COPY (SELECT * FROM '{file}' WHERE file_row_number >= {first}
+                                       AND file_row_number < {first + LOAD_ROWS}) TO '{csv}' (HEADER false)""")
+                with rows.cursor().copy(f"COPY {file.stem} FROM STDIN (FORMAT csv)") as copy:
+                    copy.write(csv.read_bytes())
+                csv.unlink()
+
+    def load_kestrel(self) -> None:
+        """The scale is in millions of bookings."""
+        schema = (BENCH / "kestrel/schema.sql").read_text().split("ALTER TABLE booking")[0]
+        declared = """SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
+                      WHERE attrelid = %s::regclass AND attnum > 0 ORDER BY attnum"""
+        with self.connect("oltp_url") as rows:
+            rows.execute(schema.replace(":bookings", str(int(float(self.scale) * 1e6))))
+            for table in ("customer", "sailing", "booking"):
+                csv = self.home / f"{table}.csv"
+                with csv.open("wb") as file, rows.cursor().copy(f"COPY {table} TO STDOUT (FORMAT csv)") as lines:
+                    file.writelines(lines)
+                columns: dict[str, str] = dict(rows.execute(declared, [table]).fetchall())
+                duckdb.execute(f"""COPY (FROM read_csv('{csv}', header = false, columns = {columns}))
+                                   TO '{self.home / table}.parquet'""")
+                csv.unlink()
+
+    def start(self) -> None:
+        is_new = not self.home.exists()
+        self.home.mkdir(parents=True, exist_ok=True)
+        sizes = ["--retention", "20s", "--primary-cache", "500MB", "--query-memory", self.options.query_memory]
+        self.tidemark("up", "--detach", "--port", self.options.port, *sizes)
+        if not is_new:
+            return
+        self.load_kestrel() if self.name == "ordinary" else self.load_tpc()
+        self.tidemark("checkpoint", "--compact")
+        with self.connect("oltp_url") as rows:
+            for file in self.home.glob("*.parquet"):
+                first = duckdb.execute(f"DESCRIBE FROM '{file}'").fetchall()[0][0]
+                rows.execute(f"UPDATE {file.stem} SET {first} = {first} WHERE random() < 0.01")
+
+    def queries(self) -> list[tuple[str, str]]:
+        if self.name == "ordinary":
+            found = re.findall(r"-- (\w+)\n(.*?);", (BENCH / "suites/ordinary.sql").read_text(), re.DOTALL)
+        else:
+            found = self.duck().execute(f"SELECT query_nr::text, query FROM {self.name}_queries()").fetchall()
+        return [it for it in found if not self.options.only or it[0] in self.options.only.split(",")]
+
+    def measure(self) -> tuple[Results, list[str]]:
+        """Also gives the queries that failed or gave another answer."""
+        nodes = json.loads(self.tidemark("status", "--json"))["nodes"]
+        (pid,) = [node["pids"][0] for node in nodes if node["role"] == "query"]
+        ours, parquet, own = self.connect("olap_url"), self.duck(), self.duck()
+        ours.execute("""SET tidemark.keep_totals = off; SET tidemark.max_wait = '5min'; SET TimeZone = 'UTC';
+                        SET statement_timeout = '5min'""")
+        for file in self.home.glob("*.parquet"):
+            parquet.execute(f"CREATE VIEW {file.stem} AS FROM '{file}'")
+            own.execute(f"CREATE TABLE {file.stem} AS FROM '{file}'")
+        engines: dict[str, tuple[Any, Callable[[], float]]] = {
+            "Tidemark": (ours, lambda: time.clock_gettime(~pid << 3 | 2)),
+            "Parquet": (parquet, time.process_time),
+            "own tables": (own, time.process_time),
+        }
+        results: Results = {}
+        bad = []
+        print(f"\n{self.home.name}, ms of wall/CPU: {', '.join(engines)}, Tidemark's first run")
+        for name, sql in self.queries():
+            runs: dict[str, list[Times]] = {engine: [] for engine in engines}
+            answers = []
+            try:
+                for engine in [*engines] * (1 + self.options.repeats):
+                    session, cpu = engines[engine]
+                    before = Times(time.perf_counter(), cpu())
+                    answers.append(session.execute(sql).fetchall())
+                    runs[engine].append(Times(time.perf_counter() - before.wall, cpu() - before.cpu))
+            except psycopg.Error as error:
+                print(name, "failed:", error)
+                bad.append(name)
+                continue
+            results[name] = runs
+            bad += [name] * any(not agree(answer, answers[-1]) for answer in answers[:: len(engines)])
+            shown = [*map(repeated, runs.values()), runs["Tidemark"][0]]
+            print(name, *(f"{it.wall * 1e3:.0f}/{it.cpu * 1e3:.0f}" for it in shown), sep="\t", flush=True)
+        return results, bad
+
+
+def agree(ours: Rows, theirs: Rows) -> bool:
+    """In order, or as bags. DuckDB divides in floats, so numbers may differ in the ninth digit."""
+    number = (int, float, Decimal)
+
+    def is_same(a: object, b: object) -> bool:
+        if isinstance(a, number) and isinstance(b, number):
+            return math.isclose(a, b, rel_tol=1e-9, abs_tol=1e-9)
+        return a == b
+
+    def key(row: tuple[Any, ...]) -> list[str]:
+        return [f"{float(it):.7g}" if isinstance(it, number) else str(it) for it in row]
+
+    def are_same(a: Rows, b: Rows) -> bool:
+        return all(all(map(is_same, x, y)) for x, y in zip(a, b, strict=True))
+
+    if len(ours) != len(theirs):
+        return False
+    return are_same(ours, theirs) or are_same(sorted(ours, key=key), sorted(theirs, key=key))
+
+
+def first(runs: list[Times]) -> Times:
+    return runs[0]
+
+
+def repeated(runs: list[Times]) -> Times:
+    return Times(statistics.median(it.wall for it in runs[1:]), statistics.median(it.cpu for it in runs[1:]))
+
+
+def summary(suite: str, results: Results) -> list[str]:
+    lines = []
+    for peer, pick in (("Parquet", first), ("Parquet", repeated), ("own tables", repeated)):
+        for at, clock in enumerate(Times._fields):
+            ours, theirs = ([pick(runs[it])[at] for runs in results.values()] for it in ("Tidemark", peer))
+            ratios = {name: a / b for name, a, b in zip(results, ours, theirs, strict=True)}
+            worst = sorted(ratios.items(), key=lambda it: -it[1])[:3]
+            lines.append(
+                f"{suite} {pick.__name__} {clock} on {peer}: {statistics.geometric_mean(ratios.values()):.2f}; "
+                f"{sum(ours):.1f}/{sum(theirs):.1f} s; {sum(it > 2 for it in ratios.values())}; "
+                + ", ".join(f"{name} {ratio:.1f}" for name, ratio in worst)
+            )
+    return lines
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("tidemark")
+    parser.add_argument("dir")
+    parser.add_argument("suites", nargs="*", default=["tpch=10", "tpcds=3", "ordinary=10"], metavar="SUITE=SCALE")
+    parser.add_argument("--only", help="these queries, with commas between them")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--query-memory", default="16GiB")
+    parser.add_argument("--port", default="7400")
+    parser.add_argument("--keep", action="store_true", help="leave each suite's files for the next run")
+    options = parser.parse_intermixed_args()
+    lines, bad = ["\nTidemark over DuckDB: geometric mean; totals; queries over twice; the worst"], []
+    for suite in (Suite(options, spec) for spec in options.suites):
+        try:
+            suite.start()
+            results, wrong = suite.measure()
+        finally:
+            suite.tidemark("down")
+            if not options.keep:
+                shutil.rmtree(suite.home)
+        lines += summary(suite.home.name, results)
+        bad += [f"{suite.name} {name}" for name in wrong]
+    print(*lines, sep="\n")
+    sys.exit(f"Failed, or not DuckDB's answer: {', '.join(bad)}" if bad else 0)
+
+
+if __name__ == "__main__":
+    main()
