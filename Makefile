@@ -31,6 +31,11 @@ test-quick: test-programs $(NEXTEST)
 record-times:
 	LC_ALL=C sort target/times.tsv >tests/times.tsv
 
+# Writes the generated parts of docs/commands.md and docs/settings.md.
+.PHONY: reference
+reference:
+	TIDEMARK_WRITE_REFERENCE=1 cargo test --locked --workspace --bin tidemark --test operating the_manual_has -- --test-threads 1
+
 .PHONY: test-programs
 test-programs: test-dependencies
 	cargo test --locked --workspace --no-run
@@ -85,6 +90,7 @@ check-promises: build
 lint: test-dependencies
 	cargo fmt --all --check
 	scripts/lint-scripts
+	scripts/check-links
 	scripts/planted-bugs --check
 	cargo clippy --locked --workspace --all-targets --target-dir target/clippy -- -D warnings
 

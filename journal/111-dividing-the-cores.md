@@ -80,7 +80,7 @@ Against `7f11d97`, driven by the same load generator, in stretches of 6 to 12 s 
 
 ## On the disk, in turns
 
-The [alternating runs](../docs/benchmarks.md#kestrels-job), with everything on a disk, came out clearly worse than that run, even the one without steal.
+The [alternating runs](runs-of-the-benchmarks.md#kestrels-job), with everything on a disk, came out clearly worse than that run, even the one without steal.
 The rate is higher than `7f11d97`'s in all three. But the writers' p99 is over the limit in most seconds, and freshness and the short queries, which had kept their limits, miss them.
 They differ from that run in the disk, the machine, the build and the length, and begin right after the loading. Which of these matters was not traced.
 

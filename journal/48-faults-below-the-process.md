@@ -17,7 +17,7 @@ None of these but the last was built. They were ruled out by what they need.
 The supervisor gives PostgreSQL a clean environment, so the library also replaces `execvp`, and adds itself behind
 the shim. The shipped program knows nothing of it. The cost is that the faults are a model: a failed sync drops no
 pages, and mapped memory never fails. So separate VMs had their disks really filled and their clocks really set,
-and [behaved as the model had](../docs/faults.md#on-separate-machines).
+and [behaved as the model had](runs-under-faults.md#on-separate-machines).
 
 ## A seed is not a regression test
 

@@ -1,6 +1,6 @@
 # What the new faults found
 
-The runs and their figures are in [faults.md](../docs/faults.md). No commit was lost. Each plan named here is in
+The runs and their figures are in [faults.md](runs-under-faults.md). No commit was lost. Each plan named here is in
 `crates/test/chaos/plans`.
 
 ## Wrong sums from a spilled tail (plan 6)

@@ -13,7 +13,7 @@ Each patch replaces whole lines and has no context, so it lands on its line or f
 
 ## What was missed
 
-[The results](../docs/faults.md#does-the-checker-catch-anything) are of a second try for four of the thirteen.
+[The results](runs-under-faults.md#does-the-checker-catch-anything) are of a second try for four of the thirteen.
 
 | Planted | At first | Then |
 |---|---|---|

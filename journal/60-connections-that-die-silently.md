@@ -3,7 +3,7 @@
 ## The problem
 
 When the gateway's connections to the primary died without a reset, as behind a firewall that forgets them, commits stopped for 19 s
-([faults.md](../docs/faults.md)). Every client waited for a reply that would never come, and their backends kept their locks.
+([faults.md](runs-under-faults.md)). Every client waited for a reply that would never come, and their backends kept their locks.
 The harness had found it. It was filed as an outlier because nothing was answered wrongly.
 
 ## Options

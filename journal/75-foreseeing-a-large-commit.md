@@ -34,7 +34,7 @@ read as before, and on any doubt (an error, no room, a change of columns) it is 
   read after their commits. Foreseeing them would take a catalog as that transaction sees it, half-made as it may be.
 - A transaction is one id. One that is spread over many small subtransactions is read after its commit.
 
-In single runs on a quiet machine ([benchmarks](../docs/benchmarks.md#large-jobs-beside-kestrels)), a table was read 0.01 and 0.03 s after a
+In single runs on a quiet machine ([benchmarks](runs-of-the-benchmarks.md#large-jobs-beside-kestrels)), a table was read 0.01 and 0.03 s after a
 foreseen load of 20 million rows, and 0.26 and 0.27 s after updates of 5 million. After a `CREATE TABLE AS` of the same 20 million, which is
 not foreseen, it took 3.2 s, and after a `VACUUM FULL` 4.4 s.
 

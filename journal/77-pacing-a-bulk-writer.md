@@ -36,4 +36,4 @@ In the same trial afterwards, at a load of 25 to 30, the sampled lag was at most
 loads differ, so that shows the mechanism and no ratio.
 
 On a quiet machine beside Kestrel's job the sampled lag stayed under 13 MB for every job. But pacing by the pageservers' lag does not protect
-commits: their p99 rose from 11 ms to 152 during an update of 5 million rows ([benchmarks](../docs/benchmarks.md#large-jobs-beside-kestrels)). That is open.
+commits: their p99 rose from 11 ms to 152 during an update of 5 million rows ([benchmarks](runs-of-the-benchmarks.md#large-jobs-beside-kestrels)). That is open.

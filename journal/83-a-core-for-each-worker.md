@@ -20,7 +20,7 @@ Both ways are in `89e1b15`, behind a switch. The runs are those of [journal 82](
 | Point reads | 0 ms | 107 · 117 · 114 | 237 · 246 · 260 |
 
 With the workers bound and the backends free, the mix made 43.2 · 43.2 · 43.9. On separate VMs, a gateway beside the leader passed on
-[twice as much](../docs/benchmarks.md#on-separate-machines) as one on another machine.
+[twice as much](runs-of-the-benchmarks.md#on-separate-machines) as one on another machine.
 
 A gateway binds only if it shares a machine with a primary, has at least 8 cores, and is not under a quota of time. It leaves 3 cores
 in 16 alone. A worker keeps to its core only while it passes on 200 requests a second. A backend decides for itself, after each 10 ms of

@@ -33,7 +33,7 @@ connections, and in brackets its share of the best at any count.
 | And the first 32 sessions take turns too; a run of crowded visits is held against the next | 1,958 (96%) | 8,996 (82%) | 273 (68%) |
 | And in a crowd, a long wait for a row parks only after 200 ms | | | 319 (86%) |
 
-[docs/benchmarks.md](../docs/benchmarks.md#overload) has the final figures.
+[docs/benchmarks.md](runs-of-the-benchmarks.md#overload) has the final figures.
 
 ## Wrong guesses
 

@@ -31,7 +31,7 @@ two standbys and `ANY 1`, with its analysts on a standby. Times are in ms.
 | Wrong answers | 0 | 0 |
 
 Read the peer's write rate with care. Its standby shares the machine with its primary, and the analysts' scans take
-every core. Without analysts it commits about 25,000 a second here ([benchmarks](../docs/benchmarks.md)).
+every core. Without analysts it commits about 25,000 a second here ([benchmarks](runs-of-the-benchmarks.md)).
 
 Tidemark's roles in the last of those runs:
 

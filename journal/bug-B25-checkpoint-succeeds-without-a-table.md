@@ -14,7 +14,7 @@ The first, and one test each in `images/losses` and `pageservers/values`, used t
 **Cost.** While any table fails, each checkpoint takes a try of it and one more cut, and exits non-zero. `--compact` then leaves deletion to its usual pace.
 A checkpoint with nothing to do now needs an uploader whose publisher runs. No format or protocol has changed.
 
-Tables that [never reach the columnar view](../docs/limits.md#what-reaches-the-columnar-view), such as unlogged ones or those of a database that is not UTF8, are still no error.
+Tables that [never reach the columnar view](../crates/columns/rows/LIMITS.md), such as unlogged ones or those of a database that is not UTF8, are still no error.
 
 **Checked independently.** The three changed tests are as strict: each keeps its other assertions, and now requires the table's name. Three needless failures were found and mended.
 

@@ -14,6 +14,8 @@ mod options;
 mod password;
 mod positions;
 mod preflight;
+#[cfg(test)]
+mod reference;
 mod restore;
 mod role;
 mod safekeepers;

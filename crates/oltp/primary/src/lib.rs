@@ -30,7 +30,7 @@ use tokio::sync::watch;
 
 use incarnation::Supervisor;
 pub use rows_at::{PrivateRows, RowsAt, rows_at};
-pub use settings::check as check_settings;
+pub use settings::{DEFAULTS, check as check_settings, fixed as fixed_settings};
 pub use stored::are_all_ignored as ignores_stored_settings;
 pub use succession::ask_for_handover;
 pub use unlogged::{

@@ -75,7 +75,7 @@ const MAX_PREPARED_TRANSACTIONS: &str = "max_prepared_transactions";
 const CERTIFICATE_FILE: &str = "server.crt";
 const KEY_FILE: &str = "server.key";
 
-const DEFAULTS: &[(&str, &str)] = &[
+pub const DEFAULTS: &[(&str, &str)] = &[
     ("max_connections", "2200"),
     (MAX_PREPARED_TRANSACTIONS, "200"),
     ("max_worker_processes", "16"),
@@ -149,15 +149,19 @@ pub struct Settings {
     gateway_key: Option<Secret>,
 }
 
-/// Refuses a cluster's configuration that names a pinned setting.
-pub fn check(settings: &BTreeMap<String, String>) -> Result<()> {
+/// The names of the pinned settings, of any version.
+pub fn fixed() -> impl Iterator<Item = &'static str> {
     let of_versions = PINNED_IN.iter().map(|(_, name, _)| *name);
-    let pinned = PINNED.iter().map(|(name, _)| *name).chain(of_versions).chain([
+    PINNED.iter().map(|(name, _)| *name).chain(of_versions).chain([
         WAL_CONSISTENCY_CHECKING,
         LISTEN_ADDRESSES,
         PORT,
-    ]);
-    for name in pinned {
+    ])
+}
+
+/// Refuses a cluster's configuration that names a pinned setting.
+pub fn check(settings: &BTreeMap<String, String>) -> Result<()> {
+    for name in fixed() {
         anyhow::ensure!(
             !settings.keys().any(|key| key.eq_ignore_ascii_case(name)),
             "the PostgreSQL setting {name} cannot be changed, because Tidemark's safety rests on it"

@@ -2,7 +2,7 @@
  * Keeps one session from using up the disk, the memory or the lock table, which would stop them all.
  *
  * Each is watched as a whole, and not by the ways of using it, of which any role has many.
- * docs/security.md lists those.
+ * The primary's LIMITS.md lists those.
  */
 #include "shim.h"
 

@@ -21,6 +21,7 @@ mod cluster;
 pub mod differential;
 mod faults;
 mod forgery;
+pub mod manual;
 pub mod oracle;
 mod ports;
 mod sparse;

@@ -40,7 +40,7 @@ const TENANTS: [(&str, &[&str]); 3] = [
     ("role", &["other", "none"]),
 ];
 
-/// `docs/limits.md` names these as the settings that caches are shared across.
+/// The gateway's `LIMITS.md` names these as the settings that caches are shared across.
 fn is_harmless(name: &str) -> bool {
     ["application_name", "synchronous_commit", "lock_timeout", "statement_timeout"].contains(&name)
         || name.starts_with("default_transaction_")

@@ -5,6 +5,7 @@ mod deploying;
 mod examples;
 mod formats;
 mod importing;
+mod reference;
 mod strain;
 mod trouble;
 mod watching;

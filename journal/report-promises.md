@@ -1,6 +1,6 @@
 # The promise check at a6a0212
 
-[PROMISES.md](../../promises/PROMISES.md) lists 98 promises and 14 contradictions between documents. `./check` gives a verdict on 47 of them; PROMISES.md
+[PROMISES.md](../tests/promises/PROMISES.md) lists 98 promises and 14 contradictions between documents. `./check` gives a verdict on 47 of them; PROMISES.md
 says which others those cover, and which nothing here checks. `./check --self-test` corrupts a history once for each of the 47, and all are caught.
 No source code was read, so no cause has a file or a line.
 
