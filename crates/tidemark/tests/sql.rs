@@ -42,6 +42,36 @@ async fn generated_queries_get_the_same_answers() {
     Tally::conclude(futures::future::join_all((0..LANES).map(lane)).await);
 }
 
+/// Asks each query through a view that is made of it, if PostgreSQL can make one.
+struct ThroughViews<'a> {
+    rows: &'a Client,
+    columns: &'a Client,
+}
+
+impl Endpoint for ThroughViews<'_> {
+    async fn ask(&mut self, sql: &str) -> differential::Answer {
+        if self.rows.batch_execute(&format!("CREATE VIEW asked AS {sql}")).await.is_err() {
+            return self.columns.ask(sql).await;
+        }
+        let answer = self.columns.ask("TABLE asked").await;
+        self.rows.batch_execute("DROP VIEW asked").await.unwrap();
+        // More is refused in a view, and the tally's limits are for queries.
+        if answer.code() == Some("0A000") { self.columns.ask(sql).await } else { answer }
+    }
+}
+
+#[tokio::test]
+async fn generated_views_get_the_same_answers() {
+    let cluster = Cluster::start().await;
+    let lane = async |lane| {
+        cluster.psql(&generate::create_database(lane)).await;
+        let (rows, columns) = endpoints(&cluster, &format!("lane_{lane}")).await;
+        let mut views = ThroughViews { rows: &rows, columns: &columns };
+        generate::run_lane(lane, seeds(1500), &rows, &mut views, async || ()).await
+    };
+    Tally::conclude(futures::future::join_all((0..LANES).map(lane)).await);
+}
+
 #[tokio::test]
 async fn tpch_gets_the_same_answers_after_updates_and_deletes() {
     let cluster = Cluster::start().await;

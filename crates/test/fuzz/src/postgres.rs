@@ -147,6 +147,10 @@ impl view::Names for AnyName {
         Ok(number.to_string())
     }
 
+    fn field_numbers(&self, type_oid: Oid) -> Option<Vec<i16>> {
+        type_oid.is_multiple_of(2).then(|| vec![1, 3])
+    }
+
     fn function(&self, function: Oid) -> Name {
         Ok(function.to_string())
     }

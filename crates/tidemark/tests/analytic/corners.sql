@@ -3,6 +3,9 @@ SELECT a.k FROM a, b WHERE ROW(a.*) = ROW(b.*) ORDER BY 1;
 SELECT k FROM a WHERE ROW(x) = ROW(x) ORDER BY 1;
 SELECT k, ROW(x) IN (ROW(1), ROW(NULL::int)) FROM a ORDER BY 1;
 SELECT * FROM records ORDER BY k;
+SELECT * FROM keyed_twice ORDER BY 1;
+SELECT (SELECT p.k FROM purchase GROUP BY ROLLUP (p.k) ORDER BY 1 NULLS FIRST LIMIT 1) FROM purchase p;
+SELECT (k, NULL, 0)::order_line IN ((1, 3, 0)::order_line) FROM purchase;
 SELECT x + 0.5, grouping(x, x::int8) FROM a GROUP BY ROLLUP (x, x::int8) ORDER BY 2, 1;
 SELECT CASE x WHEN 1 THEN 'one' ELSE 'other' END, grouping(x, x = 1) FROM a GROUP BY ROLLUP (x, x = 1) ORDER BY 2, 1;
 SELECT nullif(x, 1), grouping(x) FROM a GROUP BY GROUPING SETS (x, x = 1) ORDER BY 2, 1;
@@ -164,3 +167,6 @@ SELECT lag('2', 0, p) OVER (), lag(NULL, 1, p) OVER (), lag(p, 1, '3') OVER () F
 PREPARE p AS SELECT string_agg(DISTINCT s, $1 ORDER BY s) FROM a; EXECUTE p (',')
 PREPARE p AS WITH RECURSIVE r (t) AS (SELECT $1::text COLLATE "C" UNION SELECT t FROM r) TABLE r; EXECUTE p ('a')
 SELECT u, count(*) FROM words GROUP BY u WINDOW w AS (PARTITION BY u ORDER BY u, avg(length(p))) ORDER BY u
+SELECT * FROM purchased ORDER BY 3;
+SELECT * FROM filled ORDER BY n;
+SELECT * FROM unlisted;

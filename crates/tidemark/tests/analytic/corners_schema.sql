@@ -18,3 +18,11 @@ CREATE TABLE item (id int, d int, s text, kind text, j jsonb);
 INSERT INTO item VALUES (1, 0, 'x', 'word', '1'), (2, 5, '7', 'number', '[1]'), (3, 2, '3', 'number', '[2]');
 CREATE TABLE other (id int, v int); INSERT INTO other VALUES (1, 10), (2, 30), (7, 60);
 CREATE TYPE couple AS (a int, b text);
+
+CREATE TYPE order_line AS (legacy int, quantity int, price int);
+CREATE TABLE purchase AS SELECT 1 AS k, ARRAY[(0, 2, 300), (0, NULL, 700), NULL]::order_line[] AS lines;
+CREATE VIEW purchased AS SELECT l.quantity, l.price, l.ordinality FROM purchase, unnest(lines) WITH ORDINALITY l;
+CREATE VIEW filled AS SELECT n, lines[n] IS DISTINCT FROM NULL AS is_there, lines[n] IS NOT NULL AS is_full FROM purchase, generate_series(1, 3) n;
+CREATE VIEW unlisted AS SELECT k <> ALL (ARRAY[(SELECT k FROM purchase WHERE false)]) AS is_absent FROM purchase;
+CREATE VIEW keyed_twice AS SELECT k AS a, k AS b FROM purchase GROUP BY GROUPING SETS ((1), (2));
+ALTER TYPE order_line ADD ATTRIBUTE discount int, DROP ATTRIBUTE legacy;

@@ -19,7 +19,7 @@ pub const CITEXT: &str = "citext";
 /// An extension's objects get their oids one after another, and `citext` has about a hundred.
 pub const CITEXT_OIDS_MAX: Oid = 200;
 const DEFAULT_COLLATION: Oid = 100;
-const DOMAIN_LAYERS_MAX: usize = 64;
+pub(super) const DOMAIN_LAYERS_MAX: usize = 64;
 
 pub fn has_own_collation(collation: Oid) -> bool {
     ![0, DEFAULT_COLLATION].contains(&collation)

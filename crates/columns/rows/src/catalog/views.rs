@@ -1,5 +1,7 @@
 //! Names what a view's query refers to, so that it can be written as SQL.
 
+use std::iter::successors;
+
 use pgformat::catalog::{
     CatalogRow, FIRST_USER_OID, Packed, PgClass, PgOperator, PgProc, PgRewrite,
 };
@@ -10,6 +12,7 @@ use types::{PgType, Value, Zone};
 
 use super::View;
 use super::builder::Builder;
+use super::definitions::DOMAIN_LAYERS_MAX;
 use super::panics::contain;
 
 type Result<T = String> = std::result::Result<T, Unsupported>;
@@ -96,6 +99,13 @@ impl Names for Builder<'_, '_> {
 
     fn field(&self, type_oid: Oid, number: i16) -> Result {
         Names::column(self, found(self.type_row(type_oid))?.relation, number)
+    }
+
+    fn field_numbers(&self, type_oid: Oid) -> Option<Vec<i16>> {
+        let layers = successors(self.type_row(type_oid), |row| self.type_row(row.base.0));
+        let composite = layers.take(DOMAIN_LAYERS_MAX).find(|row| row.kind == b'c')?;
+        let attributes = self.attributes(composite.relation);
+        Some(attributes.iter().filter(|it| !it.is_dropped).map(|it| it.number).collect())
     }
 
     /// A user's function could have the name of one that a query node knows.

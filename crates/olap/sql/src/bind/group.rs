@@ -143,13 +143,15 @@ impl Grouping {
             }
         }
         let is_optional = |key: &Named| !self.sets.iter().all(|set| set.contains(&key.value));
-        if keys.iter().any(|key| key.value.columns().is_empty() && is_optional(key)) {
-            return Err(Error::unsupported("a constant in only some grouping sets"));
+        let own = input.columns();
+        if keys.iter().any(|key| !key.value.reads_any(&own) && is_optional(key)) {
+            return Err(Error::unsupported(
+                "a constant or an outer column in only some grouping sets",
+            ));
         }
         if self.sets.len() > 1 {
             check_keys_are_distinct(&keys, &scalars)?;
         }
-        let own = input.columns();
         let (mut aggregates, mut groupings) = (vec![], vec![]);
         for scalar in scalars {
             drop_inherited_order(scalar);

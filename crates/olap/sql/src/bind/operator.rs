@@ -17,6 +17,14 @@ const COMPARISONS: [&str; 6] = ["=", "<>", "<", "<=", ">", ">="];
 /// The one value of an operand, or the fields of `(a, b)`.
 pub type Operand = Vec<Scalar>;
 
+/// Whether it is written as a row, within any casts.
+fn is_made_row(node: &AstNode) -> bool {
+    match &node.node {
+        Some(Ast::TypeCast(cast)) => cast.arg.as_deref().is_some_and(is_made_row),
+        other => matches!(other, Some(Ast::RowExpr(_))),
+    }
+}
+
 impl Binder<'_> {
     /// Whether it is written as a row. A view's comparisons of rows were taken apart when it was
     /// made, or are written without `ROW`.
@@ -180,6 +188,10 @@ impl Binder<'_> {
 
     fn in_list(&mut self, name: &str, subject: &AstNode, items: &[AstNode]) -> Result<Scalar> {
         let are_rows = self.are_rows(subject, items)?;
+        // PostgreSQL compares those field by field, or as records, by how many of them are constant.
+        if !are_rows && !self.is_in_view && is_made_row(subject) && items.iter().any(is_made_row) {
+            return Err(Error::unsupported("IN of rows that are cast to a composite type"));
+        }
         let mut subject = self.repeated(subject, are_rows, "IN")?;
         let mut items =
             items.iter().map(|item| self.operand(item, are_rows)).collect::<Result<Vec<_>>>()?;

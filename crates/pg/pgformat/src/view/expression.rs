@@ -72,11 +72,12 @@ impl Scope<'_> {
             }
             "DISTINCTEXPR" => format!("({})", between(" IS DISTINCT FROM ")?),
             "NULLTEST" => {
-                format!(
-                    "({} IS {})",
-                    argument()?,
-                    member(node, "nulltesttype", &["NULL", "NOT NULL"])?
-                )
+                // `IS NULL` of a composite would test each of its fields.
+                let tests = match node.is("argisrow") {
+                    true => ["NULL", "NOT NULL"],
+                    false => ["NOT DISTINCT FROM NULL", "DISTINCT FROM NULL"],
+                };
+                format!("({} IS {})", argument()?, member(node, "nulltesttype", &tests)?)
             }
             "BOOLEANTEST" => {
                 format!("({} IS {})", argument()?, member(node, "booltesttype", &BOOLEAN_TESTS)?)
@@ -275,7 +276,9 @@ impl Scope<'_> {
         let [value, array] = node.list("args") else { return Err(malformed()) };
         let (value, operator) =
             (self.expression(value)?, self.names.operator(node.number("opno")?)?);
-        let comparison = match (operator.as_str(), node.is("useOr"), array_elements(array)) {
+        // `IN ((SELECT …))` would be a set of rows, and not a list of one value.
+        let list = array_elements(array).filter(|list| list.len() > 1);
+        let comparison = match (operator.as_str(), node.is("useOr"), list) {
             ("=", true, Some(list)) => format!("IN ({})", self.expressions(list)?),
             ("<>", false, Some(list)) => format!("NOT IN ({})", self.expressions(list)?),
             (_, true, _) => format!("{operator} ANY ({})", self.expression(array)?),

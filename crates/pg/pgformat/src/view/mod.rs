@@ -33,6 +33,8 @@ pub trait Names {
     fn column(&self, relation: Oid, number: i16) -> Result;
     /// Of a composite type.
     fn field(&self, type_oid: Oid, number: i16) -> Result;
+    /// Of the fields that a composite type, or a domain over one, has now. `None` for any other type.
+    fn field_numbers(&self, type_oid: Oid) -> Option<Vec<i16>>;
     fn function(&self, function: Oid) -> Result;
     fn operator(&self, operator: Oid) -> Result;
     fn collation(&self, collation: Oid) -> Result;

@@ -1,5 +1,7 @@
 //! Writes a query's clauses.
 
+use std::collections::HashSet;
+
 use super::tree::{Node, Tree, malformed};
 use super::{Result, Scope, clause, joined, member, quote_name, unsupported};
 
@@ -14,6 +16,10 @@ const COMMON_TABLE: u8 = 6;
 const GROUP: u8 = 9;
 
 const WITH_TIES: u8 = 1;
+
+/// Where the kinds of expression that can stand in `FROM` have their type.
+const RESULT_TYPES: [&str; 6] =
+    ["funcresulttype", "resulttype", "consttype", "coalescetype", "minmaxtype", "type"];
 
 /// In a window's frame options.
 const HAS_FRAME: u32 = 0x1;
@@ -96,7 +102,7 @@ impl Scope<'_> {
             Ok(format!("{} AS {name}", self.expression(target.get("expr"))?))
         })?;
         let grouping = match query.has("groupingSets") {
-            true => joined(query.nodes("groupingSets")?, ", ", |set| self.grouping_set(set))?,
+            true => self.grouping_sets()?,
             false => self.keys(query.nodes("groupClause")?)?,
         };
         Ok([
@@ -133,7 +139,10 @@ impl Scope<'_> {
             }
             SUBQUERY => (self.subquery(entry.get("subquery"), &[])?, None),
             COMMON_TABLE => (quote_name(entry.word("ctename")), None),
-            FUNCTION => (self.table_function(entry)?, Some(columns()?)),
+            FUNCTION => {
+                let (call, fields) = self.table_function(entry)?;
+                (call, Some(fields.map_or_else(columns, Ok)?))
+            }
             VALUES => {
                 let row = |row: &Tree| Ok(format!("({})", self.expressions(row.items())?));
                 (
@@ -148,14 +157,26 @@ impl Scope<'_> {
         Ok(format!("{lateral}{source} AS {}{columns}", self.alias(index)))
     }
 
-    fn table_function(&self, entry: &Node) -> Result {
-        match entry.nodes("functions")?[..] {
-            [function] if !function.has("funccolnames") => {
-                let ordinality = if entry.is("funcordinality") { " WITH ORDINALITY" } else { "" };
-                Ok(format!("{}{ordinality}", self.expression(function.get("funcexpr"))?))
-            }
-            _ => Err(unsupported("ROWS FROM and column definition lists")),
-        }
+    /// The call, and the names of its columns if they are a composite type's fields. Those keep the
+    /// numbers that they had when the view was made, whatever has been dropped or added since.
+    fn table_function(&self, entry: &Node) -> Result<(String, Option<String>)> {
+        let function = match entry.nodes("functions")?[..] {
+            [function] if !function.has("funccolnames") => function,
+            _ => return Err(unsupported("ROWS FROM and column definition lists")),
+        };
+        let (call, width) = (function.get("funcexpr"), function.number::<i16>("funccolcount")?);
+        let result = call.node()?;
+        let mut types = RESULT_TYPES.iter().filter_map(|field| result.number(field).ok());
+        let numbers = self.names.field_numbers(types.next().ok_or_else(|| result.unsupported())?);
+        let ordinality =
+            entry.is("funcordinality").then(|| numbered(usize::from(width.unsigned_abs()) + 1));
+        let call = self.expression(call)? + ordinality.as_ref().map_or("", |_| " WITH ORDINALITY");
+        let name = |number: i16| match number <= width {
+            true => numbered(number as usize),
+            false => format!("added{number}"),
+        };
+        let names = numbers.map(|all| Vec::from_iter(all.into_iter().map(name).chain(ordinality)));
+        Ok((call, names.map(|names| names.join(", "))))
     }
 
     /// A column of something in this query's `FROM` clause, or in that of one around it.
@@ -177,6 +198,17 @@ impl Scope<'_> {
             _ => numbered(place),
         };
         Ok(format!("{}.{column}", scope.alias(index)))
+    }
+
+    fn grouping_sets(&self) -> Result {
+        // Two keys with one text would be taken for one key, and be null together.
+        let mut keys = HashSet::new();
+        for key in self.query.nodes("groupClause")? {
+            if !keys.insert(self.keys(vec![key])?) {
+                return Err(unsupported("selecting a key of grouping sets twice"));
+            }
+        }
+        joined(self.query.nodes("groupingSets")?, ", ", |set| self.grouping_set(set))
     }
 
     fn grouping_set(&self, set: &Node) -> Result {
