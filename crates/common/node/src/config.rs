@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base::{ClusterId, Epoch, Identity, Mark, Owner};
+use percent_encoding::utf8_percent_encode;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use wire::{Credentials, Secret, Tls};
@@ -410,7 +411,9 @@ impl Member {
 impl PostgresConfig {
     /// The superuser's URL for the database `postgres` on the server at `address`.
     pub fn url(&self, address: &str) -> String {
-        format!("postgresql://{}:{}@{address}/postgres", self.superuser, self.password.reveal())
+        let [user, password] = [self.superuser.as_str(), self.password.reveal()]
+            .map(|text| utf8_percent_encode(text, crate::http::RESERVED));
+        format!("postgresql://{user}:{password}@{address}/postgres")
     }
 }
 

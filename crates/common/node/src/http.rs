@@ -8,8 +8,13 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC};
 use tokio::net::TcpListener;
 use wire::{Tls, lobby};
+
+/// What must be escaped in any part of a URL.
+pub const RESERVED: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(5);
 /// Longer than clients keep an idle connection, so that they are the ones to close it.

@@ -1,12 +1,13 @@
 //! `backup.json`, which alone says what a backup holds. Replacing it is what completes the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use base::Lsn;
 use node::config::PostgresConfig;
-use node::{ClusterConfig, Secret};
+use node::tls::TlsConfig;
+use node::{ClusterConfig, Secret, Tls};
 use object_store::path::Path;
 use object_store::{ObjectStore, PutMode};
 use pageserver::restore::{Survey, get_versioned};
@@ -14,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 pub const KEY: &str = "backup.json";
 
-const FORMAT: u32 = 1;
+/// The first lacks the fields that have defaults.
+const FORMAT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub struct Index {
@@ -27,6 +29,14 @@ pub struct Index {
     pub records: BTreeMap<String, String>,
     /// Of the objects that lie beside this one.
     pub sizes: BTreeMap<String, u64>,
+    /// What else backups have written here, or are about to. They delete nothing that no index has named.
+    #[serde(default)]
+    pub loose: BTreeSet<String>,
+    /// The cluster's rules for TLS, which its settings cannot hold without its keys.
+    #[serde(default)]
+    tls_on_loopback: bool,
+    #[serde(default)]
+    plain_clients: bool,
 }
 
 #[derive(Deserialize)]
@@ -36,6 +46,8 @@ struct Format {
 
 impl Index {
     pub fn empty(cluster: &ClusterConfig) -> Index {
+        let rules = cluster.tls.config().map(|tls| (tls.on_loopback, tls.plain_clients));
+        let (tls_on_loopback, plain_clients) = rules.unwrap_or_default();
         let cluster = ClusterConfig {
             mark: Some(cluster.owner().mark),
             secret: Secret::new(""),
@@ -46,8 +58,17 @@ impl Index {
             members: Vec::new(),
             ..cluster.clone()
         };
-        let (position, records, sizes) = Default::default();
-        Index { format: FORMAT, cluster, position, records, sizes }
+        let (position, records, sizes, loose) = Default::default();
+        Index {
+            format: FORMAT,
+            cluster,
+            position,
+            records,
+            sizes,
+            loose,
+            tls_on_loopback,
+            plain_clients,
+        }
     }
 
     /// Also gives the condition on which it may be replaced.
@@ -55,9 +76,22 @@ impl Index {
         let Some((bytes, version)) = get_versioned(store, KEY).await? else { return Ok(None) };
         let damaged = || format!("{KEY} is damaged");
         let Format { format } = serde_json::from_slice(&bytes).with_context(damaged)?;
-        ensure!(format == FORMAT, "{KEY} is of format {format}, and this version reads {FORMAT}");
+        ensure!(format <= FORMAT, "{KEY} is of format {format}, and this version reads {FORMAT}");
         let index = serde_json::from_slice(&bytes).with_context(damaged)?;
-        Ok(Some((index, PutMode::Update(version))))
+        Ok(Some((Index { format: FORMAT, ..index }, PutMode::Update(version))))
+    }
+
+    /// Whether a backup wrote that object.
+    pub fn owns(&self, path: &Path) -> bool {
+        let key: &str = path.as_ref();
+        self.sizes.contains_key(key) || self.records.contains_key(key) || self.loose.contains(key)
+    }
+
+    /// Its rules for TLS, with new keys.
+    pub fn tls(&self) -> Result<Tls> {
+        let (on_loopback, plain_clients) = (self.tls_on_loopback, self.plain_clients);
+        Ok(Some(TlsConfig { on_loopback, plain_clients, ..TlsConfig::generate(&[])? })
+            .try_into()?)
     }
 
     pub fn encode(&self) -> Vec<u8> {

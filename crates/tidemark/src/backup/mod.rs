@@ -67,7 +67,7 @@ pub async fn backup(dir: &ClusterDir, options: BackupOptions) -> Result<()> {
         update(&cluster, committed, &destination, earlier).await
     };
     let position = run.await;
-    nodes::abandon(dir, &mut started).await?;
+    nodes::give_back(dir, &mut started).await?;
     output(position?)
 }
 
@@ -77,7 +77,9 @@ pub async fn survey(place: &Place) -> Result<Survey> {
     let index = Index::read(&*store).await.with_context(|| format!("cannot use {place}"))?;
     let (index, _) = index.with_context(|| format!("there is no backup in {place}"))?;
     ensure!(index.position.is_some(), "the first backup to {place} has not been completed");
-    index.survey(store).await
+    let mut survey = index.survey(store).await?;
+    survey.cluster.use_tls(index.tls()?);
+    Ok(survey)
 }
 
 /// What a destination held before this backup.
@@ -88,7 +90,7 @@ struct Earlier {
     objects: HashMap<Path, u64>,
 }
 
-/// A backup deletes what it no longer needs, so it goes nowhere that holds anything else.
+/// A first backup goes nowhere that holds anything else.
 async fn claim(destination: &Destination, cluster: &ClusterConfig) -> Result<Earlier> {
     let store = &*destination.store;
     let found = match Index::read(store).await? {
@@ -96,9 +98,10 @@ async fn claim(destination: &Destination, cluster: &ClusterConfig) -> Result<Ear
         None => {
             let is_empty = store.list(None).try_next().await?.is_none();
             ensure!(is_empty, "it holds something other than a backup; give one that is empty");
-            let empty = Index::empty(cluster).encode();
-            destination.replace(&index::KEY.into(), empty, PutMode::Create).await?;
-            Index::read(store).await?.context("it does not keep what is written")?
+            let empty = Index::empty(cluster);
+            let condition =
+                destination.replace(&index::KEY.into(), empty.encode(), PutMode::Create).await?;
+            (empty, condition)
         }
     };
     let (index, condition) = found;
@@ -112,7 +115,7 @@ async fn update(
     cluster: &ClusterConfig,
     committed: Lsn,
     to: &Destination,
-    earlier: Earlier,
+    mut earlier: Earlier,
 ) -> Result<Lsn> {
     let holder = Holder::start(cluster);
     let (mut sizes, mut lost_before) = (earlier.index.sizes.clone(), HashSet::new());
@@ -143,6 +146,10 @@ async fn update(
                 survey.reach
             )),
         }
+        let new = Vec::from_iter(image.contents.keys().filter(|it| !earlier.index.owns(it)));
+        earlier.index.loose.extend(new.into_iter().map(Path::to_string));
+        earlier.condition =
+            to.replace(&index::KEY.into(), earlier.index.encode(), earlier.condition).await?;
         match copy(&survey, &image, to, &earlier, &mut sizes).await.map_err(|it| it.downcast()) {
             Ok(()) => break (survey, image),
             // It may have expired before the hold took effect. Then the next manifest does without it.
@@ -163,6 +170,9 @@ async fn update(
     index
         .records
         .extend(image.records.iter().map(|(path, it)| (path.to_string(), hex::encode(it))));
+    let is_old = |path: &Path| earlier.index.owns(path) && !index.owns(path);
+    let old = HashSet::from_iter(earlier.objects.into_keys().filter(is_old));
+    index.loose.extend(old.iter().map(Path::to_string));
     let rehearse = async { index.survey(to.store.clone()).await?.rehearse(survey.reach).await };
     rehearse.await.context("the backup could not be restored")?;
     to.replace(&index::KEY.into(), index.encode(), earlier.condition).await?;
@@ -170,12 +180,6 @@ async fn update(
     // With these, the backup can also take the bucket's place.
     let write = |(path, bytes): (_, &bytes::Bytes)| to.put(path, bytes.clone());
     stream::iter(&image.records).map(Ok).try_for_each_concurrent(TRANSFERS_MAX, write).await?;
-    let is_old = |path: &Path| {
-        node::bucket::DIRECTORIES.iter().any(|it| path.prefix_matches(&Path::from(*it)))
-            && !image.contents.contains_key(path)
-            && !image.records.contains_key(path)
-    };
-    let old = earlier.objects.into_keys().filter(is_old).collect();
     let deleted = node::bucket::delete_all(&*to.store, old).await;
     deleted.context("the backup is complete, but what it has replaced cannot be deleted")?;
     let bytes = ByteSize(index.sizes.values().sum());

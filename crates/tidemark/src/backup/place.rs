@@ -99,15 +99,15 @@ impl Destination {
         tokio::task::spawn_blocking(write).await?
     }
 
-    /// Fails unless the object is still as `mode` says.
-    pub async fn replace(&self, path: &Path, bytes: Vec<u8>, mode: PutMode) -> Result<()> {
+    /// Fails unless the object is still as `mode` says. Gives the condition for the next replacement.
+    pub async fn replace(&self, path: &Path, bytes: Vec<u8>, mode: PutMode) -> Result<PutMode> {
         if let Place::Directory(_) = self.place {
-            return self.put(path, bytes.into()).await;
+            return self.put(path, bytes.into()).await.map(|()| mode);
         }
         pageserver::restore::put_if(&*self.store, path.as_ref(), bytes.clone(), mode).await?;
-        let found = node::bucket::get(&*self.store, path).await?;
-        ensure!(found.is_some_and(|found| found == bytes), rival(&self.place));
-        Ok(())
+        let found = pageserver::restore::get_versioned(&*self.store, path.as_ref()).await?;
+        let (_, version) = found.filter(|it| it.0 == bytes).with_context(|| rival(&self.place))?;
+        Ok(PutMode::Update(version))
     }
 }
 

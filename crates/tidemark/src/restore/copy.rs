@@ -114,7 +114,7 @@ pub(super) async fn run(
         Ok(position)
     };
     let outcome = copy.await;
-    nodes::abandon(dir, &mut old_store).await?;
+    nodes::give_back(dir, &mut old_store).await?;
     nodes::abandon(&into, &mut new_store).await?;
     outcome
 }

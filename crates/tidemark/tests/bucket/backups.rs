@@ -264,3 +264,19 @@ async fn a_bucket_that_is_emptied_for_a_backup_does_not_get_its_later_log_back()
     cluster.up(&[]).await;
     assert_eq!(cluster.psql(COUNT).await, "1");
 }
+
+#[tokio::test]
+async fn a_backup_deletes_only_what_backups_wrote_and_keeps_the_rules_for_tls() {
+    let cluster = Cluster::start_with(&["--replicas=1", "--tls-on-loopback"]).await;
+    let backup = cluster.dir().join("backup");
+    let (to, notes) = (backup.to_str().unwrap(), backup.join("log/cron.txt"));
+    cluster.tidemark(&["backup", to]).await;
+    fs::create_dir_all(backup.join("log")).unwrap();
+    fs::write(&notes, "the operator's").unwrap();
+    cluster.tidemark(&["backup", to]).await;
+    assert!(notes.exists());
+
+    let copy = cluster.prepare_another();
+    restore(to, &copy, &[]).await;
+    assert!(copy.config().tls.config().unwrap().on_loopback);
+}

@@ -13,20 +13,20 @@ use object_store::aws::{AmazonS3ConfigKey as Key, AwsAuthorizer, AwsCredentialPr
 use object_store::client::{HttpClient, HttpRequestBody};
 use object_store::path::Path;
 use object_store::{Error, Result};
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use percent_encoding::{AsciiSet, utf8_percent_encode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::transport::Connector;
 use super::{Address, build, is_on, retry, settings, stored_prefix};
 use crate::config::StoreConfig;
+use crate::http::RESERVED;
 
 /// In the local store's answer about versions: it has none, and honours [`super::ONLY_IF_PRESENT`].
 pub const WITNESS_HEADER: &str = "x-tidemark-only-if-present-v1";
 
 /// What S3's signature leaves as it is.
-const IN_A_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
-const IN_A_PATH: &AsciiSet = &IN_A_QUERY.remove(b'/');
+const IN_A_PATH: &AsciiSet = &RESERVED.remove(b'/');
 
 /// What keeps a deletion from harming another copy of the bucket.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -234,7 +234,7 @@ impl Versions {
     /// Gives an answer that asking again would not change.
     async fn ask(&self, method: Method, key: &str, query: &[(&str, &str)]) -> Result<Answer> {
         let pair = |(name, value): &(&str, &str)| {
-            format!("{name}={}", utf8_percent_encode(value, IN_A_QUERY))
+            format!("{name}={}", utf8_percent_encode(value, RESERVED))
         };
         let query = Vec::from_iter(query.iter().map(pair)).join("&");
         let url = format!("{}/{}?{query}", self.url, utf8_percent_encode(key, IN_A_PATH));
