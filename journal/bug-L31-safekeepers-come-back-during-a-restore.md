@@ -29,8 +29,30 @@ No protocol changes, and no node waits for the store as it starts. A restore tha
 **Cost.** `restore --config` takes 5 s and a few requests longer. Each primary makes one more request every 5 s. A restore cannot be called off once it has
 passed its checks: if the safekeepers then return, it goes on, and loses nothing.
 
-**What is left.** No safekeeper answers the second census, or the others cannot reach those that did; a majority then returns; and a primary that has had no answer from
-the bucket since step 1 leads them. That one is cut off, or started less than one request ago. Only the first way above would close it, and `docs/restore.md` says so.
+## The silent majority
+
+Those steps left a third form, found by reading. A majority is silent through the whole restore and then returns, and a primary that has had no answer from the bucket leads it.
+To see it: `down --now`, start the store, `restore --config`, stall the store, and start the old nodes. They acknowledge commits.
+
+No rule can both restore without the safekeepers and let them commit without the bucket, unless something shows that they are gone. So a restore now
+needs a majority of the voters *accounted for* (`restore/silent.rs`), before it changes anything and again after the write-off:
+
+| A voter that | Counts because |
+|---|---|
+| Answers | Step 3 writes it off |
+| Is silent, and has its disk in this machine's cluster directory | The restore starts it, so it answers. Its log is saved too, where it used to be given up |
+| Has an empty directory there | Its process is ended, and it cannot vote. Nor does it become a founder of an epoch that is closed |
+| Is named by `--destroyed` | The operator's word, as with `safekeepers go-on-without` |
+
+It takes a majority, and not only half of an even number, because the silent ones may have a roster with one voter more or fewer.
+
+| Also considered | Why not |
+|---|---|
+| Fence every primary instead | A primary has no durable state, and a new one can be started from an old file |
+| A mark in a stopped safekeeper's directory | A second way to write it off, and its commits would still be given up |
+| A lease from the bucket | A stalled store would stop commits |
+
+**What is left.** A false `--destroyed`. And a majority that was replaced while the store was away, if the restore hears from no safekeeper or disk that knows of that.
 If the majority that returns is in doubt and waits for a third, no term can be won, and the restore takes what they know to be committed.
 
-**Tests.** `bucket/fence`, one for each form. Both failed before the fix.
+**Tests.** `bucket/fence`, one for each form. Each failed before the fix.

@@ -88,7 +88,11 @@ pub async fn found(config: &NodeConfig, restore: &Restore) -> Result<()> {
         let listed = signpost::roster(&config.cluster).await?;
         founders = listed.seats().iter().map(|(seat, _)| seat.clone()).collect();
     }
-    if !are_founders(&founders) || !restore.admit_founder(&*store, &config.name).await? {
+    // A later restore counts an empty directory as one that cannot vote.
+    if !are_founders(&founders)
+        || !restore.admit_founder(&*store, &config.name).await?
+        || fence::is_closed(&*store, &config.cluster).await?
+    {
         return Ok(());
     }
     let (config, restore) = (config.clone(), restore.clone());

@@ -5,6 +5,7 @@
 //! 1. `epochs/closed/N` goes into the bucket, and each primary that reads it stops.
 //! 2. The safekeepers are counted again. If most are back, a term is won, which commits all that was acknowledged.
 //! 3. Those that answer write off every member. They tell any that returns, which then neither votes nor counts.
+//!    Those that do not answer must be too few to commit: see `silent.rs`.
 //!
 //! None of that can be undone, so it comes after all that can refuse the restore.
 
@@ -57,13 +58,13 @@ pub async fn let_primaries_notice(cluster: &ClusterConfig) -> Result<()> {
     Ok(())
 }
 
-/// Steps 2 and 3. Gives how far the safekeepers have the committed log, and their newest roster.
+/// Steps 2 and 3. Gives how far the safekeepers have the committed log, and who was written off.
 /// Log up to `seen` is known to have been committed.
 pub async fn stop_safekeepers(
     cluster: &ClusterConfig,
     roster: Roster,
     seen: Lsn,
-) -> Result<(Lsn, Roster)> {
+) -> Result<(Lsn, Census)> {
     let census = voters::census(cluster, roster).await?;
     let can_elect = voters::can_commit(&census)
         && !voters::lack(&census, seen)
@@ -83,7 +84,7 @@ pub async fn stop_safekeepers(
     let tell = async |seat: &Seat| Link::to(cluster, seat).poll(0, known.clone()).await;
     let told = seats.filter(|seat| census.reports.contains_key(&seat.id)).map(tell);
     let reports = try_join_all(told).await.context("run the restore again")?;
-    Ok((reports.iter().map(|it| it.commit.end).max().unwrap_or_default(), census.roster))
+    Ok((reports.iter().map(|it| it.commit.end).max().unwrap_or_default(), census))
 }
 
 /// A safekeeper learns of a commit after the client does, and gives out only what it knows to be committed.

@@ -7,6 +7,7 @@ pub mod clean_stop;
 mod copy;
 pub mod epoch;
 mod fence;
+mod silent;
 pub mod voters;
 
 use std::path::PathBuf;
@@ -17,7 +18,7 @@ use base::Lsn;
 use clap::Args;
 use futures::future::{join_all, try_join_all};
 use logclient::protocol::configured_seats;
-use logclient::{Directory, LogReader, signpost};
+use logclient::{Census, Directory, LogReader, signpost};
 use node::{ClusterConfig, Member, NodeConfig, Role, Status, processes};
 use pageserver::archive::{self, Run};
 use pageserver::restore::{Restore, Survey, published};
@@ -28,6 +29,7 @@ use tokio::time::timeout;
 use crate::cluster_dir::ClusterDir;
 use crate::nodes::{self, Started};
 use crate::{output, progress, start_logging, status};
+use silent::Silent;
 use voters::Disks;
 
 /// For all that a surviving safekeeper has beyond the bucket.
@@ -41,6 +43,9 @@ pub struct RestoreOptions {
     /// Restore a cluster on other machines, given any of its nodes' configuration
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    /// Safekeepers that do not answer, and whose disks will never run again. If most did, they could acknowledge commits that are lost
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', conflicts_with_all = ["to", "from"])]
+    destroyed: Vec<String>,
     #[command(flatten)]
     copy: copy::CopyOptions,
 }
@@ -62,10 +67,12 @@ pub async fn restore(dir: &ClusterDir, options: RestoreOptions) -> Result<()> {
     let elsewhere = options.config.map(|file| NodeConfig::load(&file)).transpose()?;
     let position = match (elsewhere.map(|node| node.cluster), options.copy.is_asked_for()) {
         (source, true) => copy::run(dir, source, options.copy, options.manner).await?,
-        (Some(cluster), false) => restore_elsewhere(&cluster, options.manner).await?,
-        (None, false) => {
-            let mut started = Vec::new();
-            let outcome = restore_here(dir, options.manner, &mut started).await;
+        (elsewhere, false) => {
+            let (manner, destroyed, mut started) = (options.manner, &options.destroyed, Vec::new());
+            let outcome = match &elsewhere {
+                Some(it) => restore_elsewhere(it, dir, manner, destroyed, &mut started).await,
+                None => restore_here(dir, manner, destroyed, &mut started).await,
+            };
             nodes::abandon(dir, &mut started).await?;
             outcome?
         }
@@ -73,10 +80,17 @@ pub async fn restore(dir: &ClusterDir, options: RestoreOptions) -> Result<()> {
     output(position)
 }
 
-async fn restore_elsewhere(cluster: &ClusterConfig, manner: Manner) -> Result<Lsn> {
+async fn restore_elsewhere(
+    cluster: &ClusterConfig,
+    dir: &ClusterDir,
+    manner: Manner,
+    destroyed: &[String],
+    started: &mut Vec<Started>,
+) -> Result<Lsn> {
     let survey = Survey::take_with_deleted(cluster).await?;
-    let survivors = count_survivors(&survey, Roster::default(), Lsn::ZERO).await?;
-    let Survivors { reach, ref roster, .. } = survivors;
+    let silent = Silent::of(&survey.cluster, dir, destroyed);
+    let survivors = count_survivors(&survey, silent.roster(), Lsn::ZERO).await?;
+    let (reach, roster) = (survivors.reach, &survivors.census.roster);
     let founders = Roster::of_founders(configured_seats(cluster));
     let members = founders.members().filter(|it| roster.duty(*it).is_some());
     // A restore begins the editions again.
@@ -87,12 +101,15 @@ async fn restore_elsewhere(cluster: &ClusterConfig, manner: Manner) -> Result<Ls
          at whatever addresses: {roster}"
     );
     checks::all(&survey, reach, roster, manner.accept_losses).await?;
+    silent.foresee(&survey.cluster, &survivors.census)?;
     if manner.dry_run {
         return Ok(reach);
     }
     fence::close(&survey.cluster).await?;
     fence::let_primaries_notice(&survey.cluster).await?;
-    let survey = salvage(survey, survivors, manner.accept_losses).await?;
+    let census = voters::census(&survey.cluster, roster.clone()).await?;
+    let _lock = silent.wake(&census, started).await?;
+    let survey = salvage(survey, survivors, &silent, manner.accept_losses).await?;
     let Restore { epoch, position, .. } = survey.restore().await?;
     let restored = ClusterConfig { epoch, ..cluster.clone() };
     // Its history is now that of this bucket.
@@ -104,7 +121,12 @@ async fn restore_elsewhere(cluster: &ClusterConfig, manner: Manner) -> Result<Ls
     Ok(position)
 }
 
-async fn restore_here(dir: &ClusterDir, manner: Manner, started: &mut Vec<Started>) -> Result<Lsn> {
+async fn restore_here(
+    dir: &ClusterDir,
+    manner: Manner,
+    destroyed: &[String],
+    started: &mut Vec<Started>,
+) -> Result<Lsn> {
     let mut cluster = dir.load()?;
     let _lock = dir.lock().await?;
     let disks = Disks::correct(dir, &mut cluster)?;
@@ -151,12 +173,14 @@ async fn restore_here(dir: &ClusterDir, manner: Manner, started: &mut Vec<Starte
     let survey = Survey::take_with_deleted(&cluster).await?;
     let survivors = count_survivors(&survey, disks.roster, seen).await?;
     let accepts_losses = manner.accept_losses || has_pages(dir, &cluster);
-    checks::all(&survey, survivors.reach, &survivors.roster, accepts_losses).await?;
+    checks::all(&survey, survivors.reach, &survivors.census.roster, accepts_losses).await?;
+    let silent = Silent::of(&survey.cluster, dir, destroyed);
+    silent.foresee(&survey.cluster, &survivors.census)?;
     if manner.dry_run {
         return Ok(survivors.reach);
     }
     fence::close(&survey.cluster).await?;
-    let survey = salvage(survey, survivors, accepts_losses).await?;
+    let survey = salvage(survey, survivors, &silent, accepts_losses).await?;
     let position = begin_epoch(dir, &mut cluster, survey).await?;
     progress(format_args!("Restored to {position}. \"tidemark up\" starts the cluster."));
     Ok(position)
@@ -247,7 +271,7 @@ struct Survivors {
     reach: Lsn,
     /// How far anybody has seen it committed.
     seen: Lsn,
-    roster: Roster,
+    census: Census,
 }
 
 /// Fails if the log is not lost. The caller may know of a `roster`, and of log that was `seen`.
@@ -271,14 +295,21 @@ async fn count_survivors(survey: &Survey, roster: Roster, seen: Lsn) -> Result<S
     if reach > survey.reach {
         progress(format_args!("A safekeeper that is left has more, up to {reach}."));
     }
-    Ok(Survivors { reach, seen, roster: census.roster })
+    Ok(Survivors { reach, seen, census })
 }
 
 /// Stops the safekeepers, and puts all that they have committed by then in the bucket. It comes after
 /// [`checks::all`] and [`fence::close`].
-async fn salvage(mut survey: Survey, counted: Survivors, accepts_losses: bool) -> Result<Survey> {
-    let (committed, roster) =
-        fence::stop_safekeepers(&survey.cluster, counted.roster, counted.seen).await?;
+async fn salvage(
+    mut survey: Survey,
+    counted: Survivors,
+    silent: &Silent<'_>,
+    accepts_losses: bool,
+) -> Result<Survey> {
+    let (committed, stopped) =
+        fence::stop_safekeepers(&survey.cluster, counted.census.roster, counted.seen).await?;
+    silent.confirm(&survey.cluster, &stopped)?;
+    let roster = stopped.roster;
     if committed > counted.reach {
         progress(format_args!("The safekeepers that answer now have the log up to {committed}."));
         survey = Survey::take_with_deleted(&survey.cluster).await?;

@@ -92,3 +92,33 @@ async fn safekeepers_that_come_back_after_an_interrupted_restore_do_not_vote() {
     go_on(&cluster, again.stderr(Stdio::piped()).spawn().unwrap()).await;
     assert_eq!(cluster.psql("SELECT count(*) FROM t").await, "1");
 }
+
+#[tokio::test]
+async fn a_restore_goes_on_only_once_the_silent_safekeepers_cannot_commit() {
+    let cluster = Cluster::start_with(&["--replicas=1", "--query-nodes=0"]).await;
+    cluster.checkpoint().await;
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    cluster.tidemark(&["down", "--now"]).await;
+    cluster.start_node("store-1").await;
+    let file = cluster.config_file("gateway-1");
+    let restore = ["restore", "--config", file.to_str().unwrap()];
+
+    // From another machine, nothing shows what has become of them.
+    let afar = cluster.prepare_another();
+    let from_afar = async |more: &[&str]| afar.try_tidemark(&[&restore, more].concat()).await;
+    assert_fails(from_afar(&[]).await, "--destroyed safekeeper-1,safekeeper-2,safekeeper-3");
+    assert_fails(from_afar(&["--destroyed=safekeeper-2"]).await, "safekeeper-1, safekeeper-3 may");
+    assert_fails(from_afar(&["--destroyed=safekeeper-9"]).await, "no safekeeper named");
+    from_afar(&["--dry-run", "--destroyed=safekeeper-1,safekeeper-2"]).await.unwrap();
+    assert!(!bucket(&cluster).join("epochs").exists());
+
+    // On their own machine, they give their log and are written off.
+    let here = cluster.command(&restore).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until("the record", async || bucket(&cluster).join("epochs/restores").exists()).await;
+    for name in names(&cluster, Role::Safekeeper) {
+        let config = node::NodeConfig::load(&cluster.config_file(&name)).unwrap();
+        assert_eq!(safekeeper::memory(&config).unwrap(), safekeeper::Memory::Rejoining, "{name}");
+    }
+    go_on(&cluster, here).await;
+    assert_eq!(cluster.psql("SELECT count(*) FROM t").await, "1");
+}
