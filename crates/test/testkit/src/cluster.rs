@@ -194,7 +194,7 @@ impl Cluster {
         wait_for(&format!("{name} to report {metric}"), reported).await
     }
 
-    async fn reported_metric(&self, name: &str, metric: &str) -> Option<f64> {
+    pub async fn reported_metric(&self, name: &str, metric: &str) -> Option<f64> {
         let config = self.config();
         let member = config.member(name).expect("a node");
         let request = node::admin::request(&config, member, reqwest::Method::GET, "/metrics");

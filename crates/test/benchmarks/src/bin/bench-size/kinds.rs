@@ -15,6 +15,9 @@ use crate::{Options, Report};
 /// With its indexes, and its share of the other tables.
 const BYTES_PER_BOOKING: u64 = 200;
 const ROWS_PER_INSERT: u64 = 1 << 17;
+/// In a sparse table, at least so many fit.
+const ROWS_PER_PAGE: u64 = 150;
+const STRIPE_ROWS_MAX: u64 = 100_000;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub enum Kind {
@@ -36,6 +39,8 @@ impl Kind {
 pub struct Database {
     pub kind: Kind,
     bytes: u64,
+    /// In a sparse table.
+    stripe_rows: u64,
 }
 
 impl FromStr for Database {
@@ -43,7 +48,14 @@ impl FromStr for Database {
 
     fn from_str(text: &str) -> Result<Database, String> {
         let (kind, size) = text.split_once('=').ok_or("write KIND=SIZE, such as thin=8GB")?;
-        Ok(Database { kind: Kind::from_str(kind, false)?, bytes: size.parse::<ByteSize>()?.0 })
+        let (size, rows) = size.split_once('x').unwrap_or((size, "1"));
+        let rows = rows.parse().ok().filter(|rows| (1..=STRIPE_ROWS_MAX).contains(rows));
+        let stripe_rows = rows.ok_or(format!("a stripe takes from 1 to {STRIPE_ROWS_MAX} rows"))?;
+        Ok(Database {
+            kind: Kind::from_str(kind, false)?,
+            bytes: size.parse::<ByteSize>()?.0,
+            stripe_rows,
+        })
     }
 }
 
@@ -59,6 +71,16 @@ impl Database {
             Kind::Sparse => PAGE_BYTES as u64 * u64::from(STRIPE_BLOCKS),
         };
         (self.bytes / row_bytes).max(1)
+            * if self.kind == Kind::Sparse { self.stripe_rows } else { 1 }
+    }
+
+    /// Statistics rule out nearly all files, so its time is that of planning.
+    pub fn recent_data_query(self) -> String {
+        format!(
+            "SELECT count(*) FROM {} WHERE id > {}",
+            self.table(),
+            self.rows().saturating_sub(100)
+        )
     }
 
     pub async fn load(self, cluster: &Cluster) -> Result<()> {
@@ -76,7 +98,9 @@ impl Database {
                 (None, "0, repeat('x', 370)".to_owned())
             }
             Kind::Sparse => {
-                let skip = format!("skip_to('t', (n + 1) * {STRIPE_BLOCKS} - 1)");
+                let (rows, pages) = (self.stripe_rows, self.stripe_rows.div_ceil(ROWS_PER_PAGE));
+                let skip = format!("skip_to('t', (n / {rows} + 1) * {STRIPE_BLOCKS} - {pages})");
+                let skip = format!("CASE n % {rows} WHEN 0 THEN {skip} ELSE 0 END");
                 (Some(cluster.prepare_sparse_table().await), skip)
             }
         };

@@ -5,6 +5,7 @@
 //! different things.
 
 mod costs;
+mod cuts;
 mod kinds;
 mod rounds;
 mod updates;
@@ -23,7 +24,7 @@ use kinds::{Database, Kind};
 #[command(about = "What grows with the size of a database")]
 struct Options {
     /// Each is real=SIZE (Kestrel's rows and job), thin=SIZE (one row on each page) or
-    /// sparse=SIZE (one row in each 64 MiB)
+    /// sparse=SIZE[xROWS] (one row, or so many, in each 64 MiB)
     #[arg(default_values = ["real=1GB", "thin=2GB", "sparse=64GB"])]
     databases: Vec<Database>,
     /// Write transactions a second. In a thin or sparse table each updates a row at random
@@ -79,7 +80,12 @@ async fn measure(database: Database, options: &Options) -> Result<()> {
 
         cluster.tidemark(&["store-faults", "--latency", &options.latency]).await;
         let before = Counters::read(&cluster).await;
-        let updated = database.write(&cluster, options, &report).await?;
+        let mut cuts = cuts::Watch::begin(&cluster).await;
+        let updated = tokio::select! {
+            updated = database.write(&cluster, options, &report) => updated?,
+            Err(error) = cuts.sample(&cluster, database.recent_data_query()) => return Err(error),
+        };
+        cuts.report(&cluster, &report).await;
         Counters::read(&cluster).await.report_since(&before, &report);
         updated
     };
