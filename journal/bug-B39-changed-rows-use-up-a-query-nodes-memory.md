@@ -1,7 +1,5 @@
 # B39: large updates in a row used up a query node's memory for changed rows
 
-Open in part.
-
 **How it showed.** In the run that showed [B38](bug-B38-a-bystander-beside-updates-in-a-row.md), two reads of the updated table at a past position waited 27 and 30 s, and failed with 53200. No answer was wrong.
 
 **Cause.** A tail kept 16 bytes for every row that had ended since its table's cut, also for the rows that were born since. On the slow store the table stayed on one cut for a dozen updates.
@@ -18,11 +16,14 @@ The room is overdrawn meanwhile, by at most half of what the tail had.
 
 **Limits.** One change that is too large for the room still waits for a cut. Open blocks keep the tails that they read, and many reads of different past positions at once can still get 53200.
 
-## Left
+## After a vacuum
 
 `columnar/updates_over_a_vacuumed_table_fill_a_tail` updates a table several times a second on a node with room for nine such updates, with vacuums and a publisher that is held for seconds.
 With condensing alone, 55 of 266 reads at `latest` and 23 of 147 in the past found the room used up. With both fixes 42 of 259 and 4 of 150 did. No answer was wrong, and `verify` passed.
-Without the vacuums, all 376 reads were answered. By reading, a vacuum spreads the live rows, so a file's range covers most of a bloated heap, and condensing then drops little. The files' indexes have the exact addresses. Using them was not attempted.
+Without the vacuums, all 376 reads were answered. By reading, a vacuum spreads the live rows, so a file's range covers most of a bloated heap, and condensing then drops little. The files' indexes have the exact addresses.
+
+**Fix.** Condensing now asks those indexes and the deletion vectors, and keeps an address only if the cut has a live row there. So a condensed tail has at most as many as the cut has rows.
+It waits half a second at most for the store, and then goes by a file's range as before. The script, unchanged, ran beside its older self: all 353 reads were right, against 279 of 306.
 
 ## Checked independently
 

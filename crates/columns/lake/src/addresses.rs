@@ -89,12 +89,18 @@ impl AddressMap {
 
     /// Calls `found` for each of `rows` that came from one of the ascending `addresses`. The time
     /// follows the smaller of the two.
-    pub fn find(
+    pub fn find(&self, rows: Range<u32>, addresses: &[HeapAddress], mut found: impl FnMut(u32)) {
+        self.find_with_places(rows, addresses, |row, _| found(row));
+    }
+
+    /// The same, and `found` is also given the address's place among `all`.
+    pub fn find_with_places(
         &self,
         rows: Range<u32>,
-        mut addresses: &[HeapAddress],
-        mut found: impl FnMut(u32),
+        all: &[HeapAddress],
+        mut found: impl FnMut(u32, usize),
     ) {
+        let mut addresses = all;
         let runs = &self.runs[self.runs.partition_point(|run| run.end_row() <= rows.start)..];
         let mut runs = &runs[..runs.partition_point(|run| run.first_row < rows.end)];
         while let (Some(run), Some(address)) = (runs.first(), addresses.first()) {
@@ -106,7 +112,7 @@ impl AddressMap {
             } else {
                 let row = run.first_row + (address - run.first) as u32;
                 if rows.contains(&row) {
-                    found(row);
+                    found(row, all.len() - addresses.len());
                 }
                 addresses = &addresses[1..];
             }

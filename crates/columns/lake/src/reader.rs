@@ -11,7 +11,7 @@ use bytes::Bytes;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
-use rows::TableId;
+use rows::{HeapAddress, TableId};
 
 use crate::bucket::{Lost, Request, Uploads};
 use crate::cache::Cache;
@@ -28,6 +28,7 @@ use crate::sealed::unseal;
 pub(crate) const EXPANSION: usize = 16;
 const TYPICAL_PARSED_BYTES: u64 = 32 << 10;
 const SHARED_LOAD_WAIT_MAX: std::time::Duration = std::time::Duration::from_secs(1);
+const LOOKUP_WAIT_MAX: std::time::Duration = std::time::Duration::from_millis(500);
 const DOUBT_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug)]
@@ -267,6 +268,30 @@ impl Lake {
     pub(crate) async fn deleted_rows(&self, file: &DataFile) -> Result<Arc<RoaringBitmap>> {
         let Some(vector) = &file.deleted else { return Ok(Arc::default()) };
         self.parse(&vector.blob, |blob| Ok((puffin::read_vector(&blob)?, blob.len()))).await
+    }
+
+    /// Those of the ascending `addresses` at which the cut has a live row of the table. It hardly waits
+    /// for the store: a file that cannot be read at once may have any between its first and its last.
+    pub async fn possibly_live(
+        &self,
+        cut: &Cut,
+        table: TableId,
+        addresses: Vec<HeapAddress>,
+    ) -> Vec<HeapAddress> {
+        let deadline = tokio::time::Instant::now() + LOOKUP_WAIT_MAX;
+        let mut is_live = vec![false; addresses.len()];
+        let files = cut.tables.get(&table).into_iter().flat_map(|table| table.files());
+        for file in files.filter(|file| file.may_have_any(&addresses)) {
+            let open = async { tokio::try_join!(self.index_of(file), self.deleted_rows(file)) };
+            if let Ok(Ok((index, deleted))) = tokio::time::timeout_at(deadline, open).await {
+                let note = |row, place: usize| is_live[place] |= !deleted.contains(row);
+                index.addresses.find_with_places(0..u32::MAX, &addresses, note);
+            } else {
+                let first = addresses.partition_point(|it| *it < file.first_address);
+                is_live[first..addresses.partition_point(|it| *it <= file.last_address)].fill(true);
+            }
+        }
+        addresses.into_iter().zip(is_live).filter(|it| it.1).map(|it| it.0).collect()
     }
 
     pub(crate) async fn file_index(&self, blob: &Blob) -> Result<Arc<FileIndex>> {

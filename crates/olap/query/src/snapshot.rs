@@ -233,13 +233,12 @@ impl Snapshot {
     }
 
     /// The same rows, with a tail that takes about as little as if the table had leapt here from its cut.
-    pub fn condensed(&self, table: TableId, space: &Space) -> Snapshot {
+    pub async fn condensed(&self, table: TableId, lake: &lake::Lake, space: &Space) -> Snapshot {
         let (mut condensed, cut) = (self.clone(), self.cut_of(table));
-        let files = cut.tables.get(&table).into_iter().flat_map(|stored| stored.files());
-        let files = files.map(|file| file.first_address..=file.last_address).collect();
         let Changed { tail, leaps, .. } =
             Arc::make_mut(condensed.changed.entry(table).or_default());
-        if tail.condense(files, self.position, space) {
+        let needed = lake.possibly_live(cut, table, tail.masking()).await;
+        if tail.condense(needed, self.position, space) {
             *leaps = [cut.cursor.position_of(table).unwrap_or_default()..self.position].into();
         }
         condensed

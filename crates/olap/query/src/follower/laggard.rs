@@ -87,9 +87,12 @@ impl Laggard {
         done: &Arc<Notify>,
     ) -> bool {
         if self.leap.is_none() && self.rows.bloated(&positions.space).any(|it| it == table) {
-            let (rows, space) = (self.rows.clone(), positions.space.clone());
+            let (rows, positions) = (self.rows.clone(), positions.clone());
             let task = Task::spawn(done.clone(), async move {
-                let condensed = spawn_blocking(move || rows.condensed(table, &space).into());
+                let condensed = spawn_blocking(move || {
+                    let condensed = rows.condensed(table, &positions.lake, &positions.space);
+                    tokio::runtime::Handle::current().block_on(condensed).into()
+                });
                 condensed.await.map_err(|error| error.to_string())
             });
             let (to, began) = (self.rows.position, Instant::now());

@@ -11,7 +11,6 @@ mod space;
 #[cfg(test)]
 mod tests;
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -129,27 +128,19 @@ impl Tail {
             && count > self.condensed_to + self.condensed_to / 4
     }
 
-    /// Keeps each ended address once, and only if the cut may have a row there: within one of `files`.
+    /// The addresses that may mask a row of the cut. Ascending, each once.
+    pub fn masking(&self) -> Vec<HeapAddress> {
+        let lists = self.ended.iter().filter(|_| !self.is_reset());
+        lists.map(|ended| ended.addresses.iter().copied()).kmerge().dedup().collect()
+    }
+
+    /// Keeps only the `needed` ended addresses: those of [`Tail::masking`] at which the cut has a live row.
     /// The others are of rows that were born after the cut, and only a bridge to a step in between needs
     /// them. Says whether it did, which it does if that frees half. No such bridge may then be crossed.
-    pub fn condense(
-        &mut self,
-        mut files: Vec<RangeInclusive<HeapAddress>>,
-        step: Lsn,
-        space: &Space,
-    ) -> bool {
-        files.sort_by_key(|file| *file.start());
-        let needed = || {
-            let mut files = files.iter().filter(|_| !self.is_reset()).peekable();
-            let all = self.ended.iter().map(|ended| ended.addresses.iter()).kmerge().dedup();
-            all.copied().filter(move |address| {
-                while files.next_if(|file| file.end() < address).is_some() {}
-                files.peek().is_some_and(|file| file.contains(address))
-            })
-        };
-        let is_worth_it = needed().count() <= self.ended_count() / 2;
+    pub fn condense(&mut self, needed: Vec<HeapAddress>, step: Lsn, space: &Space) -> bool {
+        let is_worth_it = needed.len() <= self.ended_count() / 2;
         if is_worth_it {
-            let ended = Ended::condensed(needed().collect(), step, space);
+            let ended = Ended::condensed(needed, step, space);
             self.ended = Vec::from_iter((!ended.addresses.is_empty()).then(|| ended.into()));
         }
         self.condensed_to = self.ended_count();

@@ -108,10 +108,10 @@ proptest! {
                     rewrites.push(next);
                 }
                 Event::Condense(rows) => {
-                    let addresses = Vec::from_iter(states[cut].keys().copied().map(HeapAddress::from_bits));
-                    let files = addresses.windows(rows).step_by(2).chain(addresses.chunks(rows));
-                    let files = files.map(|file| file[0]..=file[file.len() - 1]).collect();
-                    if tail.condense(files, Lsn(last_step as u64), &space) {
+                    // Any address may be kept besides, as it is for a file that cannot be read.
+                    let mut needed = tail.masking();
+                    needed.retain(|it| states[cut].contains_key(&it.to_bits()) || it.to_bits() < rows as u64);
+                    if tail.condense(needed, Lsn(last_step as u64), &space) {
                         steps.retain(|at| *at <= cut || *at == last_step);
                     }
                 }
