@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::StatusCode;
 use hyper::body::Frame;
+use hyper::header::CONTENT_LENGTH;
 use object_store::ClientConfigKey as Key;
 use object_store::client::{
     ClientOptions, HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest,
@@ -136,8 +137,11 @@ impl Transport {
         &self,
         request: HttpRequest,
     ) -> Result<hyper::Response<reqwest::Body>, HttpError> {
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
         let is_large = body.content_length() > PIECE_BYTES;
+        if is_large {
+            head.headers.insert(CONTENT_LENGTH, body.content_length().into());
+        }
         let moved = Arc::new(Mutex::new(Instant::now()));
         let body = match is_large {
             true => watched(body, moved.clone()),
@@ -175,7 +179,7 @@ impl Transport {
     }
 }
 
-/// The request's own header gives its length.
+/// A stream has no length, so the request needs a header with that.
 fn watched(body: HttpRequestBody, moved: Arc<Mutex<Instant>>) -> reqwest::Body {
     let split = |bytes: Bytes| {
         let starts = (0..bytes.len()).step_by(PIECE_BYTES);
@@ -228,7 +232,7 @@ mod tests {
     {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let request = hyper::Request::put(format!("http://{}/key", listener.local_addr().unwrap()));
-        let request = request.header("content-length", upload.len()).body(upload.into()).unwrap();
+        let request = request.body(upload.into()).unwrap();
         let option = |key| (key == Key::Timeout).then(|| format!("{}s", SILENCE.as_secs()));
         let client = Connector(Some(Tls::default())).client(option).unwrap();
         let answer = async { client.execute(request).await?.into_body().bytes().await };
@@ -259,6 +263,19 @@ mod tests {
             socket.read_to_end(&mut piece).await.map(drop)
         };
         assert_eq!(ask(vec![0; STEPS << 20], slowly).await.unwrap().len(), STEPS);
+    }
+
+    #[tokio::test]
+    async fn a_large_request_says_its_length() {
+        let echo = |mut socket: TcpStream| async move {
+            let mut request = vec![0; 100_000];
+            socket.read_exact(&mut request).await?;
+            socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 200\r\n\r\n").await?;
+            socket.write_all(&request[..200]).await?;
+            socket.read_to_end(&mut request).await.map(drop)
+        };
+        let head = ask(vec![0; 100_000], echo).await.unwrap();
+        assert!(String::from_utf8_lossy(&head).contains("content-length: 100000"));
     }
 
     #[tokio::test]
