@@ -158,13 +158,7 @@ impl ClusterDir {
     pub fn load_as_running(&self) -> Result<ClusterConfig> {
         let latest = self.started_nodes().into_iter().next();
         let running = latest.and_then(|name| NodeConfig::load(&self.config_file(&name)).ok());
-        match (self.load(), running.map(|node| node.cluster)) {
-            (Ok(edited), Some(running)) if edited.secret.reveal() != running.secret.reveal() => {
-                Ok(running)
-            }
-            (Err(_), Some(running)) => Ok(running),
-            (loaded, _) => loaded,
-        }
+        running.map_or_else(|| self.load(), |node| Ok(node.cluster))
     }
 
     /// The cluster in a node's configuration file, if one is named, and otherwise this one.

@@ -11,7 +11,7 @@ use crate::admin::request;
 use crate::{ClusterConfig, Member};
 
 /// Takes a [`Renewal`], and gives the length of the lease.
-pub const RENEW_PATH: &str = "/roles-lease/1/renew";
+pub const RENEW_PATH: &str = "/roles-lease/2/renew";
 /// Takes a position. It answers once a right has been withdrawn beyond that, or after [`WATCH_TIME`].
 pub const WATCH_PATH: &str = "/roles-lease/1/watch";
 pub const WATCH_TIME: Duration = Duration::from_millis(500);
@@ -24,6 +24,8 @@ const ANSWER_WAIT_MAX: Duration = Duration::from_secs(3);
 pub struct Renewal {
     pub epoch: Epoch,
     pub name: String,
+    /// Where it listens. While a node is being moved, two processes have its name.
+    pub address: String,
     /// The node goes by no catalog older than this from now on.
     pub position: Lsn,
     pub length: Duration,

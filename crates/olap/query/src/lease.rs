@@ -82,8 +82,8 @@ impl Lease {
         // Counted from when it was current, so a node that is behind cannot keep a withdrawal waiting.
         let (asked_at, date) = (BootTime::now(), SystemTime::now());
         let length = cluster.query.roles_age_max.saturating_sub(asked_at.since(current_at));
-        let renewal =
-            &Renewal { epoch: cluster.epoch, name: config.name.clone(), position, length };
+        let (name, address) = (config.name.clone(), cluster.member(&config.name)?.address.clone());
+        let renewal = &Renewal { epoch: cluster.epoch, name, address, position, length };
         let asking = Vec::from_iter(cluster.with_role(Role::Primary).map(|primary| {
             Box::pin(async move {
                 anyhow::Ok((primary, roles_lease::renew(cluster, primary, renewal).await?))

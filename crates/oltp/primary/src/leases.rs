@@ -37,6 +37,8 @@ struct OfTerm {
     /// Where the last withdrawal's commit record ends.
     withdrawn: watch::Sender<Lsn>,
     nodes: Mutex<BTreeMap<String, Lease>>,
+    /// Where each node first asked from. A process at another address has a lease of its own.
+    addresses: Mutex<BTreeMap<String, String>>,
     /// The end of this primary's own lease, when it last looked.
     led_until: Mutex<BootTime>,
 }
@@ -79,7 +81,9 @@ impl Leases {
         let inherited = Lease { confirmed: Lsn::ZERO, until: end_of(cluster.query.roles_age_max) };
         let nodes = cluster.with_role(Role::Query).map(|it| (it.name.clone(), inherited)).collect();
         let (nodes, withdrawn) = (Mutex::new(nodes), watch::Sender::default());
-        let term = Arc::new(OfTerm { cluster, channel, progress, withdrawn, nodes, led_until });
+        let addresses = Mutex::default();
+        let term =
+            Arc::new(OfTerm { cluster, channel, progress, withdrawn, nodes, addresses, led_until });
         *self.0.lock() = Arc::downgrade(&term);
         let queries = term.cluster.with_role(Role::Query);
         tokio::join!(term.follow_shim(), join_all(queries.map(|it| term.look_after(it))));
@@ -89,13 +93,18 @@ impl Leases {
 impl OfTerm {
     fn renew(&self, renewal: &Renewal) -> Option<Duration> {
         let mut nodes = self.nodes.lock();
-        let lease = nodes.get_mut(&renewal.name).filter(|_| renewal.epoch == self.cluster.epoch)?;
+        let Renewal { name, address, .. } = renewal;
+        let known = *nodes.get(name).filter(|_| renewal.epoch == self.cluster.epoch)?;
         let Progress { lease_until, deposed, .. } = *self.progress.borrow();
         let leads = !deposed && BootTime::now() < lease_until && !self.channel.is_fenced();
         if !leads || renewal.position < self.channel.withdrawals_known() {
             return None;
         }
         let length = renewal.length.min(self.cluster.query.roles_age_max);
+        let is_first =
+            self.addresses.lock().entry(name.clone()).or_insert(address.clone()) == address;
+        let holder = if is_first { name.clone() } else { format!("{name} at {address}") };
+        let lease = nodes.entry(holder).or_insert(known);
         // The node may never hear of this one, and keep a longer one.
         *lease = Lease { confirmed: renewal.position, until: lease.until.max(end_of(length)) };
         self.release(&mut nodes);

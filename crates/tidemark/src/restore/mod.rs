@@ -69,11 +69,20 @@ pub async fn restore(dir: &ClusterDir, options: RestoreOptions) -> Result<()> {
         (source, true) => copy::run(dir, source, options.copy, options.manner).await?,
         (elsewhere, false) => {
             let (manner, destroyed, mut started) = (options.manner, &options.destroyed, Vec::new());
+            let lock = match elsewhere {
+                Some(_) => None,
+                None => Some(dir.load().and(dir.lock().await)?),
+            };
+            let stopped_at = if lock.is_some() { clean_stop::position(dir)? } else { None };
             let outcome = match &elsewhere {
                 Some(it) => restore_elsewhere(it, dir, manner, destroyed, &mut started).await,
                 None => restore_here(dir, manner, destroyed, &mut started).await,
             };
             nodes::abandon(dir, &mut started).await?;
+            // Starting a safekeeper withdraws the note, though a dry run adds nothing to the log.
+            if let Some(position) = stopped_at.filter(|_| manner.dry_run) {
+                clean_stop::note(dir, position)?;
+            }
             outcome?
         }
     };
@@ -121,6 +130,7 @@ async fn restore_elsewhere(
     Ok(position)
 }
 
+/// The caller holds the lock.
 async fn restore_here(
     dir: &ClusterDir,
     manner: Manner,
@@ -128,7 +138,6 @@ async fn restore_here(
     started: &mut Vec<Started>,
 ) -> Result<Lsn> {
     let mut cluster = dir.load()?;
-    let _lock = dir.lock().await?;
     let disks = Disks::correct(dir, &mut cluster)?;
     let (is_all_here, mut seen) =
         (disks.roster.seats().iter().all(|(it, _)| cluster.member(&it.name).is_ok()), Lsn::ZERO);
