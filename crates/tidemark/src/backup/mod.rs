@@ -23,6 +23,7 @@ use pageserver::restore::{Content, Image, Lost, Receipts, Restores, Survey, TRAN
 
 use crate::cluster_dir::ClusterDir;
 use crate::meter::Meter;
+use crate::restore::clean_stop;
 use crate::{nodes, output, positions, progress, restore, start_logging, status};
 use index::Index;
 use place::Destination;
@@ -35,6 +36,11 @@ pub struct BackupOptions {
     /// Back up a cluster on other machines, given any of its nodes' configuration
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    /// Copy what the bucket has without asking the nodes, although it may lack the last commits
+    // It gains a backup of a cluster that has crashed or is out of reach. Off, so that a nightly job does not
+    // take a short backup for a whole one. Give it by hand in an outage. See journal/bug-W85.
+    #[arg(long)]
+    bucket_only: bool,
 }
 
 pub async fn backup(dir: &ClusterDir, options: BackupOptions) -> Result<()> {
@@ -51,24 +57,35 @@ pub async fn backup(dir: &ClusterDir, options: BackupOptions) -> Result<()> {
 
     let mut started = Vec::new();
     let run = async {
-        // This fails if they refuse the configuration, which must not pass for their being down.
-        restore::voters::census(&cluster, Default::default()).await?;
-        let mut nodes = cluster.members.iter().zip(status::ask_all(&cluster).await);
-        let mut committed = Lsn::ZERO;
-        if nodes.any(|(member, it)| member.role != Role::Store && it.state != State::Down) {
-            committed = positions::until_stored(&cluster, false).await?;
-        } else {
-            progress("The cluster is not running, so the backup ends where its bucket does.");
-            if options.config.is_none() && !dir.is_deployed() {
-                let _lock = dir.lock().await?;
-                restore::start_store(dir, &cluster, &mut started).await?;
-            }
+        let is_here = options.config.is_none() && !dir.is_deployed();
+        let lock = if is_here { Some(dir.lock().await?) } else { None };
+        let stopped_at = if is_here { clean_stop::position(dir)? } else { None };
+        let stored = options.bucket_only.then_some(Lsn::ZERO).or(stopped_at);
+        if is_here && stored.is_some() {
+            restore::start_store(dir, &cluster, &mut started).await?;
         }
+        drop(lock);
+        let committed = match stored {
+            Some(position) => position,
+            None => until_stored(&cluster).await?,
+        };
         update(&cluster, committed, &destination, earlier).await
     };
     let position = run.await;
     nodes::give_back(dir, &mut started).await?;
     output(position?)
+}
+
+/// Silence does not show that a cluster is stopped, nor a stop that its bucket has every commit.
+async fn until_stored(cluster: &ClusterConfig) -> Result<Lsn> {
+    // This fails if they refuse the configuration, which must not pass for their being down.
+    restore::voters::census(cluster, Default::default()).await?;
+    let mut nodes = cluster.members.iter().zip(status::ask_all(cluster).await);
+    ensure!(
+        nodes.any(|(member, it)| member.role != Role::Store && it.state != State::Down),
+        "the cluster does not answer, and its bucket may lack the last commits; start it, or give --bucket-only"
+    );
+    positions::until_stored(cluster, false).await
 }
 
 /// For `restore --from`.
