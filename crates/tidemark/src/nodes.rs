@@ -158,7 +158,7 @@ pub async fn await_free_ports(member: &Member) -> Result<()> {
         while let Err(error) = TcpListener::bind(address) {
             if error.kind() != ErrorKind::AddrInUse || Instant::now() > deadline {
                 bail!(
-                    "{} cannot listen on {address}: {error}; \"tidemark up --port\" chooses other ports",
+                    "{} cannot listen on {address}: {error}; --port chooses other ports",
                     member.name
                 );
             }

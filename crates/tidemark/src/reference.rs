@@ -6,7 +6,7 @@ use clap::{Arg, Command, CommandFactory};
 use testkit::manual::assert_section;
 
 fn is_own(argument: &&Arg) -> bool {
-    !argument.is_hide_set() && !argument.is_global_set() && argument.get_id() != "help"
+    !argument.is_hide_set() && !["dir", "help"].contains(&argument.get_id().as_str())
 }
 
 fn describe(parent: &Command, path: &str, page: &mut String) {
