@@ -1,7 +1,7 @@
 // Draws the cluster's state once a second. Names are the users' own, so they are only ever set as text.
 
 const POINTS = 180;
-const PLOT = { width: 380, height: 130, left: 46, top: 14, bottom: 6 };
+const PLOT = { width: 380, height: 130, left: 46, top: 14, bottom: 6, letter: 7 };
 const SVG_TAGS = new Set(["svg", "path", "text"]);
 
 function element(tag, attributes, ...children) {
@@ -83,10 +83,18 @@ function plot(title, format, least, points, lines) {
     element("path", { class: "grid", d: `M${PLOT.left} ${y(value)}H${PLOT.width}` }),
     element("text", { x: PLOT.left - 5, y: y(value) + 3, "text-anchor": "end" }, format(value)),
   ]);
-  const elections = points.flatMap(({ term }, index) => term > points[index - 1]?.term ? [
-    element("path", { class: "election", d: `M${x(index)} ${y(0)}V${y(top)}` }),
-    element("text", { x: x(index), y: y(top) - 4, "text-anchor": "end" }, `term ${term}`),
-  ] : []);
+  // From the newest back. One with no room for its label has only its line.
+  let labelledFrom = Infinity;
+  const elections = [...points.keys()].reverse().flatMap((index) => {
+    if (!(points[index].term > points[index - 1]?.term)) return [];
+    const line = element("path", { class: "election", d: `M${x(index)} ${y(0)}V${y(top)}` });
+    const label = `term ${points[index].term}`;
+    const start = Math.max(PLOT.left, x(index) - label.length * PLOT.letter);
+    const end = start + label.length * PLOT.letter;
+    if (end > labelledFrom) return [line];
+    labelledFrom = start;
+    return [line, element("text", { x: end, y: y(top) - 4, "text-anchor": "end" }, label)];
+  });
   const curves = Object.values(lines).map((field, number) => {
     const step = (point, index) => point[field] === null ? ""
       : `${(points[index - 1]?.[field] ?? null) === null ? "M" : "L"}${x(index)} ${y(point[field])}h0`;
