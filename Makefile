@@ -13,6 +13,11 @@ build:
 demo: build
 	@scripts/demo
 
+# Leaves target/tidemark.deb.
+.PHONY: package
+package: build
+	scripts/package target/release/tidemark
+
 test: lint test-suite
 
 # ARGS go to nextest: ARGS="--test gateway pooling".
@@ -57,9 +62,9 @@ ci-dependencies: test-dependencies
 	@scripts/install-dependencies --faults
 	@scripts/install-dependencies --browser
 
-# A cluster of the release build, for a few seconds.
+# A cluster of the packaged program, for a few seconds.
 .PHONY: test-release
-test-release: build
+test-release: package
 	scripts/try-release
 
 # The scripts of the bugs that are still open, each of which is expected to fail. They need root.

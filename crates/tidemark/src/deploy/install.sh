@@ -3,8 +3,8 @@
 set -eu
 cd "$(dirname "$0")"
 
-if [ ! -x /usr/local/bin/tidemark ]; then
-    echo "Copy the tidemark program to /usr/local/bin first." >&2
+if [ ! -x /usr/local/bin/tidemark ] && [ ! -x /usr/bin/tidemark ]; then
+    echo "Install the package tidemark, or copy the program to /usr/local/bin, first." >&2
     exit 1
 fi
 # A system user, or systemd would remove PostgreSQL's shared memory whenever it logs out.
