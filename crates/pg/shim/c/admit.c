@@ -17,6 +17,7 @@
 #include "libpq/scram.h"
 #include "storage/ipc.h"
 #include "utils/builtins.h"
+#include "utils/memutils.h"
 
 #define CHALLENGE_BYTES 56
 
@@ -123,13 +124,16 @@ static bool gateway_proves_itself(void)
     return difference == 0;
 }
 
+static bool is_operators(const Port *port)
+{
+    return port->application_name && strcmp(port->application_name, OPERATOR_APPLICATION) == 0;
+}
+
 /* Whoever has the key can be any role already. This lets an ordinary driver prove it. */
 static char *verifier_for(Port *port, const char **detail)
 {
-    bool is_operator = port->application_name && strcmp(port->application_name, OPERATOR_APPLICATION) == 0;
-
     /* At an old position the roles' own passwords are old too. */
-    if (gateway_key_bytes > 0 && (is_operator || channel->read_only))
+    if (gateway_key_bytes > 0 && (is_operators(port) || channel->read_only))
         return seeded_verifier(pnstrdup((const char *) gateway_key, gateway_key_bytes));
     return get_role_password(port->user_name, detail);
 }
@@ -148,6 +152,21 @@ static void check_password(Port *port, char *verifier, const char *detail)
         ereport(FATAL, errcode(ERRCODE_INVALID_PASSWORD),
                 errmsg("password authentication failed for user \"%s\"", port->user_name),
                 detail ? errdetail_log("%s", detail) : 0);
+}
+
+/* What 15 has no notion of. A pool's backend serves only sessions that have given its role's password. */
+static void finish_login(Port *port pg_attribute_unused())
+{
+#if IS_18
+    MemoryContext outer = MemoryContextSwitchTo(TopMemoryContext);
+
+    MyClientConnectionInfo.authn_id = pstrdup(port->user_name);
+    MyClientConnectionInfo.auth_method = uaSCRAM;
+    /* The operator's commands override the other stored timeouts themselves. */
+    if (is_operators(port))
+        port->guc_options = list_concat(port->guc_options, list_make2(pstrdup("transaction_timeout"), pstrdup("0")));
+    MemoryContextSwitchTo(outer);
+#endif
 }
 
 static void on_authentication(Port *port, int status)
@@ -176,6 +195,7 @@ static void on_authentication(Port *port, int status)
     if (!is_for_pool && port->raddr.addr.ss_family != AF_UNIX)
         check_password(port, verifier, detail);
     lobby_admit();
+    finish_login(port);
     if (!is_for_pool)
         limits_check(port, purpose != NULL);
     if (core != NULL)

@@ -80,13 +80,18 @@ static void pg_attribute_noreturn() lose_supervisor(void)
 /* Only those that end the statement: others could close the file that is being read. */
 static void heed_cancel(void)
 {
-    if (!QueryCancelPending && !ProcDiePending)
+    /* For the same reason 18 holds all off: once in smgr.c, and for a read once more in aio.c. Both allow an error. */
+    const uint32 own_holds = IS_18 + postponed.is_needed, holds = InterruptHoldoffCount;
+
+    if (!QueryCancelPending && !ProcDiePending && !TransactionTimeoutPending)
         return;
-    if (INTERRUPTS_CAN_BE_PROCESSED())
-        ProcessInterrupts();
-    /* The read itself holds interrupts off once. */
-    else if (postponed.is_needed && InterruptHoldoffCount == 1 && QueryCancelHoldoffCount == 0)
+    if (QueryCancelHoldoffCount > 0 || InterruptHoldoffCount > own_holds)
+        return;
+    if (postponed.is_needed)
         give_up(ERROR, ERRCODE_QUERY_CANCELED, "canceling statement while it waits for a page");
+    InterruptHoldoffCount = 0;
+    ProcessInterrupts();
+    InterruptHoldoffCount = holds;
 }
 
 static void connect_if_needed(void)

@@ -62,6 +62,7 @@
 
 #else
 
+#define TransactionTimeoutPending false
 #define RELFILE_MAP_HEADER "utils/relfilenodemap.h"
 #define number_of_process(process) ((process)->pgprocno)
 #define signal_slot_of(process) ((process)->backendId)
