@@ -195,11 +195,17 @@ QUERIES ?= 0..100000
 test-sql:
 	TIDEMARK_SQL_SEEDS=$(QUERIES) cargo test --locked -p tidemark --test sql generated -- --nocapture
 
-# The queries of PostgreSQL's own regression suite on both endpoints. SOURCE is a source tree of PostgreSQL 15.
+# The queries of PostgreSQL's own regression suite on both endpoints. SOURCE is a source tree of the clusters' version.
 .PHONY: test-regress
 test-regress:
 	cargo build --locked --workspace --bin tidemark --example regress
 	target/debug/examples/regress $(or $(SOURCE),$(error say where PostgreSQL's source is: make test-regress SOURCE=...))
+
+# PostgreSQL's own regression and isolation suites on the transaction endpoint. SOURCE is that of PG_CONFIG's release.
+.PHONY: test-postgres-suites
+test-postgres-suites: build
+	scripts/postgres-suites target/release/tidemark $(or $(PG_CONFIG),pg_config) \
+		$(or $(SOURCE),$(error say where PostgreSQL's source is: make test-postgres-suites SOURCE=...)) $(ARGS)
 
 # Generated conversations, pooled and not: 240 instead of 8, which is each setting five times. About a quarter of an hour.
 .PHONY: test-pool
