@@ -32,9 +32,11 @@ fn main() {
 fn describe(pg_config: &str) -> Result<String, Box<dyn std::error::Error>> {
     let output = Command::new(pg_config)
         .args(["--version", "--bindir", "--includedir-server", "--includedir"])
+        .args(["--libdir", "--pkglibdir"])
         .output()?;
     let output = String::from_utf8(output.stdout)?;
-    let [name, programs, headers, other_headers] = output.lines().collect::<Vec<_>>()[..] else {
+    let lines = Vec::from_iter(output.lines());
+    let [name, programs, headers, other_headers, libraries, modules] = lines[..] else {
         return Err("it does not answer as pg_config does".into());
     };
     let major = name.split(|it: char| !it.is_ascii_digit()).find(|it| !it.is_empty());
@@ -45,7 +47,10 @@ fn describe(pg_config: &str) -> Result<String, Box<dyn std::error::Error>> {
         }
     }
     println!("cargo::rerun-if-changed={pg_config}");
+    let archives = [modules, libraries].map(|it| Path::new(it).join("libpgcommon_shlib.a"));
+    let common_code = archives.iter().find(|it| it.is_file());
     Ok(format!(
-        "Installation {{ version: Version::{version:?}, programs: {programs:?}, headers: {headers:?}, other_headers: {other_headers:?} }}"
+        "Installation {{ version: Version::{version:?}, programs: {programs:?}, headers: {headers:?}, \
+         other_headers: {other_headers:?}, common_code: {common_code:?} }}"
     ))
 }

@@ -64,6 +64,7 @@ fn reads_alike(old: &Stored, new: &Stored) -> bool {
             | (Opaque(_), Opaque(_)) => true,
             (old, new) => old.plain() == new.plain(),
         },
+        (Form::Plain, Form::IntervalOrInfinity) => old.ty.plain() == new.ty.plain(),
         (Form::Array(old), Form::Array(new)) => reads_alike(old, new),
         // These are held as text, which any change to a part can change.
         (old, new) => old == new,

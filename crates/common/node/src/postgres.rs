@@ -9,14 +9,11 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 use base::ClusterId;
-use installed::Installation;
+use installed::{BIN_DIR_VARIABLE, Installation};
 use nix::fcntl::{OFlag, open, openat};
 use nix::sys::stat::Mode;
 use nix::unistd::{Uid, User};
 use pgformat::Version;
-
-/// Names the directory of PostgreSQL's programs, where it is not the one that the build found.
-const BIN_DIR_VARIABLE: &str = "TIDEMARK_PG_BIN";
 
 /// Names the version for a new cluster. Any test can be run on another version with it.
 pub const VERSION_VARIABLE: &str = "TIDEMARK_POSTGRES";
@@ -42,8 +39,7 @@ impl Postgres {
 
     pub fn with_version(version: Version) -> Result<Postgres> {
         let built_for = installed::of(version).map_err(anyhow::Error::msg)?;
-        let bin_dir = std::env::var_os(BIN_DIR_VARIABLE).unwrap_or(built_for.programs.into());
-        let bin_dir = PathBuf::from(bin_dir);
+        let bin_dir = built_for.bin_dir();
         anyhow::ensure!(
             bin_dir.join("postgres").is_file(),
             "PostgreSQL {version} is not in {}; install postgresql-{version} or set {BIN_DIR_VARIABLE}",

@@ -10,7 +10,6 @@ mod engine;
 mod follower;
 #[doc(hidden)]
 pub mod fuzz;
-mod infinities;
 mod lease;
 mod metrics;
 mod positions;
@@ -69,7 +68,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     space.register_metrics()?;
     let positions = Arc::new(Positions::new(cluster, lake.clone(), space));
 
-    let files = Files::new(lake.clone(), limits, pgformat::Version::of(cluster.id)?)?;
+    let files = Files::new(lake.clone(), limits)?;
     let watched = positions.clone();
     let listed = positions.clone();
     let list_tables = async move || {

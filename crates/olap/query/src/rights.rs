@@ -35,7 +35,7 @@ impl Rights {
         self.present(then).is_some_and(|now| {
             let is_kept = |it: &Column| now.column(&it.name).is_none_or(|c| c.number == it.number);
             (&now.schema, &now.name) == (&then.schema, &then.name)
-                && then.columns.iter().all(is_kept)
+                && then.all_columns().all(is_kept)
         })
     }
 
@@ -81,7 +81,7 @@ impl Rights {
         let is_granted = |numbers: &[i16]| {
             self.catalog.roles.may_select(self.role, &self.database, now, numbers)
         };
-        let numbers = Vec::from_iter(then.columns.iter().map(|it| it.number));
+        let numbers = Vec::from_iter(then.all_columns().map(|it| it.number));
         if is_granted(&numbers) {
             return vec![];
         }
@@ -163,7 +163,8 @@ impl Rights {
 
 fn column(table: &Table, number: i16) -> Option<&Column> {
     let place = table.columns.binary_search_by_key(&number, |column| column.number);
-    table.columns.get(place.ok()?)
+    let mut others = table.virtual_columns.iter().map(|it| &it.column);
+    place.map_or_else(|_| others.find(|it| it.number == number), |place| table.columns.get(place))
 }
 
 pub fn denied(kind: &str, name: &str) -> Error {

@@ -299,6 +299,15 @@ impl Tables {
     }
 }
 
+fn declared(column: &Column) -> TableColumn {
+    TableColumn {
+        name: column.name.clone(),
+        ty: column.pg_type.clone(),
+        domain: column.domain,
+        collation: column.collation.clone(),
+    }
+}
+
 impl sql::Catalog for Tables {
     fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
         if (schema, name) == ("pg_catalog", ACTIVITY) {
@@ -332,16 +341,19 @@ impl sql::Catalog for Tables {
                 storage: Some(rows),
             }));
         }
-        let column = |column: &Column| TableColumn {
-            name: column.name.clone(),
-            ty: column.pg_type.clone(),
-            domain: column.domain,
-            collation: column.collation.clone(),
-        };
         Ok(Some(Relation::Table {
-            columns: table.columns.iter().map(column).collect(),
+            columns: table.columns.iter().map(declared).collect(),
             parts,
             is_partitioned: table.kind == TableKind::Partitioned,
+        }))
+    }
+
+    fn virtual_columns(&self, schema: &str, name: &str) -> Vec<sql::VirtualColumn> {
+        let Some(table) = self.database.table(schema, name) else { return vec![] };
+        Vec::from_iter(table.virtual_columns.iter().enumerate().map(|(earlier, it)| {
+            let place =
+                earlier + table.columns.partition_point(|own| own.number < it.column.number);
+            sql::VirtualColumn { column: declared(&it.column), place, sql: it.sql.clone() }
         }))
     }
 

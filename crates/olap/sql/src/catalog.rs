@@ -40,7 +40,12 @@ pub trait Catalog: Send + Sync {
         false
     }
 
-    /// The places of those among a table's columns that the reader may not name.
+    /// A table's columns that no part has, in order.
+    fn virtual_columns(&self, _schema: &str, _name: &str) -> Vec<VirtualColumn> {
+        vec![]
+    }
+
+    /// The places of those among a table's columns that the reader may not name. Virtual ones count last.
     fn denied_columns(&self, _schema: &str, _name: &str, _columns: &[TableColumn]) -> Vec<usize> {
         vec![]
     }
@@ -124,6 +129,14 @@ pub struct TableColumn {
     pub domain: Option<u32>,
     /// `None` for the database's default, and for a type that has no collation.
     pub collation: Option<Collation>,
+}
+
+pub struct VirtualColumn {
+    pub column: TableColumn,
+    /// Among all the table's columns.
+    pub place: usize,
+    /// An expression of the stored columns, or else the construct that has kept it from being written.
+    pub sql: std::result::Result<String, String>,
 }
 
 /// A database with no tables.

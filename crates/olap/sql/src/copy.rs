@@ -2,7 +2,7 @@
 
 use datafusion::arrow::array::RecordBatch;
 use types::text::Encoding;
-use types::{Error, Result, SqlState, Zone};
+use types::{Error, Result, SqlState, Version, Zone};
 
 use crate::{Field, Format, encode};
 
@@ -25,7 +25,7 @@ pub struct CopyFormat {
 const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 
 impl CopyFormat {
-    pub(crate) fn new(options: &[(&str, String)]) -> Result<CopyFormat> {
+    pub(crate) fn new(options: &[(&str, String)], version: Version) -> Result<CopyFormat> {
         const KNOWN: [&str; 8] =
             ["format", "header", "delimiter", "quote", "escape", "force_quote", "null", "encoding"];
         if let Some((name, _)) = options.iter().find(|(name, _)| !KNOWN.contains(name)) {
@@ -71,11 +71,11 @@ impl CopyFormat {
             force_quote: option("force_quote").is_some(),
             null: option("null").unwrap_or(if csv { "" } else { "\\N" }).to_owned(),
         };
-        copy.check(&Vec::from_iter(options.iter().map(|(name, _)| *name))).map(|()| copy)
+        copy.check(&Vec::from_iter(options.iter().map(|(name, _)| *name)), version).map(|()| copy)
     }
 
     /// Refuses what PostgreSQL does, most of which could not be read back.
-    fn check(&self, given: &[&str]) -> Result<()> {
+    fn check(&self, given: &[&str], version: Version) -> Result<()> {
         use SqlState as Code;
         let has = |names: &[&str]| given.iter().any(|name| names.contains(name));
         let (is_binary, null) = (self.format == Format::Binary, self.null.as_bytes());
@@ -97,7 +97,12 @@ impl CopyFormat {
                 (Code::FEATURE_NOT_SUPPORTED, "QUOTE, ESCAPE or FORCE_QUOTE other than in CSV")
             }
             _ if null.contains(&self.delimiter) || self.csv && null.contains(&self.quote) => {
-                (Code::FEATURE_NOT_SUPPORTED, "its DELIMITER or QUOTE within NULL")
+                let code = if version >= Version::V18 {
+                    Code::INVALID_PARAMETER_VALUE
+                } else {
+                    Code::FEATURE_NOT_SUPPORTED
+                };
+                (code, "its DELIMITER or QUOTE within NULL")
             }
             _ => return Ok(()),
         };

@@ -23,7 +23,9 @@ mod session;
 mod statement;
 mod totals;
 
-pub use catalog::{Catalog, Definition, KeptTotals, Part, Relation, Storage, TableColumn};
+pub use catalog::{
+    Catalog, Definition, KeptTotals, Part, Relation, Storage, TableColumn, VirtualColumn,
+};
 pub use copy::CopyFormat;
 pub use encode::{Format, decode, encode};
 pub use error::from_datafusion;
@@ -32,13 +34,14 @@ pub use introspection::Introspection;
 pub use physical::{explained, planner};
 pub use query::{Description, Field, Plan, Query, Resolved};
 pub use session::{Backends, Session};
-pub use statement::{CopiedTable, Statement, parse};
+pub use statement::{CopiedTable, Statement, parse, parse_as};
 pub use totals::{Recipe, Subtotals, Totals};
 
 /// Makes now what would be made at its first use, by a statement that may be stopped halfway.
 pub fn initialize() {
     std::sync::LazyLock::force(&functions::TABLE);
     std::sync::LazyLock::force(&types::named::BUILTINS);
+    functions::Table::of(types::Version::V18);
     locale::cube_root(0.0);
 }
 

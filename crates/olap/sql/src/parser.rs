@@ -1,10 +1,10 @@
 //! PostgreSQL's own parser, called only on text that it is known to survive.
 //!
 //! It is C, so it cannot be stopped, allocates where nobody counts, and recurses without a limit.
-//! It is also of a later PostgreSQL than ours, and knows some spellings that ours rejects.
+//! It is of PostgreSQL 18, and knows some spellings that 15 rejects.
 
 use pg_query::protobuf::{RawStmt, ScanToken, Token};
-use types::{Error, Result, SqlState};
+use types::{Error, Result, SqlState, Version};
 
 /// So many are parsed in well under a second.
 const TOKENS_MAX: usize = 500_000;
@@ -19,7 +19,7 @@ const BYTES_PER_MARK: usize = 200;
 const BYTES_PER_CONSTANT: usize = 1500;
 const BYTES_PER_TOKEN: usize = 4000;
 
-pub fn parse(text: &str) -> Result<Vec<RawStmt>> {
+pub fn parse(text: &str, version: Version) -> Result<Vec<RawStmt>> {
     let too_long = || {
         SqlState::PROGRAM_LIMIT_EXCEEDED
             .error("the statement is too long: pass long lists as parameters")
@@ -36,8 +36,10 @@ pub fn parse(text: &str) -> Result<Vec<RawStmt>> {
     if tokens.len() > TOKENS_MAX {
         return Err(too_long());
     }
-    check_numbers(text, &tokens)?;
-    check_escapes(text, &tokens)?;
+    if version < Version::V18 {
+        check_numbers(text, &tokens)?;
+        check_escapes(text, &tokens)?;
+    }
     if depth(&tokens) > DEPTH_MAX {
         return Err(SqlState::STATEMENT_TOO_COMPLEX.error("the statement is nested too deeply"));
     }
@@ -75,7 +77,7 @@ fn check_numbers(text: &str, tokens: &[ScanToken]) -> Result<()> {
     }
 }
 
-/// Refuses `E'\v'`, which is a `v` to our PostgreSQL and a vertical tab to the parser's.
+/// Refuses `E'\v'`, which is a `v` to 15 and a vertical tab to the parser.
 fn check_escapes(text: &str, tokens: &[ScanToken]) -> Result<()> {
     let strings = tokens.iter().filter(|it| it.token() == Token::Sconst);
     let strings = strings.filter_map(|it| text.get(it.start as usize..it.end as usize));

@@ -69,6 +69,12 @@ impl<'a> Circumstances<'a> {
         self.whole.is_18()
     }
 
+    /// If it is infinite, whether it is negative.
+    #[inline]
+    pub fn infinity(self, interval: types::Interval) -> Option<bool> {
+        interval.infinity(self.zone.style.version)
+    }
+
     pub fn whole(self) -> &'a Session {
         // Threads would fight over a flag that each row writes.
         if !self.whole.was_consulted() {

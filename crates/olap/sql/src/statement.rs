@@ -84,10 +84,15 @@ pub enum Statement {
 const CURSOR_BINARY: i32 = 0x1;
 const CURSOR_HOLD: i32 = 0x20;
 
+/// Takes only the spellings that every version has.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
-    parser::parse(text)?
+    parse_as(text, types::Version::V15)
+}
+
+pub fn parse_as(text: &str, version: types::Version) -> Result<Vec<Statement>> {
+    parser::parse(text, version)?
         .into_iter()
-        .map(|raw| statement(*raw.stmt.ok_or_else(incomplete)?))
+        .map(|raw| statement(*raw.stmt.ok_or_else(incomplete)?, version))
         .collect()
 }
 
@@ -95,7 +100,7 @@ fn query(node: &Option<Box<AstNode>>) -> Result<Query> {
     Ok(Query::new(select_statement(child(node)?)?.clone()))
 }
 
-fn statement(node: AstNode) -> Result<Statement> {
+fn statement(node: AstNode, version: types::Version) -> Result<Statement> {
     let named = |name: &String| Some(name.clone()).filter(|name| !name.is_empty());
     if let Some(Ast::SelectStmt(select)) = node.node {
         return Ok(set_config(&select).unwrap_or_else(|| Statement::Query(Query::new(*select))));
@@ -149,7 +154,7 @@ fn statement(node: AstNode) -> Result<Statement> {
             Statement::Explain { query: query(&explain.query)?, analyze }
         }
         Ast::UnlistenStmt(_) => Statement::Unlisten,
-        Ast::CopyStmt(copy) => copy_statement(copy)?,
+        Ast::CopyStmt(copy) => copy_statement(copy, version)?,
         other @ (Ast::DiscardStmt(_)
         | Ast::ListenStmt(_)
         | Ast::DoStmt(_)
@@ -182,7 +187,7 @@ fn select(values: Vec<AstNode>, from_clause: Vec<AstNode>) -> Query {
     })
 }
 
-fn copy_statement(copy: &pb::CopyStmt) -> Result<Statement> {
+fn copy_statement(copy: &pb::CopyStmt, version: types::Version) -> Result<Statement> {
     if copy.is_from {
         return Err(read_only("COPY FROM"));
     }
@@ -198,7 +203,11 @@ fn copy_statement(copy: &pb::CopyStmt) -> Result<Statement> {
         Some(table) if copy.attlist.is_empty() => table.select([node(Ast::AStar(pb::AStar {}))]),
         Some(table) => table.select(copy.attlist.clone()),
     };
-    Ok(Statement::Copy { query, table, format: CopyFormat::new(&options(&copy.options)?)? })
+    Ok(Statement::Copy {
+        query,
+        table,
+        format: CopyFormat::new(&options(&copy.options)?, version)?,
+    })
 }
 
 #[derive(Clone, Debug)]

@@ -1,17 +1,28 @@
 //! Where the build found each version of PostgreSQL. The shim is compiled against these, and nodes run them.
 
+use std::path::PathBuf;
+
 use pgformat::Version;
+
+/// Names the directory of PostgreSQL's programs, where it is not the one that the build found.
+pub const BIN_DIR_VARIABLE: &str = "TIDEMARK_PG_BIN";
 
 #[derive(Debug)]
 pub struct Installation {
     pub version: Version,
-    pub programs: &'static str,
+    programs: &'static str,
     headers: &'static str,
     /// Those of the libraries that came with it, such as ICU.
     other_headers: &'static str,
+    /// The static library of what the server shares with its clients.
+    pub common_code: Option<&'static str>,
 }
 
 impl Installation {
+    pub fn bin_dir(&self) -> PathBuf {
+        std::env::var_os(BIN_DIR_VARIABLE).unwrap_or(self.programs.into()).into()
+    }
+
     /// What a C compiler needs for the server's headers.
     pub fn compiler_flags(&self) -> Vec<&'static str> {
         let stand_ins = concat!(env!("CARGO_MANIFEST_DIR"), "/include");

@@ -3,7 +3,9 @@
 use std::cmp::Ordering;
 use std::ffi::{CString, c_char, c_void};
 use std::ops::Range;
-use std::sync::LazyLock;
+use std::sync::OnceLock;
+
+use pgformat::Version;
 
 use crate::{Case, Locale, filled, function, load};
 
@@ -40,13 +42,24 @@ struct Library {
     title: TitleMapping,
 }
 
-/// The releases that the machine has, newest first.
-static LIBRARIES: LazyLock<Vec<Library>> =
-    LazyLock::new(|| RELEASES.rev().filter_map(Library::load).collect());
-
 impl Library {
-    fn load(release: u32) -> Option<Library> {
-        let library = load(&format!("libicui18n.so.{release}"))?;
+    /// The one that lies in the installation, or else the machine's, newest first.
+    fn all_for(version: Version) -> &'static [Library] {
+        static LOADED: [OnceLock<Vec<Library>>; Version::ALL.len()] =
+            [const { OnceLock::new() }; Version::ALL.len()];
+        let within = |directory: &str| {
+            Vec::from_iter(RELEASES.rev().filter_map(|release| Library::load(directory, release)))
+        };
+        LOADED[Version::ALL.partition_point(|it| *it < version)].get_or_init(|| {
+            let own =
+                installed::of(version).map(|it| format!("{}/../lib/", it.bin_dir().display()));
+            let own = own.map(|directory| within(&directory)).unwrap_or_default();
+            if own.is_empty() { within("") } else { own }
+        })
+    }
+
+    fn load(directory: &str, release: u32) -> Option<Library> {
+        let library = load(&format!("{directory}libicui18n.so.{release}"))?;
         let name = |function: &str| format!("{function}_{release}");
         // SAFETY: each field's type is that of the function in `ucol.h`, `uchar.h` or `ustring.h`.
         unsafe {
@@ -72,9 +85,9 @@ pub struct IcuLocale {
 }
 
 impl IcuLocale {
-    /// The locale in each release of ICU that the machine has, newest first.
-    pub fn open(name: &str) -> impl Iterator<Item = IcuLocale> {
-        LIBRARIES.iter().filter_map(move |library| {
+    /// The locale in each release of ICU that this version of PostgreSQL may use.
+    pub fn open(name: &str, version: Version) -> impl Iterator<Item = IcuLocale> {
+        Library::all_for(version).iter().filter_map(move |library| {
             let (name, mut status) = (CString::new(name).ok()?, 0);
             // SAFETY: the name ends with a zero.
             let collator = unsafe { (library.open)(name.as_ptr(), &mut status) };

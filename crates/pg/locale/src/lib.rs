@@ -1,10 +1,12 @@
-//! The order and the cases of text, from the very libraries that PostgreSQL uses: the C library and ICU.
+//! The order and the cases of text, from the very libraries that PostgreSQL uses: the C library, ICU and its own.
 //!
 //! Their rules change from release to release, so no implementation of ours could agree with the
-//! machine's. ICU is loaded when it is first needed; PostgreSQL's package brings it.
+//! machine's. ICU is loaded when it is first needed; PostgreSQL's installation brings it.
 
 #![allow(unsafe_code)]
 
+#[cfg(has_built_in_provider)]
+mod built_in;
 mod c_library;
 mod icu;
 
@@ -41,6 +43,14 @@ pub trait Locale {
     fn has_whole_keys(&self) -> bool;
 
     fn change_case(&self, text: &str, case: Case) -> String;
+}
+
+/// `None` if it is not known, or the build found no PostgreSQL that has the provider.
+pub fn built_in(_name: &str) -> Option<Box<dyn Locale>> {
+    #[cfg(has_built_in_provider)]
+    return Some(Box::new(built_in::BuiltInLocale::open(_name)?));
+    #[cfg(not(has_built_in_provider))]
+    None
 }
 
 /// Calls a function that fills a buffer and returns the length that it needs, until the buffer is

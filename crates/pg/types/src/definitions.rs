@@ -76,6 +76,10 @@ pub enum Provider {
     Icu {
         locale: String,
     },
+    /// PostgreSQL's own, which orders by code points.
+    BuiltIn {
+        locale: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -220,8 +224,13 @@ impl Collation {
     }
 
     pub fn sorts_by_bytes(&self) -> bool {
-        matches!(&self.provider, Provider::Libc { collate, .. }
-            if ["C", "POSIX", "C.UTF-8", "C.utf8"].contains(&collate.as_str()))
+        match &self.provider {
+            Provider::Libc { collate, .. } => {
+                ["C", "POSIX", "C.UTF-8", "C.utf8"].contains(&collate.as_str())
+            }
+            Provider::Icu { .. } => false,
+            Provider::BuiltIn { .. } => true,
+        }
     }
 }
 

@@ -40,7 +40,7 @@ use tokio::process::Command;
 pub use cluster::Cluster;
 pub use faults::is_crash;
 pub use ports::Ports;
-pub use sql::{RowsAt, connect, postgres_program, psql, try_connect};
+pub use sql::{RowsAt, connect, force_parallel_query, is_18, postgres_program, psql, try_connect};
 pub use status::{NodeStatus, Status, StoreStatus};
 
 /// How long a test waits for what must happen. It tells a hang from a busy machine, and no more.

@@ -24,6 +24,16 @@ pub async fn connect(url: &str) -> Client {
     try_connect(url).await.unwrap_or_else(|error| panic!("cannot connect: {error:?}"))
 }
 
+/// Whether the tests' clusters and stock servers are of PostgreSQL 18, unless they ask for a version.
+pub fn is_18() -> bool {
+    Postgres::find().expect("PostgreSQL is installed").version() >= pgformat::Version::V18
+}
+
+/// Makes a worker run each query that one can.
+pub fn force_parallel_query() -> &'static str {
+    if is_18() { "SET debug_parallel_query = on" } else { "SET force_parallel_mode = on" }
+}
+
 /// One of PostgreSQL's client programs, such as pg_dump.
 pub fn postgres_program(name: &str) -> Command {
     let mut command =

@@ -45,26 +45,24 @@ const DATABASES: &str = "
         WHEN pg_encoding_to_char(encoding) <> 'UTF8' THEN 'its encoding is not UTF8' END
     FROM pg_database WHERE datallowconn OR datname <> 'template0' ORDER BY 2";
 
-/// Tables that have rows of their own, each with its columns and the reason to leave it out.
+/// Tables that have rows of their own, each with its stored columns and the reason to leave it out.
 const TABLES: &str = "
     SELECT c.oid, format('%I.%I', n.nspname, c.relname),
            array(SELECT attname::text FROM pg_attribute
-                 WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+                 WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v' ORDER BY attnum),
            CASE WHEN c.relkind = 'f' THEN 'it is a foreign table'
                 WHEN c.relpersistence = 'u' THEN 'it is unlogged'
                 WHEN NOT c.relispopulated THEN 'it has not been populated'
-                WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v'
-                             AND NOT attisdropped) THEN 'it has a virtual generated column'
                 WHEN am.amname <> 'heap' THEN 'its access method is not heap' END
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace LEFT JOIN pg_am am ON am.oid = c.relam
     WHERE c.relkind IN ('r', 'm', 'f') AND c.relpersistence <> 't' AND c.oid >= 16384
     ORDER BY c.relpages DESC, 2";
 
-/// All that a query can name, each with its columns and its lasting partitions or heirs.
+/// All that a query can name, each with its stored columns and its lasting partitions or heirs.
 const RELATIONS: &str = "
     SELECT c.oid, format('%I.%I', n.nspname, c.relname), n.nspname::text, c.relname::text,
            array(SELECT attname::text FROM pg_attribute
-                 WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+                 WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v' ORDER BY attnum),
            array(SELECT inhrelid FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid
                  WHERE inhparent = c.oid AND NOT inhdetachpending AND child.relpersistence <> 't'
                  ORDER BY 1)

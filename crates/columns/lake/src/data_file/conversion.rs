@@ -4,7 +4,7 @@
 //! keeps the rest.
 
 use std::collections::HashMap;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use arrow_array::builder::StringViewBuilder;
@@ -23,8 +23,6 @@ use types::{ArrayType, ColumnBuilder, EnumType, PgType, Value, Zone, text};
 
 use super::form::{Form, Parts};
 use crate::iceberg::Type;
-
-static UTC: LazyLock<Zone> = LazyLock::new(Zone::utc);
 
 /// What Parquet's writer is given for an Iceberg type, and what its reader gives back.
 pub fn arrow_type(kind: &Type) -> DataType {
@@ -51,11 +49,11 @@ fn element_field(element: DataType) -> FieldRef {
 }
 
 /// The values in their Iceberg type, with nulls in place of those that it cannot hold.
-pub(super) fn store(values: &ArrayRef, ty: &PgType, form: Form) -> Result<Parts> {
+pub(super) fn store(values: &ArrayRef, ty: &PgType, form: Form, zone: &Zone) -> Result<Parts> {
     match (Type::of(ty, form), ty) {
-        (Type::List(_), PgType::Array(array)) => store_lists(values, ty, array, form),
+        (Type::List(_), PgType::Array(array)) => store_lists(values, ty, array, form, zone),
         _ if let Some(parts) = form.split(values)? => Ok(parts),
-        (kind, _) => Ok(Parts { own: store_plain(values, ty, kind)?, details: None }),
+        (kind, _) => Ok(Parts { own: store_plain(values, ty, kind, zone)?, details: None }),
     }
 }
 
@@ -68,7 +66,7 @@ pub(super) fn restore(parts: &Parts, ty: &PgType, form: Form) -> Result<ArrayRef
     }
 }
 
-fn store_plain(values: &ArrayRef, ty: &PgType, kind: Type) -> Result<ArrayRef> {
+fn store_plain(values: &ArrayRef, ty: &PgType, kind: Type, zone: &Zone) -> Result<ArrayRef> {
     let stored_type = arrow_type(&kind);
     Ok(match (&kind, ty) {
         (Type::Decimal { precision, .. }, _) => {
@@ -97,7 +95,7 @@ fn store_plain(values: &ArrayRef, ty: &PgType, kind: Type) -> Result<ArrayRef> {
             let shifted = micros.unary_opt::<_, TimestampMicrosecondType>(shift);
             Arc::new(shifted.with_data_type(stored_type))
         }
-        (Type::String, _) if ty.arrow() != stored_type => print(values, ty)?,
+        (Type::String, _) if ty.arrow() != stored_type => print(values, ty, zone)?,
         _ => cast(values, &stored_type)?,
     })
 }
@@ -119,12 +117,12 @@ fn restore_plain(stored: &ArrayRef, ty: &PgType, kind: Type) -> Result<ArrayRef>
 }
 
 /// Null for a value that has no text.
-fn print(values: &ArrayRef, ty: &PgType) -> Result<ArrayRef> {
+fn print(values: &ArrayRef, ty: &PgType, zone: &Zone) -> Result<ArrayRef> {
     let (mut texts, mut text) = (StringViewBuilder::with_capacity(values.len()), String::new());
     for row in 0..values.len() {
         text.clear();
         match values.is_valid(row)
-            && text::print(&Value::at(values, row, ty)?, ty, &UTC, &mut text).is_ok()
+            && text::print(&Value::at(values, row, ty)?, ty, zone, &mut text).is_ok()
         {
             true => texts.try_append_value(&text)?,
             false => texts.append_null(),
@@ -153,7 +151,13 @@ fn restore_labels(stored: &ArrayRef, ty: &EnumType) -> Result<ArrayRef> {
     Ok(Arc::new(oids.collect::<Result<UInt32Array>>()?))
 }
 
-fn store_lists(values: &ArrayRef, ty: &PgType, array: &ArrayType, form: Form) -> Result<Parts> {
+fn store_lists(
+    values: &ArrayRef,
+    ty: &PgType,
+    array: &ArrayType,
+    form: Form,
+    zone: &Zone,
+) -> Result<Parts> {
     let mut elements = ColumnBuilder::new(&array.element, values.len());
     let fits = |element: &Value| match (element, array.element.decimal()) {
         (Value::Numeric(number), Some((_, scale))) => number.to_decimal(scale).is_some(),
@@ -170,7 +174,7 @@ fn store_lists(values: &ArrayRef, ty: &PgType, array: &ArrayType, form: Form) ->
         });
     }
     let elements = elements.finish();
-    let stored = store(&elements, &array.element, form)?;
+    let stored = store(&elements, &array.element, form, zone)?;
     let offsets = OffsetBuffer::<i32>::from_lengths(lengths.iter().map(|it| it.unwrap_or(0)));
     let is_whole = |(length, ends): (&Option<usize>, &[i32])| {
         let is_held = |at: i32| stored.own.is_valid(at as usize) || elements.is_null(at as usize);

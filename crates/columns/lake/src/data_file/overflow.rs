@@ -31,7 +31,7 @@ const BYTES: &str = "\\x";
 pub(super) fn store(values: &ArrayRef, stored: &Stored, form: Form) -> Result<(Parts, ArrayRef)> {
     let restore = |parts: &Parts| conversion::restore(parts, &stored.ty, form);
     let decoded = without(values, &Withheld::rows(values))?;
-    let mut parts = conversion::store(&decoded, &stored.ty, form)?;
+    let mut parts = conversion::store(&decoded, &stored.ty, form, stored.zone())?;
     if parts.own.data_type() != values.data_type() || form.has_details() {
         let changed = match restore(&parts) {
             Ok(back) => differing_rows(&back, &decoded),
@@ -86,7 +86,7 @@ fn overflowed(value: &ArrayRef, stored: &Stored) -> Result<String> {
     };
     let held = match Withheld::at(value, 0) {
         Some(withheld) => withheld.text().to_owned(),
-        None => held_text(Value::at(value, 0, &stored.ty)?, &stored.ty),
+        None => held_text(Value::at(value, 0, &stored.ty)?, stored),
     };
     if !held.contains('\0') && reads_back(&held) {
         return Ok(held);

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use pgformat::Version;
 use pgformat::catalog::{
-    FIRST_USER_OID, Grant, PgAttribute, PgCast, PgClass, PgCollation, PgConstraint, PgDatabase,
-    PgEnum, PgIndex, PgInherits, PgNamespace, PgOperator, PgProc, PgRange, PgRewrite, PgType,
-    Privilege,
+    FIRST_USER_OID, Grant, PgAttrDef, PgAttribute, PgCast, PgClass, PgCollation, PgConstraint,
+    PgDatabase, PgEnum, PgIndex, PgInherits, PgNamespace, PgOperator, PgProc, PgRange, PgRewrite,
+    PgType, Privilege,
 };
 use pgformat::relation::Oid;
 
@@ -39,6 +40,8 @@ pub struct Rows {
     pub namespaces: Kept<PgNamespace>,
     pub classes: Kept<PgClass>,
     pub attributes: Kept<PgAttribute>,
+    /// Only those of virtual generated columns.
+    pub expressions: Kept<PgAttrDef>,
     pub children: Kept<PgInherits>,
     pub indexes: Kept<PgIndex>,
     pub rules: Kept<PgRewrite>,
@@ -169,6 +172,12 @@ impl Rows {
             let class = is_wanted.then(|| classes.first(it.relation)).flatten();
             class.filter(|class| !b"iIt".contains(&class.kind)).map(|class| class.oid)
         })?;
+        if scanner.state().version() >= Version::V18 {
+            scanner.advance(&mut self.expressions, touched, |it| {
+                let column = self.attributes.under(it.relation).find(|own| own.number == it.number);
+                column.filter(|column| column.is_virtual).map(|column| column.relation)
+            })?;
+        }
         scanner.advance(&mut self.children, touched, |it| class(it.child).and(Some(it.parent)))?;
         scanner.advance(&mut self.indexes, touched, |it| class(it.table))?;
         scanner.advance(&mut self.rules, touched, |it| {

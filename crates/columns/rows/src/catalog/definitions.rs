@@ -26,9 +26,10 @@ pub fn has_own_collation(collation: Oid) -> bool {
 }
 
 pub fn collation(name: &str, locales: &Locales, is_deterministic: bool) -> Collation {
-    let provider = match locales.icu.clone() {
-        Some(locale) => Provider::Icu { locale },
-        None => Provider::Libc { collate: locales.collate.clone(), ctype: locales.ctype.clone() },
+    let provider = match (locales.icu.clone(), locales.built_in.clone()) {
+        (Some(locale), _) => Provider::Icu { locale },
+        (_, Some(locale)) => Provider::BuiltIn { locale },
+        _ => Provider::Libc { collate: locales.collate.clone(), ctype: locales.ctype.clone() },
     };
     Collation {
         name: name.to_owned(),

@@ -92,7 +92,7 @@ pub struct Table {
     pub schema: String,
     pub name: String,
     pub kind: TableKind,
-    /// In order, without the dropped ones.
+    /// In order, without the dropped ones and the virtual ones.
     pub columns: Arc<[Column]>,
     /// Its partitions, or the tables that inherit from it. Their columns match its own by name.
     pub children: Vec<Oid>,
@@ -102,6 +102,16 @@ pub struct Table {
     pub indexes: Vec<Index>,
     pub access: Access,
     pub(crate) storage: Option<Arc<Storage>>,
+    #[serde(deserialize_with = "types::added::since::<8, _, _>")]
+    pub virtual_columns: Vec<VirtualColumn>,
+}
+
+/// It is computed when it is read, so neither tuples nor files have its values.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VirtualColumn {
+    pub column: Column,
+    /// An expression of the table's stored columns, or else the construct in it that cannot be written as SQL.
+    pub sql: Result<String, String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -296,7 +306,12 @@ impl Table {
     }
 
     pub fn column(&self, name: &str) -> Option<&Column> {
-        self.columns.iter().find(|column| column.name == name)
+        self.all_columns().find(|column| column.name == name)
+    }
+
+    /// The stored ones, and then the virtual ones.
+    pub fn all_columns(&self) -> impl Iterator<Item = &Column> {
+        self.columns.iter().chain(self.virtual_columns.iter().map(|it| &it.column))
     }
 }
 

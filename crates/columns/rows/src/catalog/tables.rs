@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use pgformat::catalog::{FIRST_USER_OID, PgAttribute, PgClass, PgIndex, Privilege};
+use pgformat::catalog::{FIRST_USER_OID, PgAttrDef, PgAttribute, PgClass, PgIndex, Privilege};
 use pgformat::relation::{Oid, RelFile};
+use pgformat::view::generated_to_sql;
 
 use super::builder::Builder;
 use super::database::grants;
-use super::{Access, Column, Index, Storage, Table, TableId, TableKind};
+use super::views::found;
+use super::{Access, Column, Index, Storage, Table, TableId, TableKind, VirtualColumn};
 use crate::toast::ToastFiles;
 
 const UNLOGGED: u8 = b'u';
@@ -22,15 +24,7 @@ impl Builder<'_, '_> {
         let mut kind = self.kind(class)?;
         let attributes = self.attributes(oid);
         let live = || attributes.iter().filter(|attribute| !attribute.is_dropped);
-        if let Some(column) = live().find(|column| column.is_virtual) {
-            kind = unavailable(
-                class,
-                &format!(
-                    "has the virtual generated column \"{}\", which only the primary computes",
-                    column.name
-                ),
-            );
-        }
+        let stored = || live().filter(|attribute| !attribute.is_virtual);
 
         // These are paid for first, because a column's type can be done without and they cannot.
         let missing_value = |column: &&PgAttribute| {
@@ -40,8 +34,8 @@ impl Builder<'_, '_> {
                 None
             })
         };
-        let missing = Vec::from_iter(live().map(missing_value));
-        let columns = live().zip(missing).map(|(it, missing)| self.column(it, missing)).collect();
+        let missing = Vec::from_iter(stored().map(missing_value));
+        let columns = stored().zip(missing).map(|(it, missing)| self.column(it, missing)).collect();
 
         let has_rows = matches!(kind, TableKind::Table | TableKind::MaterializedView);
         let storage = has_rows.then(|| Storage {
@@ -74,7 +68,20 @@ impl Builder<'_, '_> {
                 forces_row_security: class.forces_row_security,
             },
             storage: storage.map(Arc::new),
+            virtual_columns: live().filter_map(|it| self.virtual_column(it)).collect(),
         })
+    }
+
+    fn virtual_column(&self, attribute: &PgAttribute) -> Option<VirtualColumn> {
+        let &PgAttribute { is_virtual: true, relation, number, .. } = attribute else {
+            return None;
+        };
+        let column = self.column(attribute, None);
+        let row = self.under(|rows| &rows.expressions, relation).find(|it| it.number == number);
+        let write = |tree: &str, bytes_max| generated_to_sql(tree, relation, self, bytes_max);
+        let sql = found(row.and_then(|it| it.expression.as_ref()))
+            .and_then(|tree| self.sql::<PgAttrDef>(tree, write));
+        Some(VirtualColumn { column, sql: sql.map_err(|construct| construct.0) })
     }
 
     fn kind(&self, class: &PgClass) -> Option<TableKind> {

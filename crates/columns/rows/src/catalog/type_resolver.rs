@@ -68,15 +68,6 @@ impl Builder<'_, '_> {
     }
 }
 
-fn holds_intervals(form: &Form) -> bool {
-    let is_interval = |part: &Stored| matches!(part.ty, PgType::Interval(_));
-    match form {
-        Form::Array(part) | Form::Range(part) | Form::Multirange(part) => is_interval(part),
-        Form::Composite(fields) => fields.iter().any(|field| is_interval(&field.stored)),
-        Form::Plain | Form::Printed(_) => false,
-    }
-}
-
 struct Walk<'b, 'a, 's> {
     builder: &'b Builder<'a, 's>,
     parts: u32,
@@ -146,6 +137,9 @@ impl Walk<'_, '_, '_> {
                 (array(element.ty.clone()), Form::Array(element.into()))
             }
             (b'b', None) => match PgType::builtin(oid, modifier) {
+                Some(ty @ PgType::Interval(_)) if builder.has_infinite_intervals() => {
+                    (ty, Form::IntervalOrInfinity)
+                }
                 Some(ty) if !matches!(ty, PgType::Printed(_)) => (ty, Form::Plain),
                 _ if oid < FIRST_USER_OID => {
                     let printer = Printer::of_builtin(&row.name)?;
@@ -159,10 +153,6 @@ impl Walk<'_, '_, '_> {
             },
             _ => return None,
         };
-        // Inside another value an interval is printed as it is decoded, where an infinite one cannot be refused.
-        if builder.has_infinite_intervals() && holds_intervals(&form) {
-            return None;
-        }
         let described = described.unwrap_or_else(|| ty.with_modifier(modifier));
         Some((Stored { layout: row.layout, ty, form }, described))
     }

@@ -7,8 +7,8 @@ use pgformat::catalog::{
 };
 use pgformat::relation::Oid;
 use pgformat::view::{self, Names, Unsupported, quote_name};
+use types::PgType;
 use types::disk::{Budget, TOO_LARGE};
-use types::{PgType, Value, Zone};
 
 use super::View;
 use super::builder::Builder;
@@ -165,11 +165,7 @@ impl Names for Builder<'_, '_> {
         let value = value.map_err(|why| {
             if why == TOO_LARGE { Unsupported::too_large() } else { unsupported() }
         })?;
-        if matches!(value, Value::Interval(it) if it.is_extreme() && self.has_infinite_intervals())
-        {
-            return Err(Unsupported("an infinite interval".into()));
-        }
-        let text = types::text::to_string(&value, &stored.ty, &Zone::utc());
+        let text = types::text::to_string(&value, &stored.ty, stored.zone());
         let text = text.map_err(|_| unsupported())?;
         self.spend(text.len())?;
         if type_oid >= FIRST_USER_OID {
@@ -181,6 +177,6 @@ impl Names for Builder<'_, '_> {
     }
 }
 
-fn found<T>(row: Option<T>) -> Result<T> {
+pub fn found<T>(row: Option<T>) -> Result<T> {
     row.ok_or_else(|| Unsupported("an object that is temporary, or not in the catalog".into()))
 }

@@ -11,7 +11,6 @@ use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::{FilterBuilder, FilterPredicate, interleave};
 use itertools::Itertools;
 use lake::{FileReader, Values};
-use pgformat::Version;
 use rows::Column;
 use types::disk::Withheld;
 
@@ -19,7 +18,6 @@ use super::decoded::Batches;
 use super::filter::RowFilter;
 use super::withheld::Whole;
 use super::{BATCH_ROWS, TableScan};
-use crate::infinities;
 use crate::tail::Part;
 
 /// With more, a whole row group of them is too much for each thread to hold.
@@ -36,7 +34,6 @@ pub type BlockValues = Box<dyn Iterator<Item = Result<Values>> + Send>;
 
 /// Some of a table's columns, for all the rows of a block.
 struct Loaded {
-    version: Version,
     own: Arc<[Column]>,
     wanted: Arc<[Column]>,
     /// For each wanted column that the block has, its place in `own` and its values.
@@ -103,11 +100,9 @@ impl Block {
                 }
             }
         };
-        let (columns, version) = (table.columns.clone(), table.files_from.version);
+        let columns = table.columns.clone();
         let whole = move |values: Result<Values>| -> Result<Whole> {
-            let values = values?;
-            infinities::check_columns(version, &columns, &values.arrays, |_| true)?;
-            Ok(Whole::new(values, &columns, row_bytes_max))
+            Ok(Whole::new(values?, &columns, row_bytes_max))
         };
         Ok(Box::new(batches.map(whole).flatten_ok().map(|values| values?)))
     }
@@ -132,7 +127,7 @@ impl Block {
                 }
             });
         }
-        Ok(Loaded { version: table.files_from.version, own, wanted: wanted.clone(), values })
+        Ok(Loaded { own, wanted: wanted.clone(), values })
     }
 }
 
@@ -164,7 +159,6 @@ impl Loaded {
         let mut narrowed = BooleanBufferBuilder::new(selected.len());
         if selected.count_set_bits() <= selected.len() / ROWS_TESTED_FOR_ONE_PICKED {
             let picked = self.gather(selected)?;
-            infinities::check_columns(self.version, &self.wanted, &picked.arrays, |_| true)?;
             self.test_picked(picked, selected, filter, row_bytes_max, &mut narrowed).await?;
             return Ok(narrowed.finish());
         }
@@ -174,9 +168,6 @@ impl Loaded {
                 continue;
             }
             let arrays = self.arrays(batch, selected.len(), None)?;
-            infinities::check_columns(self.version, &self.wanted, &arrays, |row| {
-                selected.value(row)
-            })?;
             if arrays.iter().all(|array| Withheld::rows(array).is_empty()) {
                 narrowed.append_buffer(&(&selected & &passing(filter, arrays)?));
                 continue;

@@ -28,7 +28,6 @@ use datafusion::physical_plan::ExecutionPlan;
 use lake::{Condition, DataFile, Lake, Values};
 use node::config::QueryConfig;
 use parking_lot::Mutex;
-use pgformat::Version;
 use quick_cache::sync::Cache;
 use rows::catalog::arrow_schema;
 use rows::{Column, HeapAddress, TableId};
@@ -51,19 +50,13 @@ pub struct Files {
     lake: Arc<Lake>,
     pub decoded: Decoded,
     pub kept: Kept,
-    /// Of the PostgreSQL that wrote the rows.
-    pub version: Version,
 }
 
 impl Files {
-    pub fn new(
-        lake: Arc<Lake>,
-        limits: &QueryConfig,
-        version: Version,
-    ) -> anyhow::Result<Arc<Files>> {
+    pub fn new(lake: Arc<Lake>, limits: &QueryConfig) -> anyhow::Result<Arc<Files>> {
         let (decoded, kept) =
             (Decoded::new(limits.decoded_bytes)?, Kept::new(limits.totals_bytes())?);
-        Ok(Arc::new(Files { lake, decoded, kept, version }))
+        Ok(Arc::new(Files { lake, decoded, kept }))
     }
 }
 

@@ -140,11 +140,10 @@ impl Session {
         let formats = bind.parameter_formats.for_each_of(given)?;
         let (values, types) = (bind.parameters, self.renewed(&prepared.parameters).await?);
         let bytes: usize = values.iter().flatten().map(|value| value.len()).sum();
-        let (zone, version) = (self.settings.zone().clone(), self.server.files.version);
+        let zone = self.settings.zone().clone();
         let decode = move || {
             let parameter = |(index, ty): (usize, PgType)| {
                 let value = sql::decode(values[index].as_deref(), &ty, formats[index], &zone)?;
-                crate::infinities::check_parameter(version, &value)?;
                 Ok((ty, value))
             };
             types.into_iter().enumerate().map(parameter).collect()

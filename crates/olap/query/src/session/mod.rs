@@ -214,10 +214,11 @@ impl Session {
 
     fn statements_in(&self, text: &str) -> impl Future<Output = Result<Vec<Statement>>> + use<> {
         let (memory, text) = (self.seat.occupant.memory.clone(), text.to_owned());
+        let version = self.settings.zone().style.version;
         async move {
             match text.len() <= QUICK_TEXT_BYTES_MAX {
-                true => sql::parse(&text),
-                false => apart(&memory, move || sql::parse(&text)).await,
+                true => sql::parse_as(&text, version),
+                false => apart(&memory, move || sql::parse_as(&text, version)).await,
             }
         }
     }

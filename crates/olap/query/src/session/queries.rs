@@ -105,13 +105,16 @@ impl Session {
             "" => session.search_path.iter().find_map(|schema| tables.table(schema, name)),
             _ => tables.table(schema, name),
         };
-        let Some(table) = table.filter(|table| probed.is_ok() && table.kind == TableKind::Table)
-        else {
+        let has_own_rows = |kind: &TableKind| match kind {
+            TableKind::MaterializedView => session.zone.style.version >= types::Version::V18,
+            kind => *kind == TableKind::Table,
+        };
+        let Some(table) = table.filter(|table| probed.is_ok() && has_own_rows(&table.kind)) else {
             let message =
                 format!("cannot copy from \"{name}\", which is not a table: use COPY (SELECT ...)");
             return Err(SqlState::WRONG_OBJECT_TYPE.error(message));
         };
-        let columns: Vec<_> = table.columns.iter().map(|column| column.name.clone()).collect();
+        let columns: Vec<_> = table.all_columns().map(|column| column.name.clone()).collect();
         let generated =
             self.server.catalogs.generated_columns(table.id.oid, tables, session).await?;
         let query = copied.query(&columns, &generated)?;

@@ -122,7 +122,7 @@ const REPORTED: [&str; 13] = [
 ];
 
 /// How the names begin of settings that only tune PostgreSQL. Scripts set them, and they do nothing.
-const IDLE_PREFIXES: [&str; 17] = [
+const IDLE_PREFIXES: [&str; 18] = [
     "check_function_bodies",
     "cpu_",
     "cursor_tuple_fraction",
@@ -139,6 +139,7 @@ const IDLE_PREFIXES: [&str; 17] = [
     "random_page_cost",
     "row_security",
     "synchron",
+    "transaction_timeout",
     "work_mem",
 ];
 
@@ -175,7 +176,7 @@ impl Settings {
         let version = format!("{major_version}.{minor_version} (Tidemark)");
         let (collate, ctype) = match &collation.provider {
             Provider::Libc { collate, ctype } => (collate, ctype),
-            Provider::Icu { locale } => (locale, locale),
+            Provider::Icu { locale } | Provider::BuiltIn { locale } => (locale, locale),
         };
         let version_number = format!("{major_version}{minor_version:04}");
         let values = defaults.chain([

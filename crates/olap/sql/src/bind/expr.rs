@@ -376,11 +376,15 @@ fn constant_of(constant: &pb::AConst) -> Result<Scalar> {
         Some(Val::Ival(number)) => Scalar::constant(Value::Int4(number.ival), PgType::Int4),
         Some(Val::Boolval(truth)) => Scalar::bool(truth.boolval),
         Some(Val::Sval(text)) => Scalar::constant(Value::Text(text.sval.clone()), PgType::Unknown),
-        Some(Val::Fval(number)) => match (number.fval.parse(), number.fval.parse()) {
-            (Ok(small), _) => Scalar::constant(Value::Int4(small), PgType::Int4),
-            (_, Ok(large)) => Scalar::int8(large),
-            _ => literal(Value::Numeric(number.fval.parse::<Numeric>()?), &PgType::NUMERIC),
-        },
+        Some(Val::Fval(number)) => {
+            let plain = types::text::plain_numeral(&number.fval)?;
+            let number = plain.as_ref().unwrap_or(&number.fval);
+            match (number.parse(), number.parse()) {
+                (Ok(small), _) => Scalar::constant(Value::Int4(small), PgType::Int4),
+                (_, Ok(large)) => Scalar::int8(large),
+                _ => literal(Value::Numeric(number.parse::<Numeric>()?), &PgType::NUMERIC),
+            }
+        }
         Some(Val::Bsval(_)) => return Err(Error::unsupported("a bit string")),
     })
 }

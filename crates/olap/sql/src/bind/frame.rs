@@ -150,8 +150,12 @@ impl Binder<'_> {
         if self.evaluate(is_negative, "an offset")? == Some(Value::Bool(true)) {
             return Err(negative_offset());
         }
-        if matches!(self.evaluate(distance, "an offset")?, Some(Value::Float8(it)) if !it.is_finite())
-        {
+        let is_infinite = match self.evaluate(distance, "an offset")? {
+            Some(Value::Float8(it)) => !it.is_finite(),
+            Some(Value::Interval(it)) => it.infinity(self.session.zone.style.version).is_some(),
+            _ => false,
+        };
+        if is_infinite {
             return Err(Error::unsupported("a RANGE offset that is not finite"));
         }
         let wanted = key.ty.clone();

@@ -148,7 +148,7 @@ impl Binder<'_> {
             Ast::JoinExpr(join) => binder.join(join),
             Ast::RangeFunction(function) => binder.table_function(function),
             Ast::RangeTableSample(sample) => binder.sample(sample),
-            Ast::RangeSubselect(subquery) if subquery.alias.is_none() => {
+            Ast::RangeSubselect(subquery) if subquery.alias.is_none() && !self.session.is_18() => {
                 Err(SqlState::SYNTAX_ERROR.error("subquery in FROM must have an alias"))
             }
             Ast::RangeSubselect(subquery) => {
@@ -216,10 +216,6 @@ impl Binder<'_> {
                 let mut bound;
                 (bound, source.table_oid) = scan(name, &columns, parts);
                 source.denies_table_oid = self.catalog.denies_table_oid(&schema, name);
-                for place in self.catalog.denied_columns(&schema, name, &columns) {
-                    let read = bound.fields[place].value.columns();
-                    self.denied_columns.extend(read.iter().map(|it| (it.id, name.clone())));
-                }
                 for (field, column) in bound.fields.iter_mut().zip(&columns) {
                     field.value.domain = self.domain_of_column(&column.ty, column.domain);
                 }
@@ -228,6 +224,17 @@ impl Binder<'_> {
                     .flatten()
                     .filter_map(|at| Some(bound.fields.get(*at)?.value.clone()))
                     .collect();
+                let virtual_columns = self.catalog.virtual_columns(&schema, name);
+                bound = self.with_virtual_columns(bound, &virtual_columns);
+                for place in self.catalog.denied_columns(&schema, name, &columns) {
+                    let denial = SqlState::INSUFFICIENT_PRIVILEGE
+                        .error(format!("permission denied for table {name}"));
+                    let read = bound.fields[place].value.columns();
+                    self.denied_columns.extend(read.iter().map(|it| (it.id, denial.clone())));
+                }
+                for (column, now) in virtual_columns.iter().zip(columns.len()..) {
+                    bound.fields[column.place..=now].rotate_right(1);
+                }
                 bound
             }
         };

@@ -24,6 +24,7 @@ mod sublink;
 pub mod system_names;
 pub mod type_name;
 mod user_defined;
+mod virtual_column;
 mod window;
 mod with;
 
@@ -65,8 +66,8 @@ pub struct Binder<'a> {
     /// The innermost query's is last.
     scopes: Vec<scope::Scope>,
     common_tables: Vec<with::CommonTable>,
-    /// The columns that the reader may not name, each with its table's name.
-    denied_columns: BTreeMap<Id, String>,
+    /// The columns that the reader may not name, each with what it is told.
+    denied_columns: BTreeMap<Id, Error>,
     /// The types of the whole rows that were named, each with the type that its table gives it.
     row_types: Vec<(PgType, PgType)>,
     /// The types of the records that were made, each with the domains of its fields.

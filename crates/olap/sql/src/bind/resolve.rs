@@ -94,7 +94,8 @@ impl Binder<'_> {
                 _ => format!("function {name}({})", types.join(", ")),
             }
         };
-        let (builtin, candidates) = TABLE.named(name).unwrap_or_default();
+        let table = crate::functions::Table::of(self.session.zone.style.version);
+        let (builtin, candidates) = table.named(name).unwrap_or_default();
         let rivals = self.rivals(name, syntax);
         let chosen = choose(rivals.iter().map(|(it, _)| it).chain(candidates), &types, syntax);
         let is_chosen = |function: &Function| chosen.iter().any(|it| std::ptr::eq(*it, function));
@@ -232,7 +233,11 @@ impl Binder<'_> {
                 Err(refusal())
             }
             Provider::Libc { ctype, .. } => Ok(["C", "POSIX"].contains(&ctype.as_str())),
-            Provider::Icu { .. } => Ok(true),
+            // Symbols such as `=` are no punctuation there.
+            Provider::BuiltIn { locale } if locale != "C.UTF-8" && !name.contains("~~") => {
+                Err(refusal())
+            }
+            Provider::Icu { .. } | Provider::BuiltIn { .. } => Ok(true),
         }
     }
 

@@ -88,11 +88,10 @@ pub fn visible_fields(sources: &[Source]) -> impl Iterator<Item = &Field> {
 impl Binder<'_> {
     /// A field's value, for a query that touches it. That takes the privilege, even if it is never scanned.
     pub(super) fn read(&self, field: &Field) -> Result<Scalar> {
-        if let Some(table) =
+        if let Some(denial) =
             field.value.columns().iter().find_map(|it| self.denied_columns.get(&it.id))
         {
-            let message = format!("permission denied for table {table}");
-            return Err(SqlState::INSUFFICIENT_PRIVILEGE.error(message));
+            return Err(denial.clone());
         }
         match &field.value.ty {
             PgType::Opaque(ty) => {

@@ -112,7 +112,7 @@ impl Input {
         })
     }
 
-    fn value(&self) -> Scalar {
+    pub fn value(&self) -> Scalar {
         self.arguments[0].clone()
     }
 }
@@ -202,7 +202,7 @@ fn avg(input: &Input, ty: &PgType) -> Result<Scalar> {
     }
     let (sum, count) = (input.sum(value.clone())?, input.count(value));
     if *ty == PgType::INTERVAL {
-        let kernel = kernel!(|call| (sum: Interval, count: Int8) super::interval::divide(sum, count as f64)?);
+        let kernel = kernel!(|call| (sum: Interval, count: Int8) super::interval::divide(call, sum, count as f64)?);
         return Ok(Scalar::call("avg", kernel, vec![sum, count], ty.clone()));
     }
     let kernel = kernel!(|call| (sum: Numeric, count: Int8) sum.divide(&count.into())?);

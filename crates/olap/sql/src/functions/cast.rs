@@ -288,7 +288,9 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
         (Time(_), Interval(_)) => {
             kernel!(|call| (micros: Time) types::Interval { months: 0, days: 0, micros })
         }
-        (Interval(_), Time(_)) => kernel!(|call| (i: Interval) i.micros.rem_euclid(MICROS_PER_DAY)),
+        (Interval(_), Time(_)) => {
+            kernel!(|call| (i: Interval) super::interval::finite(call, i)?.micros.rem_euclid(MICROS_PER_DAY))
+        }
         (TimeTz(_), Time(_)) => kernel!(|call| (time: TimeTz) time.micros),
 
         (Bool, Text | Varchar(_) | Bpchar(_)) => {
@@ -329,7 +331,7 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
             return convert(
                 Scalar::call(
                     "cast",
-                    kernel!(|call| (json: Jsonb) json_scalar(json, call.result)?),
+                    kernel!(|call| (json: Jsonb) json_scalar(call, json)?),
                     vec![value],
                     ty,
                 ),
@@ -372,8 +374,10 @@ fn unsupported(from: &PgType, to: &PgType) -> Error {
     Error::unsupported(format!("a cast from {from} to {to}"))
 }
 
-fn json_scalar(json: &str, ty: &PgType) -> Result<Value> {
+fn json_scalar(call: &Call, json: &str) -> Result<Value> {
+    let ty = call.result;
     let value = match ty {
+        _ if json == "null" && call.session.is_18() => Some(Value::Null),
         PgType::Bool => json.parse().ok().map(Value::Bool),
         _ => json.parse().ok().map(Value::Numeric),
     };
@@ -409,7 +413,7 @@ fn apply_modifier(value: Scalar, to: &PgType) -> Scalar {
             types::TimeTz { micros: round_micros(time.micros, call.result.modifier() as u8), ..time }
         }),
         PgType::Interval(Some(_)) => {
-            kernel!(|call| (i: Interval) i.constrain(call.result.modifier()))
+            kernel!(|call| (i: Interval) super::interval::constrain(call, i, call.result.modifier())?)
         }
         _ if matches!(to.kind(), Kind::Bits(_)) => kernel!(|call| (bits: Text) {
             let padding = std::iter::repeat('0').take_while(|_| call.result.oid() == types::named::BIT);

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use locale::{CLocale, Case, IcuLocale, Locale};
 use types::definitions::Provider;
-use types::{Collation, Error, PgType, Result, Value};
+use types::{Collation, Error, PgType, Result, Value, Version};
 
 use super::Call;
 use super::memo::Memo;
@@ -43,14 +43,15 @@ struct Open {
 
 impl Open {
     /// Another version may sort otherwise than the primary's machine does.
-    fn new(collation: &Collation) -> Result<Open> {
+    fn new(collation: &Collation, postgres: Version) -> Result<Open> {
         let installed: Vec<Box<dyn Locale>> = match &collation.provider {
             Provider::Libc { collate, ctype } => {
                 CLocale::open(collate, ctype).into_iter().map(|it| Box::new(it) as _).collect()
             }
             Provider::Icu { locale } => {
-                IcuLocale::open(locale).map(|it| Box::new(it) as _).collect()
+                IcuLocale::open(locale, postgres).map(|it| Box::new(it) as _).collect()
             }
+            Provider::BuiltIn { locale } => Vec::from_iter(locale::built_in(locale)),
         };
         let (name, version) = (&collation.name, collation.version.as_ref());
         let locale =
@@ -76,8 +77,9 @@ impl Open {
 impl Collator {
     pub fn new(collation: &Collation, session: Circumstances) -> Result<Collator> {
         thread_local!(static OPEN: Memo<Open, Collation> = const { Memo::new() });
+        let postgres = session.zone.style.version;
         let open = OPEN.with(|all| {
-            all.get("", collation.clone(), || quota::foreign(0, || Open::new(collation)))
+            all.get("", collation.clone(), || quota::foreign(0, || Open::new(collation, postgres)))
         })?;
         let needs_ties = !collation.sorts_by_bytes() && !open.locale.has_whole_keys();
         Ok(Collator {

@@ -118,8 +118,59 @@ macro_rules! reduction {
     };
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct IntervalSum {
+    of_finite: Option<Interval>,
+    /// If it has met an infinity, whether the negative one.
+    infinity: Option<bool>,
+    /// Finite values must then not add up to what stands for an infinity.
+    knows_infinities: bool,
+    /// A window merges some sums that it never needs, so merging must not fail.
+    is_out_of_range: bool,
+}
+
+impl Fold for IntervalSum {
+    const NAME: &'static str = "sum_interval";
+
+    fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()> {
+        let (values, knows_infinities) = (call.argument::<form::Interval>(0), call.session.is_18());
+        each_row(states, groups, call, |state, row| {
+            let value = values.get(row)?;
+            let infinity = call.session.infinity(value);
+            let of_finite = infinity.is_none().then_some(value);
+            state.merge(IntervalSum {
+                of_finite,
+                infinity,
+                knows_infinities,
+                is_out_of_range: false,
+            })
+        })
+    }
+
+    fn merge(&mut self, later: Self) -> Result<()> {
+        let infinity = super::interval::infinite_sum(self.infinity, later.infinity);
+        let add = |more| self.of_finite.unwrap_or_default().plus(more);
+        let (Ok(infinity), Ok(sum)) = (infinity, later.of_finite.map(add).transpose()) else {
+            self.is_out_of_range = true;
+            return Ok(());
+        };
+        let is_extreme = sum.is_some_and(|sum| sum == Interval::infinite(sum.months < 0));
+        self.knows_infinities |= later.knows_infinities;
+        self.is_out_of_range |= later.is_out_of_range || self.knows_infinities && is_extreme;
+        (self.infinity, self.of_finite) = (infinity, sum.or(self.of_finite));
+        Ok(())
+    }
+
+    fn finish(&self, _: &PgType) -> Result<Value> {
+        if self.is_out_of_range {
+            return Err(Interval::out_of_range());
+        }
+        let sum = self.infinity.map(Interval::infinite).or(self.of_finite);
+        Ok(sum.map_or(Value::Null, Value::Interval))
+    }
+}
+
 reduction!(NumericSum(Numeric), Numeric, "sum_numeric", ordered: false, |a, b| a.add(&b)?);
-reduction!(IntervalSum(Interval), Interval, "sum_interval", ordered: false, |a, b| a.plus(b)?);
 reduction!(Float4Sum(f32), Float4, "sum_float4", ordered: true, |a, b| add_floats(a, b)?);
 reduction!(Float8Sum(f64), Float8, "sum_float8", ordered: true, |a, b| add_floats(a, b)?);
 reduction!(FloatMin(f64), Float8, "min_float", ordered: true, |a, b| if float_key(a) < float_key(b) { a } else { b });

@@ -53,7 +53,7 @@ pub fn register(table: &mut Table) {
             _ => return Err(Error::out_of_range("factorial")),
         };
         "width_bucket"(n: Numeric, low: Numeric, high: Numeric, count: Int4) -> Int4 =
-            numeric_bucket(&n, &low, &high, count)?;
+            numeric_bucket(call, &n, &low, &high, count)?;
         "width_bucket"(x: Float8, low: Float8, high: Float8, count: Int4) -> Int4 =
             float_bucket(call, x, low, high, count)?;
 
@@ -190,13 +190,23 @@ fn float_bucket(call: &Call, x: f64, low: f64, high: f64, count: i32) -> Result<
     }
 }
 
-fn numeric_bucket(n: &Numeric, low: &Numeric, high: &Numeric, count: i32) -> Result<i32> {
+fn numeric_bucket(
+    call: &Call,
+    n: &Numeric,
+    low: &Numeric,
+    high: &Numeric,
+    count: i32,
+) -> Result<i32> {
     let are_numbers = !n.is_nan() && low.is_finite() && high.is_finite();
     let orders = are_numbers.then(|| [n.compare(low), n.compare(high), low.compare(high)]);
     if let Some(bucket) = outer_bucket(orders, count)? {
         return Ok(bucket);
     }
-    let before =
-        n.subtract(low)?.multiply(&i64::from(count).into())?.divide(&high.subtract(low)?)?;
+    let (share, width) =
+        (n.subtract(low)?.multiply(&i64::from(count).into())?, high.subtract(low)?);
+    let before = match call.session.is_18() {
+        true => share.divide_to_scale(&width, 0, Rounding::TowardZero)?,
+        false => share.divide(&width)?,
+    };
     before.round(0, Rounding::Down)?.add(&Numeric::ONE)?.to_integer("integer")
 }

@@ -23,6 +23,7 @@ mod memo;
 mod money;
 pub mod named_cast;
 mod network;
+mod newer;
 mod pattern;
 mod range;
 mod series;
@@ -36,7 +37,7 @@ mod transcendental;
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
-use types::{PgType, Result};
+use types::{PgType, Result, Version};
 
 pub use kernel::{Call, Declared, Form, Kernel, Output, decimals, form};
 pub(crate) use kernel::{functions, kernel};
@@ -44,7 +45,16 @@ pub use pattern::forget_compiled;
 
 use crate::plan::Scalar;
 
-pub static TABLE: LazyLock<Table> = LazyLock::new(|| {
+/// What every version of PostgreSQL has.
+pub static TABLE: LazyLock<Table> = LazyLock::new(common);
+
+static TABLE_OF_18: LazyLock<Table> = LazyLock::new(|| {
+    let mut table = common();
+    newer::register(&mut table);
+    table
+});
+
+fn common() -> Table {
     let mut table = Table::default();
     aggregate::register(&mut table);
     arithmetic::register(&mut table);
@@ -67,7 +77,7 @@ pub static TABLE: LazyLock<Table> = LazyLock::new(|| {
     statistics::register(&mut table);
     system::register(&mut table);
     table
-});
+}
 
 #[derive(Default)]
 pub struct Table {
@@ -75,6 +85,10 @@ pub struct Table {
 }
 
 impl Table {
+    pub fn of(version: Version) -> &'static Table {
+        if version >= Version::V18 { &TABLE_OF_18 } else { &TABLE }
+    }
+
     pub fn add(&mut self, names: &[&'static str], function: Function) {
         for name in names {
             self.by_name.entry(name).or_default().push(function.clone());

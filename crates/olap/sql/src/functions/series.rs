@@ -71,13 +71,16 @@ fn numerics(call: &Call, mut next: Numeric, to: &Numeric, step: &Numeric) -> Res
     Ok(Array::list(values))
 }
 
-fn moments(
+pub fn moments(
     call: &Call,
     mut next: i64,
     to: i64,
     step: Interval,
     zone: Option<&Zone>,
 ) -> Result<Array> {
+    if call.session.infinity(step).is_some() {
+        return Err(SqlState::INVALID_PARAMETER_VALUE.error("step size cannot be infinite"));
+    }
     let (past, mut values) = (direction(step.span().cmp(&0))?, vec![]);
     while next.cmp(&to) != past {
         values.push(Value::Int8(next));

@@ -1,6 +1,6 @@
 //! The table of functions as others see it: tests, which try every entry, and the documents.
 
-use super::{Body, Declared, TABLE};
+use super::{Body, Declared, Table};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Signature {
@@ -18,7 +18,7 @@ impl Signature {
 }
 
 /// Every function, operator and aggregate that a query may use.
-pub fn signatures() -> Vec<Signature> {
+pub fn signatures(version: types::Version) -> Vec<Signature> {
     let type_name = |declared: &Declared| match declared {
         Declared::Exact(ty) => ty.to_string(),
         Declared::Named(oid) => {
@@ -33,7 +33,7 @@ pub fn signatures() -> Vec<Signature> {
         Declared::NonArray => "anynonarray".to_owned(),
     };
     let mut all = vec![];
-    for (name, functions) in &TABLE.by_name {
+    for (name, functions) in &Table::of(version).by_name {
         all.extend(functions.iter().map(|function| Signature {
             name,
             parameters: function.parameters.iter().map(type_name).collect(),

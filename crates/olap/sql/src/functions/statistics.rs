@@ -4,7 +4,9 @@ use types::{Array, Numeric, PgType, Result, Rounding, SqlState, Value};
 
 use super::aggregate::{Aggregator, Definition, Input, aggregate, generic};
 use super::folds::{Moments, SortedFloats};
-use super::{Declared, Kernel, Table, cast, decimal, interval, kernel, sortable, transcendental};
+use super::{
+    Call, Declared, Kernel, Table, cast, decimal, interval, kernel, sortable, transcendental,
+};
 use crate::plan::{Comparison, Scalar};
 
 /// These take `WITHIN GROUP`, whose expression is then their last argument.
@@ -131,7 +133,7 @@ pub fn register(table: &mut Table) {
                         ty,
                         "percentile_cont",
                         kernel!(|call| (fraction: Any, sorted: AnyArray) {
-                            each_fraction(fraction, &sorted, interpolate)?
+                            each_fraction(fraction, &sorted, |part, all| interpolate(call, part, all))?
                         }),
                     )
                 }),
@@ -240,7 +242,7 @@ fn percentile(input: &Input, ty: &PgType, name: &'static str, kernel: Kernel) ->
 fn each_fraction(
     fraction: Value,
     sorted: &Array,
-    pick: fn(f64, &[Value]) -> Result<Value>,
+    pick: impl Fn(f64, &[Value]) -> Result<Value> + Copy,
 ) -> Result<Value> {
     match fraction {
         Value::Float8(fraction) if (0.0..=1.0).contains(&fraction) => {
@@ -261,7 +263,7 @@ fn each_fraction(
     }
 }
 
-fn interpolate(fraction: f64, sorted: &[Value]) -> Result<Value> {
+fn interpolate(call: &Call, fraction: f64, sorted: &[Value]) -> Result<Value> {
     let place = fraction * (sorted.len() - 1) as f64;
     let part = place - place.floor();
     Ok(match (&sorted[place.floor() as usize], &sorted[place.ceil() as usize]) {
@@ -269,7 +271,8 @@ fn interpolate(fraction: f64, sorted: &[Value]) -> Result<Value> {
             Value::Float8(low + part * (high - low))
         }
         (Value::Interval(low), Value::Interval(high)) if part > 0.0 => {
-            Value::Interval(interval::multiply(high.minus(*low)?, part)?.plus(*low)?)
+            let step = interval::multiply(call, interval::minus(call, *high, *low)?, part)?;
+            Value::Interval(interval::plus(call, step, *low)?)
         }
         (low, _) => low.clone(),
     })

@@ -118,12 +118,20 @@ impl Engine {
 
     fn with(state: SessionState, batch_rows: usize) -> Engine {
         let mut zone = Zone::utc();
+        static RELEASE: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
+            let postgres = node::postgres::Postgres::find().unwrap();
+            format!("{}{:04}", postgres.version(), postgres.minor_version().unwrap())
+        });
         zone.style.version = node::postgres::Postgres::find().unwrap().version();
         let session = Session {
             zone,
             search_path: vec!["public".to_owned()],
             user: "postgres".to_owned(),
-            settings: [("server_version".to_owned(), "15".to_owned())].into(),
+            settings: [
+                ("server_version".to_owned(), "15".to_owned()),
+                ("server_version_num".to_owned(), RELEASE.clone()),
+            ]
+            .into(),
             ..Session::default()
         };
         Engine {
@@ -174,7 +182,7 @@ impl Engine {
     }
 
     async fn answer(&mut self, text: &str) -> Result<Answer> {
-        let query = match sql::parse(text)?.pop() {
+        let query = match sql::parse_as(text, self.session.zone.style.version)?.pop() {
             Some(Statement::Query(query)) => query,
             Some(Statement::Set { name, value: Some(zone), .. }) if name == "timezone" => {
                 let session = Arc::make_mut(&mut self.session);
@@ -285,16 +293,17 @@ impl Endpoint for Engine {
             self.definitions.types.insert(UserType { oid, schema, name, ty, domain: None });
         }
         let collations = "SELECT collnamespace::regnamespace::text, collname::text,
-                CASE collprovider WHEN 'i' THEN coalesce(to_jsonb(c) ->> 'colliculocale', to_jsonb(c) ->> 'colllocale') END,
+                coalesce(to_jsonb(c) ->> 'colliculocale', nullif(to_jsonb(c) ->> 'colllocale', 'C')),
                 coalesce(collcollate, 'C'), coalesce(collctype, 'C'), collisdeterministic,
-                CASE WHEN collprovider <> 'b' THEN collversion END, oid
-                FROM pg_collation c WHERE oid <> 100 AND (collprovider <> 'b' OR to_jsonb(c) ->> 'colllocale' = 'C')
+                CASE WHEN collprovider <> 'b' THEN collversion END, oid, collprovider = 'b'
+                FROM pg_collation c WHERE oid <> 100
             UNION ALL SELECT '', 'default',
-                CASE datlocprovider WHEN 'i' THEN coalesce(to_jsonb(d) ->> 'daticulocale', to_jsonb(d) ->> 'datlocale') END,
-                datcollate, datctype, true, datcollversion, oid
+                coalesce(to_jsonb(d) ->> 'daticulocale', to_jsonb(d) ->> 'datlocale'),
+                datcollate, datctype, true, datcollversion, oid, datlocprovider = 'b'
                 FROM pg_database d WHERE datname = current_database()";
         for row in reference.query(collations, &[]).await.unwrap() {
             let provider = match row.get(2) {
+                Some(locale) if row.get(8) => Provider::BuiltIn { locale },
                 Some(locale) => Provider::Icu { locale },
                 None => Provider::Libc { collate: row.get(3), ctype: row.get(4) },
             };

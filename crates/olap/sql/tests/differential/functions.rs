@@ -12,6 +12,7 @@ use rand::prelude::*;
 use sql::Signature;
 use testkit::differential::{Answer, Endpoint, difference};
 use tokio_postgres::Client;
+use types::Version;
 
 use crate::engine::Engine;
 
@@ -39,6 +40,9 @@ static VALUES: LazyLock<BTreeMap<String, Vec<String>>> = LazyLock::new(|| {
     for section in include_str!("../edge_values.txt").split("\n== ").skip(1) {
         let (heading, body) = section.split_once('\n').unwrap();
         let listed = body.lines().filter(|line| !line.is_empty()).flat_map(|line| line.split('¦'));
+        let listed = listed.filter_map(|value| {
+            value.strip_prefix('⑱').map_or(Some(value), |new| testkit::is_18().then_some(new))
+        });
         let listed: Vec<String> = listed.map(|value| value.replace('⏎', "\n")).collect();
         let keys = match heading.split_once(" in ") {
             Some((ty, places)) => {
@@ -50,6 +54,10 @@ static VALUES: LazyLock<BTreeMap<String, Vec<String>>> = LazyLock::new(|| {
     }
     values
 });
+
+fn admitted() -> Vec<Signature> {
+    sql::signatures(if testkit::is_18() { Version::V18 } else { Version::V15 })
+}
 
 fn setting(name: &str) -> Option<String> {
     std::env::var(name).ok()
@@ -66,7 +74,7 @@ fn is_unrepeatable(signature: &Signature) -> bool {
 #[test]
 fn the_documents_list_every_function() {
     let listed = include_str!("../../../../../docs/functions.md");
-    let names = sql::signatures().into_iter().map(|signature| signature.name);
+    let names = sql::signatures(Version::V18).into_iter().map(|signature| signature.name);
     let missing: BTreeSet<_> =
         names.filter(|name| !listed.contains(&format!("`{name}`"))).collect();
     assert!(missing.is_empty(), "docs/functions.md lacks {missing:?}");
@@ -76,7 +84,7 @@ fn the_documents_list_every_function() {
 fn every_function_gets_postgresqls_answers_on_edge_values() {
     crate::run(async || {
         let server = crate::reference().await;
-        let admitted = sql::signatures();
+        let admitted = admitted();
         let mut signatures = [
             admitted.clone(),
             namesakes(&server.connect("postgres").await.unwrap(), &admitted).await,
@@ -170,7 +178,7 @@ impl Trial {
             .bytes()
             .fold(0u64, |sum, byte| sum.rotate_left(7) ^ u64::from(byte));
         let random = &mut StdRng::seed_from_u64(seed);
-        let needs_value = sql::signatures().contains(signature);
+        let needs_value = admitted().contains(signature);
         for (round, zone) in ZONES.iter().cycle().take(ROUNDS_MAX).enumerate() {
             if round >= ZONES.len() && (self.outcome.has_value || !needs_value) {
                 break;

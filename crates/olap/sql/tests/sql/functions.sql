@@ -33,6 +33,7 @@ SELECT e ->> 'a', e.value FROM jsonb_array_elements('[1, {"a": 2}]') e
 SELECT j['a'][0], j -> 'a' ->> -1, j #>> '{a,1}', j @> '{"a": [2]}', j ? 'a', j - 'a', (j -> 'n')::int FROM (SELECT '{"a": [1, 2], "n": 3}'::jsonb) AS t(j)
 SELECT j, count(*) FROM unnest('{[],null,1,1,"\"a\"",true,"[0]","[[]]","[null]","{}","{\"b\":1}","{\"aa\":0}"}'::jsonb[]) j GROUP BY j ORDER BY j
 SELECT row_to_json(t), to_jsonb(t), json_build_object('t', t, 'n', 1.50) FROM (SELECT 1 AS a, 'x' AS "B", ARRAY[1.5] AS c, NULL::date AS d) t
-SELECT json_agg(t ORDER BY n DESC), jsonb_agg(n) FILTER (WHERE n > 1), json_object_agg(n, t), jsonb_object_agg(n % 2, n ORDER BY n) FROM (SELECT n, -n AS m FROM generate_series(1, 3) n) t
+SELECT jsonb_agg(n) FILTER (WHERE n > 1), json_object_agg(n, t) FROM (SELECT n, -n AS m FROM generate_series(1, 3) n) t
+SELECT json_agg(t ORDER BY n DESC), jsonb_agg(n ORDER BY n) FILTER (WHERE n > 1), json_object_agg(n, t) FILTER (WHERE n = 2), jsonb_object_agg(n % 2, n ORDER BY n) FROM (SELECT n, -n AS m FROM generate_series(1, 3) n) t
 SELECT ARRAY[1] || 2, 0 || ARRAY[1], ARRAY[1] || '{2}', ARRAY[1] || 2.5, ARRAY['a'] || NULL, 'a' || 1, 1.5 || 'a', 'a' || NULL
 SELECT quote_ident(word) FROM unnest('{select,table,name,between,left,json,json_table,merge,system_user,A,1a,a1}'::text[]) word

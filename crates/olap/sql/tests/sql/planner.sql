@@ -45,8 +45,11 @@ select sum(distinct 0.00) from (select id from t union all select id from big) u
 with recursive r (n) as (select 1 union all select n + 1 from r) select n from r where n > 4 limit 2
 with recursive r (n) as (select 1 union all select n + 1 from r) select exists (select from r where n = 5)
 with recursive r (n) as (select 1 union all select n + 1 from r) select n from r where n not in (select id from t) limit 1
+-- Otherwise PostgreSQL 18 hashes the endless side, and never answers.
+set enable_hashjoin = off; set enable_mergejoin = off
 with recursive r (n) as (select 1 union all select n + 1 from r) select n from r where not exists (select from t where id = n) limit 1
 with recursive r (n) as (select 1 union all select n + 1 from r) select n from r left join t on id = n where id is null limit 1
+set enable_hashjoin = on; set enable_mergejoin = on
 with recursive r (n) as (select 1 union select n + 1 from r) select n from r where n not in (select id from t) limit 1
 select 10 / (5 - n) from generate_series(1, 10) n limit 2
 SELECT DISTINCT channel || id FROM web ORDER BY 1 LIMIT 2147483647

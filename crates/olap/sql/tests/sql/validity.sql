@@ -19,6 +19,40 @@ select text(row(1, 2))
 select * from (select 1)
 select 1_000
 select 0x10
+select sum(j::numeric), count(j::int), count(j::float8) from unnest('{2,"null"}'::jsonb[]) j
+select 'null'::jsonb::bool
+select '1e 5'::numeric
+select width_bucket(0.99999999999999999999999999999, 0, 1, 3), width_bucket(2999999999999999999999, 0, 3000000000000000000000, 1)
+select -0x8000_0000, 0xFFFFFFFFFFFFFFFFFF, 0b1_0, 1_000.000_1e1_0, 10_000_000_000
+select * from (select 1 a), (select 2 b) join (values (2)) on b = column1
+select '1_000'::int
+select '1_000'::numeric
+select '-0x80000000'::int
+select '-0x80000000'::numeric
+select ' +0O_17 '::int
+select ' +0O_17 '::numeric
+select '0b102'::int
+select '0b102'::numeric
+select '0x'::int
+select '0x'::numeric
+select '0x_'::int
+select '0x_'::numeric
+select '1__0'::int
+select '1__0'::numeric
+select '_1'::int
+select '_1'::numeric
+select '1_'::int
+select '1_'::numeric
+select '1_.5'::int
+select '1_.5'::numeric
+select '1.5_5e1_0'::int
+select '1.5_5e1_0'::numeric
+select '0x-1'::int
+select '0x-1'::numeric
+select '0xFFFFFFFFFFFFFFFFFF'::int
+select '0xFFFFFFFFFFFFFFFFFF'::numeric
+select '0x1.5'::int
+select '0x1.5'::numeric
 select E'\u061'
 select * from o x cross join (y x cross join lateral (select x.n) s)
 select 'tomorrow EST'::timestamptz -- refused

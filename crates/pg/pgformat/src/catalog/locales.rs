@@ -12,6 +12,8 @@ pub struct Locales {
     pub ctype: String,
     /// If there is one, ICU is used in place of the C library.
     pub icu: Option<String>,
+    /// Likewise, for PostgreSQL's own provider.
+    pub built_in: Option<String>,
     pub version: Option<String>,
 }
 
@@ -59,13 +61,12 @@ impl Locales {
         };
         Ok(match (provider, locale) {
             (BUILT_IN_PROVIDER, Some(locale)) if locale == "C" => Locales::of_c_library(locale),
-            (BUILT_IN_PROVIDER, locale) => {
-                Locales::unknown(&format!("the built-in provider's {}", locale.unwrap_or_default()))
-            }
             _ if has_rules => Locales::unknown("one with ICU rules of its own"),
-            (_, icu) => {
+            (_, locale) => {
                 let (collate, ctype) = (collate.unwrap_or_default(), ctype.unwrap_or_default());
-                Locales { collate, ctype, icu, version }
+                let (icu, built_in) =
+                    if provider == BUILT_IN_PROVIDER { (None, locale) } else { (locale, None) };
+                Locales { collate, ctype, icu, built_in, version }
             }
         })
     }
@@ -76,6 +77,6 @@ impl Locales {
     }
 
     fn of_c_library(name: String) -> Locales {
-        Locales { collate: name.clone(), ctype: name, icu: None, version: None }
+        Locales { collate: name.clone(), ctype: name, icu: None, built_in: None, version: None }
     }
 }

@@ -10,8 +10,8 @@ mod shared;
 
 pub use locales::Locales;
 pub use objects::{
-    PgAttribute, PgCast, PgClass, PgCollation, PgConstraint, PgEnum, PgIndex, PgInherits,
-    PgNamespace, PgOperator, PgProc, PgRange, PgRewrite, PgType,
+    PgAttrDef, PgAttribute, PgCast, PgClass, PgCollation, PgConstraint, PgEnum, PgIndex,
+    PgInherits, PgNamespace, PgOperator, PgProc, PgRange, PgRewrite, PgType,
 };
 pub use row::{Fetch, Grant, Packed, Privilege, Row};
 pub use shared::{PgAuthId, PgAuthMembers, PgDatabase, PgDbRoleSetting};

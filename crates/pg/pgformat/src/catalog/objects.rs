@@ -109,6 +109,26 @@ impl CatalogRow for PgAttribute {
     }
 }
 
+/// A column's default, or what generates it.
+#[derive(PartialEq)]
+pub struct PgAttrDef {
+    pub relation: Oid,
+    pub number: i16,
+    /// The text of a node tree.
+    pub expression: Option<Packed>,
+}
+
+impl CatalogRow for PgAttrDef {
+    const NAME: &str = "pg_attrdef";
+    const RELATION: Oid = 2604;
+    const TOAST: Option<(Oid, Oid)> = Some((2830, 2831));
+
+    fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
+        let (relation, number) = (row.oid("adrelid")?, row.int2("adnum")?);
+        Ok(PgAttrDef { relation, number, expression: row.packed("adbin")? })
+    }
+}
+
 #[derive(PartialEq)]
 pub struct PgType {
     pub oid: Oid,

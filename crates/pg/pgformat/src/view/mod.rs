@@ -59,6 +59,12 @@ pub fn check_to_sql(check: &str, names: &dyn Names, bytes_max: usize) -> Result 
     Scope::outermost(names, tree.node()?, &Effort::new(bytes_max)).expression(&tree)
 }
 
+/// A generated column's `adbin`, as an expression of its table's other columns.
+pub fn generated_to_sql(tree: &str, table: Oid, names: &dyn Names, bytes_max: usize) -> Result {
+    let (tree, effort) = (Tree::parse(tree)?, Effort::new(bytes_max));
+    Scope { table: Some(table), ..Scope::outermost(names, tree.node()?, &effort) }.expression(&tree)
+}
+
 pub fn quote_name(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
@@ -68,6 +74,8 @@ pub fn quote_name(name: &str) -> String {
 struct Scope<'a> {
     names: &'a dyn Names,
     query: &'a Node,
+    /// Where there is no query, the table whose columns are named.
+    table: Option<Oid>,
     outer: Option<&'a Scope<'a>>,
     depth: usize,
     effort: &'a Cell<Effort>,
@@ -89,7 +97,7 @@ impl Effort {
 
 impl<'a> Scope<'a> {
     fn outermost(names: &'a dyn Names, query: &'a Node, effort: &'a Cell<Effort>) -> Scope<'a> {
-        Scope { names, query, outer: None, depth: 0, effort }
+        Scope { names, query, table: None, outer: None, depth: 0, effort }
     }
 
     fn expression(&self, tree: &Tree) -> Result {

@@ -81,7 +81,7 @@ impl Stored {
     /// Writes a value's contents into `out`, which is empty.
     pub(super) fn write(&self, value: &Value, out: &mut Vec<u8>) -> Option<()> {
         match (&self.form, value) {
-            (Form::Plain, _) => plain(&self.ty, value, out),
+            (Form::Plain | Form::IntervalOrInfinity, _) => plain(&self.ty, value, out),
             (Form::Array(element), Value::Array(values)) => array(element, values, out),
             (Form::Printed(printer), _) => unprint::simple(*printer, value, &self.ty, out),
             (Form::Range(bound), Value::Text(text)) => unprint::range(&self.ty, bound, text, out),

@@ -41,6 +41,8 @@ pub enum Form {
     Range(Box<Stored>),
     Multirange(Box<Stored>),
     Composite(#[serde(deserialize_with = "crate::sharing::deserialize_part")] Arc<Vec<Field>>),
+    /// An interval, whose least and greatest values stand for the infinities.
+    IntervalOrInfinity,
 }
 
 /// An attribute of a composite type, or of the table whose row type that is.
@@ -76,7 +78,7 @@ impl Stored {
     /// `bytes` have been paid for, and so has one copy of them.
     fn read(&self, bytes: &[u8], meter: &mut Meter) -> Result<Value> {
         Ok(Value::Text(match &self.form {
-            Form::Plain => return plain(&self.ty, bytes, meter),
+            Form::Plain | Form::IntervalOrInfinity => return plain(&self.ty, bytes, meter),
             Form::Array(element) => return nested::array(element, bytes, meter),
             Form::Printed(printer) => {
                 meter.hold(printer.growth_max() * bytes.len())?;

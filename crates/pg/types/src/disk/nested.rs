@@ -125,7 +125,7 @@ fn print_part(
     out: &mut String,
 ) -> Result<()> {
     if !value.is_null() {
-        let (text, start) = (held_text(value, &stored.ty), out.len());
+        let (text, start) = (held_text(value, stored), out.len());
         meter.hold(text.len())?;
         text::print_quoted(&text, quoting, out);
         meter.spend(out.len() - start)?;

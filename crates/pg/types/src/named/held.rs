@@ -1,7 +1,8 @@
 //! A value as text inside another, such that it is known to come back the same.
 
+use crate::disk::{Form, Stored};
 use crate::text::{self, parse};
-use crate::{Error, PgType, Result, Value, Zone};
+use crate::{Error, PgType, Result, Value, Version, Zone};
 use arrow_schema::DataType;
 use std::sync::LazyLock;
 
@@ -10,17 +11,41 @@ const PACKED: &str = "\0";
 
 static UTC: LazyLock<Zone> = LazyLock::new(|| quota::foreign(0, Zone::utc));
 
+static UTC_WITH_INFINITIES: LazyLock<Zone> = LazyLock::new(|| {
+    let mut zone = quota::foreign(0, Zone::utc);
+    zone.style.version = Version::V18;
+    zone
+});
+
+impl Stored {
+    /// Prints its values as a session with no settings does.
+    pub fn zone(&self) -> &'static Zone {
+        if self.has_infinite_intervals() { &UTC_WITH_INFINITIES } else { &UTC }
+    }
+
+    /// Those in a range or a composite are in its held text, as they should be shown.
+    fn has_infinite_intervals(&self) -> bool {
+        match &self.form {
+            Form::Array(element) => element.has_infinite_intervals(),
+            form => *form == Form::IntervalOrInfinity,
+        }
+    }
+}
+
 /// PostgreSQL's text of a value that is not null, if [`held_value`] reads that as the value. Some
 /// texts stand for several, as `{}` does for every array without elements.
-pub fn held_text(value: Value, ty: &PgType) -> String {
+pub fn held_text(value: Value, stored: &Stored) -> String {
+    let ty = &stored.ty;
     let reads_back = |text: &String| held_value(text, ty).is_ok_and(|back| back == value);
     match value {
         Value::Text(text) if !text.starts_with(PACKED) => text,
-        _ => text::to_string(&value, ty, &UTC).ok().filter(reads_back).unwrap_or_else(|| {
-            let mut text = PACKED.to_owned();
-            text::print_hex(&value.pack(), &mut text);
-            text
-        }),
+        _ => text::to_string(&value, ty, stored.zone()).ok().filter(reads_back).unwrap_or_else(
+            || {
+                let mut text = PACKED.to_owned();
+                text::print_hex(&value.pack(), &mut text);
+                text
+            },
+        ),
     }
 }
 
@@ -39,7 +64,7 @@ pub fn held_value(text: &str, ty: &PgType) -> Result<Value> {
             text::parse_printed_time(text, ty)
                 .ok_or_else(|| Error::internal(format!("\"{text}\" is not a printed {ty}")))
         }
-        Interval(_) => parse(text, &PgType::INTERVAL, &UTC),
+        Interval(_) => parse(text, &PgType::INTERVAL, &UTC_WITH_INFINITIES),
         _ if ty.arrow() == DataType::Utf8View => Ok(Value::Text(text.to_owned())),
         _ => parse(text, ty, &UTC),
     }

@@ -44,7 +44,10 @@ pub fn print(value: &Value, ty: &PgType, zone: &Zone, out: &mut String) -> Resul
                 print_hex(&bytes[group], out);
             }
         }
-        (Value::Interval(interval), _) => print_interval(*interval, style.intervals, out),
+        (Value::Interval(interval), _) => match interval.infinity(style.version) {
+            Some(is_past) => out.push_str(if is_past { "-infinity" } else { "infinity" }),
+            None => print_interval(*interval, style.intervals, out),
+        },
         (Value::TimeTz(time), _) => {
             print_time(time.micros.unsigned_abs(), out);
             Zone::print_offset(time.seconds_west.saturating_neg(), out);

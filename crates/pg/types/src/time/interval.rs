@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, round_micros};
-use crate::{Error, Result};
+use crate::{Error, Result, Version};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Interval {
@@ -40,14 +40,20 @@ impl Interval {
         Interval { micros: (bits >> 64) as i64, days: (bits >> 32) as i32, months: bits as i32 }
     }
 
-    /// Whether it stands for an infinity, in a version of PostgreSQL that has those. Nothing here computes with one.
+    /// The least or the greatest interval.
+    pub fn infinite(is_past: bool) -> Interval {
+        match is_past {
+            true => Interval { months: i32::MIN, days: i32::MIN, micros: i64::MIN },
+            false => Interval { months: i32::MAX, days: i32::MAX, micros: i64::MAX },
+        }
+    }
+
+    /// If that version takes it for an infinity, whether for the negative one. The arithmetic here does not.
     #[inline]
-    pub fn is_extreme(self) -> bool {
-        let Interval { months, days, micros } = self;
-        matches!(
-            (months, days, micros),
-            (i32::MIN, i32::MIN, i64::MIN) | (i32::MAX, i32::MAX, i64::MAX)
-        )
+    pub fn infinity(self, version: Version) -> Option<bool> {
+        let is_past = self.months < 0;
+        (self == Interval::infinite(is_past) && version.formats().has_infinite_intervals)
+            .then_some(is_past)
     }
 
     /// What intervals are compared by: microseconds, with 30 days to a month.

@@ -140,7 +140,7 @@ pub fn scripts() -> Vec<PathBuf> {
     paths
 }
 
-/// Gives the differences. Writes go to `reference` alone, and `SET` to both.
+/// Gives the differences. Writes and its planner's switches go to `reference` alone, and any other `SET` to both.
 pub async fn run_script(
     path: &Path,
     mut reference: &Client,
@@ -159,6 +159,7 @@ pub async fn run_script(
         let verb = sql.split_whitespace().next().unwrap_or_default().to_lowercase();
         if ["create", "insert", "update", "delete", "alter", "drop", "analyze"]
             .contains(&verb.as_str())
+            || sql.starts_with("set enable_")
         {
             reference
                 .batch_execute(sql)
@@ -172,7 +173,7 @@ pub async fn run_script(
         }
         let expected = match sql.ends_with("-- refused") {
             true => Answer::Error { code: "0A000".to_owned(), message: "(refused)".to_owned() },
-            false => reference.ask(sql).await,
+            false => crate::patiently(sql, reference.ask(sql)).await,
         };
         let found = difference(sql, &expected, &ours.ask(sql).await);
         differences.extend(

@@ -29,7 +29,7 @@ pub fn register(table: &mut Table) {
         (t: Timestamptz) of_moment(unit, t, Some(call.session.zone))?;
         (time: Time) Some(of_time(unit, time)?);
         (time: TimeTz) Some(of_zoned_time(unit, time)?);
-        (i: Interval) Some(of_interval(call, unit, i)?);
+        (i: Interval) of_interval(call, unit, i)?;
     }
     let parameters = vec![form::Text::DECLARED, form::Date::DECLARED];
     table.add(
@@ -46,7 +46,7 @@ pub fn register(table: &mut Table) {
         "date_part"(unit: Text, time: TimeTz) -> Float8 =
             of_zoned_time(Unit::of_field(unit)?, time)?.float();
         "date_part"(unit: Text, i: Interval) -> Float8 =
-            of_interval(call, Unit::of_field(unit)?, i)?.float();
+            of_interval(call, Unit::of_field(unit)?, i)?.map(Part::float);
     }
 }
 
@@ -64,8 +64,11 @@ fn part_of_midnight(mut arguments: Vec<Scalar>, ty: &PgType) -> Result<Scalar> {
 
 /// A unit that is always a small whole number is held as `Decimal128`, which groups fast.
 fn extract(arguments: Vec<Scalar>, kernel: Kernel) -> Scalar {
-    let is_whole =
-        |unit: Unit| !unit.is_unbounded() && !matches!(unit, Unit::Second | Unit::Millisecond);
+    let is_whole = |unit: Unit| match unit {
+        Unit::Second | Unit::Millisecond => false,
+        Unit::Hour | Unit::Day => !matches!(arguments[1].ty, PgType::Interval(_)),
+        _ => !unit.is_unbounded(),
+    };
     let ty = match arguments[0].value() {
         Some(Value::Text(name)) if Unit::of_field(name).is_ok_and(is_whole) => {
             decimal::shaped(10, 0)
@@ -244,8 +247,18 @@ fn of_zoned_time(unit: Unit, time: TimeTz) -> Result<Part> {
     }
 }
 
-fn of_interval(call: &Call, unit: Unit, interval: Interval) -> Result<Part> {
+fn of_interval(call: &Call, unit: Unit, interval: Interval) -> Result<Option<Part>> {
+    let part = of_finite_interval(call, unit, interval)?;
+    Ok(match (call.session.infinity(interval), unit) {
+        (Some(is_past), Unit::Hour | Unit::Day) => Some(Part::Infinite { is_past }),
+        (Some(is_past), _) => of_infinity(unit, is_past),
+        (None, _) => Some(part),
+    })
+}
+
+fn of_finite_interval(call: &Call, unit: Unit, interval: Interval) -> Result<Part> {
     Ok(Part::Whole(i64::from(match unit {
+        Unit::Week if call.session.is_18() => interval.days / 7,
         Unit::Day => interval.days,
         Unit::Month => interval.months % 12,
         Unit::Quarter if interval.months < 0 && call.session.is_18() => {

@@ -11,7 +11,7 @@ use types::{Error, PgType, Result, SqlState, Value};
 
 use super::cast::{midnight, to_instant, to_local};
 use super::memo::Memo;
-use super::{Call, Declared, Function, Table, functions};
+use super::{Call, Declared, Function, Table, functions, interval};
 
 pub fn register(table: &mut Table) {
     extract::register(table);
@@ -22,37 +22,37 @@ pub fn register(table: &mut Table) {
         "-"(day: Date, days: Int4) -> Date = add_days(day, -i64::from(days))?;
         "-"(a: Date, b: Date) -> Int4 =
             finite(is_finite_date(a) && is_finite_date(b), a.wrapping_sub(b))?;
-        "+"(day: Date, i: Interval) -> Timestamp = add(midnight(day)?, i, None)?;
-        "+"(i: Interval, day: Date) -> Timestamp = add(midnight(day)?, i, None)?;
-        "-"(day: Date, i: Interval) -> Timestamp = add(midnight(day)?, back_checked(call, i)?, None)?;
+        "+"(day: Date, i: Interval) -> Timestamp = plus(call, midnight(day)?, i, None)?;
+        "+"(i: Interval, day: Date) -> Timestamp = plus(call, midnight(day)?, i, None)?;
+        "-"(day: Date, i: Interval) -> Timestamp = plus(call, midnight(day)?, back_checked(call, i)?, None)?;
         "+"(day: Date, time: Time) -> Timestamp = shift(midnight(day)?, time)?;
         "+"(time: Time, day: Date) -> Timestamp = shift(midnight(day)?, time)?;
         "+"(day: Date, time: TimeTz) -> Timestamptz = shift(midnight(day)?, in_utc(time))?;
         "+"(time: TimeTz, day: Date) -> Timestamptz = shift(midnight(day)?, in_utc(time))?;
 
-        "+"(t: Timestamp, i: Interval) -> Timestamp = add(t, i, None)?;
-        "+"(i: Interval, t: Timestamp) -> Timestamp = add(t, i, None)?;
-        "-"(t: Timestamp, i: Interval) -> Timestamp = add(t, back_checked(call, i)?, None)?;
+        "+"(t: Timestamp, i: Interval) -> Timestamp = plus(call, t, i, None)?;
+        "+"(i: Interval, t: Timestamp) -> Timestamp = plus(call, t, i, None)?;
+        "-"(t: Timestamp, i: Interval) -> Timestamp = plus(call, t, back_checked(call, i)?, None)?;
         "-"(a: Timestamp, b: Timestamp) -> Interval = difference(call, a, b)?;
-        "+"(t: Timestamptz, i: Interval) -> Timestamptz = add(t, i, Some(call.session.zone))?;
-        "+"(i: Interval, t: Timestamptz) -> Timestamptz = add(t, i, Some(call.session.zone))?;
+        "+"(t: Timestamptz, i: Interval) -> Timestamptz = plus(call, t, i, Some(call.session.zone))?;
+        "+"(i: Interval, t: Timestamptz) -> Timestamptz = plus(call, t, i, Some(call.session.zone))?;
         "-"(t: Timestamptz, i: Interval) -> Timestamptz =
-            add(t, back_checked(call, i)?, Some(call.session.zone))?;
+            plus(call, t, back_checked(call, i)?, Some(call.session.zone))?;
         "-"(a: Timestamptz, b: Timestamptz) -> Interval = difference(call, a, b)?;
 
-        #[total] "+"(time: Time, i: Interval) -> Time = turn(time, i.micros);
-        #[total] "+"(i: Interval, time: Time) -> Time = turn(time, i.micros);
-        #[total] "-"(time: Time, i: Interval) -> Time = turn(time, back(i).micros);
+        "+"(time: Time, i: Interval) -> Time = turn(time, interval::finite(call, i)?.micros);
+        "+"(i: Interval, time: Time) -> Time = turn(time, interval::finite(call, i)?.micros);
+        "-"(time: Time, i: Interval) -> Time = turn(time, back(interval::finite(call, i)?).micros);
         #[total] "-"(a: Time, b: Time) -> Interval = Interval { months: 0, days: 0, micros: a - b };
-        #[total] "+"(time: TimeTz, i: Interval) -> TimeTz = turn_zoned(time, i);
-        #[total] "+"(i: Interval, time: TimeTz) -> TimeTz = turn_zoned(time, i);
-        #[total] "-"(time: TimeTz, i: Interval) -> TimeTz = turn_zoned(time, back(i));
+        "+"(time: TimeTz, i: Interval) -> TimeTz = turn_zoned(time, interval::finite(call, i)?);
+        "+"(i: Interval, time: TimeTz) -> TimeTz = turn_zoned(time, interval::finite(call, i)?);
+        "-"(time: TimeTz, i: Interval) -> TimeTz = turn_zoned(time, back(interval::finite(call, i)?));
 
-        "age"(a: Timestamp, b: Timestamp) -> Interval = age(a, b, None)?;
-        "age"(a: Timestamptz, b: Timestamptz) -> Interval = age(a, b, Some(call.session.zone))?;
-        "age"(t: Timestamp) -> Interval = age(today(call), t, None)?;
+        "age"(a: Timestamp, b: Timestamp) -> Interval = age(call, a, b, None)?;
+        "age"(a: Timestamptz, b: Timestamptz) -> Interval = age(call, a, b, Some(call.session.zone))?;
+        "age"(t: Timestamp) -> Interval = age(call, today(call), t, None)?;
         "age"(t: Timestamptz) -> Interval =
-            age(call.session.zone.to_instant(today(call))?, t, Some(call.session.zone))?;
+            age(call, call.session.zone.to_instant(today(call))?, t, Some(call.session.zone))?;
         #[total] "isfinite"(day: Date) -> Bool = is_finite_date(day);
         #[total] "isfinite"(t: Timestamp) -> Bool = is_finite_timestamp(t);
         #[total] "isfinite"(t: Timestamptz) -> Bool = is_finite_timestamp(t);
@@ -105,7 +105,7 @@ pub fn register(table: &mut Table) {
     }
 }
 
-fn zone_named(call: &Call, name: &str) -> Result<Rc<Zone>> {
+pub fn zone_named(call: &Call, name: &str) -> Result<Rc<Zone>> {
     call.session.zone.check_abbreviation(name)?;
     thread_local!(static ZONES: Memo<Zone> = const { Memo::new() });
     ZONES.with(|zones| zones.get(name, (), || Zone::from_input(name)))
@@ -145,6 +145,20 @@ fn from_clocks(day: i64, time: i64, zone: Option<&Zone>) -> Result<i64> {
     zone.to_instant(day.saturating_mul(MICROS_PER_DAY).saturating_add(time))
 }
 
+#[inline]
+fn infinity(moment: i64) -> Option<bool> {
+    (!is_finite_timestamp(moment)).then_some(moment < 0)
+}
+
+#[inline]
+pub fn plus(call: &Call, moment: i64, length: Interval, zone: Option<&Zone>) -> Result<i64> {
+    let sum = interval::infinite_sum(infinity(moment), call.session.infinity(length));
+    match sum.map_err(|_| Error::datetime_out_of_range("timestamp"))? {
+        Some(is_past) => Ok(if is_past { i64::MIN } else { i64::MAX }),
+        None => add(moment, length, zone),
+    }
+}
+
 /// Months and days move the clocks' date, each in a step of its own; the rest is elapsed time.
 #[inline]
 pub fn add(mut moment: i64, interval: Interval, zone: Option<&Zone>) -> Result<i64> {
@@ -173,15 +187,25 @@ fn back(Interval { months, days, micros }: Interval) -> Interval {
 }
 
 /// 15 lets it wrap around.
-fn back_checked(call: &Call, interval: Interval) -> Result<Interval> {
-    if call.session.is_18() { interval.negate() } else { Ok(back(interval)) }
+pub fn back_checked(call: &Call, interval: Interval) -> Result<Interval> {
+    if call.session.is_18() {
+        interval::minus(call, Interval::default(), interval)
+    } else {
+        Ok(back(interval))
+    }
+}
+
+/// `None` if both are finite, and on 15.
+fn infinite_difference(call: &Call, a: i64, b: i64) -> Result<Option<Interval>> {
+    let [a, b] = [a, b].map(|moment| infinity(moment).filter(|_| call.session.is_18()));
+    Ok(interval::infinite_sum(a, b.map(|is_past| !is_past))?.map(Interval::infinite))
 }
 
 fn difference(call: &Call, a: i64, b: i64) -> Result<Interval> {
+    if let Some(infinite) = infinite_difference(call, a, b)? {
+        return Ok(infinite);
+    }
     if call.session.is_18() {
-        if a != b && !(is_finite_timestamp(a) && is_finite_timestamp(b)) {
-            return Err(Error::unsupported("an infinite interval"));
-        }
         a.checked_sub(b).ok_or_else(Interval::out_of_range)?;
     }
     let micros = finite(is_finite_timestamp(a) && is_finite_timestamp(b), a.wrapping_sub(b))?;
@@ -219,12 +243,15 @@ fn today(call: &Call) -> i64 {
 }
 
 /// The difference field by field. A month that is borrowed is as long as the earlier moment's.
-fn age(a: i64, b: i64, zone: Option<&Zone>) -> Result<Interval> {
+fn age(call: &Call, a: i64, b: i64, zone: Option<&Zone>) -> Result<Interval> {
+    if let Some(infinite) = infinite_difference(call, a, b)? {
+        return Ok(infinite);
+    }
     if !is_finite_timestamp(a) || !is_finite_timestamp(b) {
         return Err(Error::unsupported("the age of an infinite timestamp"));
     }
     if a < b {
-        return age(b, a, zone)?.negate();
+        return age(call, b, a, zone)?.negate();
     }
     let [(later, later_time), (earlier, earlier_time)] = [a, b].map(|moment| {
         let (day, time) = on_clocks(moment, zone);
@@ -281,7 +308,7 @@ fn overlaps(call: &Call, periods: &[Value]) -> Result<Value> {
     let period = |ends: &[Value]| {
         Ok(match *ends {
             [Value::Int8(start), Value::Interval(length)] => {
-                let end = add(start, length, zone)?;
+                let end = plus(call, start, length, zone)?;
                 Some((start.min(end), Some(start.max(end))))
             }
             [Value::Int8(a), Value::Int8(b)] => Some((a.min(b), Some(a.max(b)))),

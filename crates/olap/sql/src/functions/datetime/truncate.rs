@@ -9,7 +9,7 @@ use types::{Error, PgType, Result, SqlState};
 
 use super::unit::Unit;
 use super::{from_clocks, if_finite, on_clocks, shift, zone_named};
-use crate::functions::{Call, Declared, Function, Kernel, Table, functions, kernel};
+use crate::functions::{Call, Declared, Function, Kernel, Table, functions, interval, kernel};
 
 pub fn register(table: &mut Table) {
     let kernels: [(PgType, Kernel); 2] = [
@@ -25,12 +25,14 @@ pub fn register(table: &mut Table) {
             true => truncate_any(call, unit, t, Some(&*zone_named(call, zone)?))?,
             false => if_finite(t, || truncate(Unit::of_length(unit)?, t, Some(&*zone_named(call, zone)?)))?,
         };
-        "date_trunc"(unit: Text, i: Interval) -> Interval =
-            truncate_interval(Unit::of_length(unit)?, i)?;
+        "date_trunc"(unit: Text, i: Interval) -> Interval = {
+            let truncated = truncate_interval(Unit::of_length(unit)?, i)?;
+            interval::if_finite(call, i, |_| Ok(truncated))?
+        };
         "date_bin"(stride: Interval, t: Timestamp, origin: Timestamp) -> Timestamp =
-            if_finite(t, || bin(stride, t, origin))?;
+            if_finite(t, || bin(interval::finite(call, stride)?, t, origin))?;
         "date_bin"(stride: Interval, t: Timestamptz, origin: Timestamptz) -> Timestamptz =
-            if_finite(t, || bin(stride, t, origin))?;
+            if_finite(t, || bin(interval::finite(call, stride)?, t, origin))?;
     }
 }
 

@@ -14,7 +14,10 @@ pub fn register(table: &mut Table) {
         "to_char"(t: Timestamp, template: Text) -> Text = print::moment(t, None, template)?;
         "to_char"(t: Timestamptz, template: Text) -> Text =
             print::moment(t, Some(call.session.zone), template)?;
-        "to_char"(i: Interval, template: Text) -> Text = print::interval(i, template)?;
+        "to_char"(i: Interval, template: Text) -> Text = match call.session.infinity(i) {
+            Some(_) => None,
+            None => print::interval(i, template)?,
+        };
         "to_char"(n: Int4, template: Text) -> Text = exact(&i64::from(n).into(), template)?;
         "to_char"(n: Int8, template: Text) -> Text = exact(&n.into(), template)?;
         "to_char"(n: Numeric, template: Text) -> Text = exact(&n, template)?;

@@ -39,7 +39,7 @@ pub fn register(table: &mut Table) {
         "substr" | "substring"(text: Text, start: Int4, count: Int4) -> Text =
             characters(text, places(start, Some(count))?);
         #[total] "left"(text: Text, count: Int4) -> Text = characters(text, 0..cut(text, count));
-        #[total] "right"(text: Text, count: Int4) -> Text = right(text, count);
+        #[total] "right"(text: Text, count: Int4) -> Text = right(call, text, count);
         "overlay"(text: Text, new: Text, start: Int4) -> Text =
             overlay(text, new, start, length(new))?;
         "overlay"(text: Text, new: Text, start: Int4, count: Int4) -> Text =
@@ -156,7 +156,14 @@ fn cut(text: &str, count: i32) -> usize {
     (if count < 0 { (length(text) + count).max(0) } else { count }) as usize
 }
 
-fn right(text: &str, count: i32) -> &str {
+fn right<'a>(call: &Call, text: &'a str, count: i32) -> &'a str {
+    // These releases let the negation wrap around.
+    let wraps = |release: &String| ("180000"..="180006").contains(&release.as_str());
+    if count == i32::MIN
+        && call.session.whole().settings.get("server_version_num").is_some_and(wraps)
+    {
+        return text;
+    }
     let skipped = if count < 0 { count.saturating_neg() } else { length(text) - count };
     &text[offset(text, skipped.max(0) as usize)..]
 }

@@ -1,9 +1,9 @@
 //! Intervals: quantities with units, `1-2 3 4:05:06`, or ISO 8601's `P1Y2M3DT4H5M6S`.
 
 use super::{Clock, Scanner, invalid_datetime, unknown_spelling};
-use crate::text::IntervalStyle;
+use crate::text::{IntervalStyle, Style};
 use crate::time::{MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND};
-use crate::{Interval, PgType, Result, SqlState, is_space};
+use crate::{Error, Interval, PgType, Result, SqlState, is_space};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Unit {
@@ -54,10 +54,19 @@ enum Item {
     },
 }
 
-pub fn parse(text: &str, modifier: Option<i32>, style: IntervalStyle) -> Result<Interval> {
+pub fn parse(text: &str, modifier: Option<i32>, style: &Style) -> Result<Interval> {
+    let is_infinity = |word: &[u8]| word.eq_ignore_ascii_case(b"infinity");
+    if style.version.formats().has_infinite_intervals && text.as_bytes().windows(8).any(is_infinity)
+    {
+        let signed = text.trim_matches(is_space);
+        return match is_infinity(signed.strip_prefix(['+', '-']).unwrap_or(signed).as_bytes()) {
+            true => Ok(Interval::infinite(signed.starts_with('-'))),
+            false => Err(Error::unsupported(format!("the spelling \"{text}\" for type interval"))),
+        };
+    }
     // In the standard, a leading minus is the sign of all fields, unless another has its own.
     let is_sign = |pair: &[u8]| pair[1] == b'+' || pair[1] == b'-' && !pair[0].is_ascii_digit();
-    if style == IntervalStyle::SqlStandard
+    if style.intervals == IntervalStyle::SqlStandard
         && let Some(rest) =
             text.trim_start_matches(|it| it == '@' || is_space(it)).strip_prefix('-')
         && !rest.starts_with(['+', '-', 'P'])

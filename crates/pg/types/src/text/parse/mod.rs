@@ -6,11 +6,15 @@
 mod array;
 mod datetime;
 mod interval;
+mod numerals;
 mod printed;
 #[cfg(test)]
 mod tests;
 
 use std::num::IntErrorKind;
+
+pub use numerals::plain_numeral;
+use pgformat::Version;
 
 pub(crate) use array::parse as parse_array;
 pub(crate) use printed::parse as parse_printed_time;
@@ -22,16 +26,31 @@ const NAME_BYTES_MAX: usize = 63;
 
 /// The type's modifier is not applied, except that an interval's says what a bare number counts.
 pub fn parse(text: &str, ty: &PgType, zone: &Zone) -> Result<Value> {
+    let is_18 = zone.style.version >= Version::V18;
+    let is_exact_number =
+        matches!(ty, PgType::Int2 | PgType::Int4 | PgType::Int8 | PgType::Numeric(_));
+    if is_exact_number
+        && is_18
+        && let Some(plain) = plain_numeral(text)?
+    {
+        return parse(&plain, ty, zone);
+    }
     Ok(match ty {
         PgType::Bool => Value::Bool(boolean(text)?),
         PgType::Int2 => Value::Int2(integer(text, ty, |wide| wide.try_into().ok())?),
         PgType::Int4 => Value::Int4(integer(text, ty, |wide| wide.try_into().ok())?),
         PgType::Int8 => Value::Int8(integer(text, ty, Some)?),
+        PgType::Oid if is_18 && numerals::has_radix_in_c(text) => {
+            return Err(Error::unsupported("an oid with a leading zero"));
+        }
         PgType::Oid => Value::Oid(integer(text, ty, |wide| {
             wide.try_into().or(i32::try_from(wide).map(i32::cast_unsigned)).ok()
         })?),
         PgType::Float4 => Value::Float4(parse_float(text, "real")?),
         PgType::Float8 => Value::Float8(parse_float(text, "double precision")?),
+        PgType::Numeric(_) if is_18 && text.trim_matches(is_space).contains(is_space) => {
+            return Err(Error::invalid_text("numeric", text));
+        }
         PgType::Numeric(_) => Value::Numeric(text.parse()?),
         PgType::Text | PgType::Varchar(_) | PgType::Bpchar(_) | PgType::Unknown => {
             Value::Text(text.to_owned())
@@ -42,7 +61,7 @@ pub fn parse(text: &str, ty: &PgType, zone: &Zone) -> Result<Value> {
         PgType::Date | PgType::Time(_) | PgType::TimeTz(_) => datetime::parse(text, ty, zone)?,
         PgType::Timestamp(_) | PgType::Timestamptz(_) => datetime::parse(text, ty, zone)?,
         PgType::Interval(modifier) => {
-            Value::Interval(interval::parse(text, *modifier, zone.style.intervals)?)
+            Value::Interval(interval::parse(text, *modifier, &zone.style)?)
         }
         PgType::Uuid => Value::Uuid(uuid(text).ok_or_else(|| Error::invalid_text("uuid", text))?),
         PgType::Json => Json::validate(text).map(|()| Value::Text(text.to_owned()))?,
@@ -51,7 +70,16 @@ pub fn parse(text: &str, ty: &PgType, zone: &Zone) -> Result<Value> {
             SqlState::INVALID_TEXT.error(format!("invalid input value for enum {ty}: \"{text}\""))
         })?),
         PgType::Array(array) => {
-            Value::Array(parse_array(text, |element| parse(element, &array.element, zone))?)
+            let read = parse_array(text, |element| parse(element, &array.element, zone));
+            let fits = |it: &crate::Dimension| it.lower_bound.checked_add(it.length).is_some();
+            // 18 has other limits for the bounds, and other errors.
+            if is_18
+                && text.trim_start_matches(is_space).starts_with('[')
+                && !read.as_ref().is_ok_and(|it| it.dimensions.iter().all(fits))
+            {
+                return Err(Error::unsupported(format!("the array \"{text}\"")));
+            }
+            Value::Array(read?)
         }
         PgType::Printed(named) => Value::Text(named.input(text, zone)?),
         PgType::Record(_) | PgType::Opaque(_) => {
