@@ -10,7 +10,7 @@ use crate::{interruption, operator, output, progress, verify};
 
 #[derive(Args)]
 pub struct ImportOptions {
-    /// The database to copy, on PostgreSQL 15 or older. PGPASSWORD or ~/.pgpass may give the password
+    /// The database to copy, on the cluster's version of PostgreSQL or an older one. PGPASSWORD or ~/.pgpass may give the password
     url: String,
     /// An empty database of the cluster for the copy to replace [default: the one with the source's name]
     #[arg(long, value_name = "NAME")]
@@ -26,6 +26,7 @@ pub async fn import(dir: &ClusterDir, options: ImportOptions) -> Result<()> {
     let import = Import {
         source_url: &options.url,
         cluster_url: &operator::url(&operator::on_leader(&cluster).await?),
+        version: pgformat::Version::of(cluster.id)?,
         database: options.database.as_deref(),
         jobs: options.jobs.into(),
         scratch: &dir.scratch(),

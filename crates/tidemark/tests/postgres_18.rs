@@ -21,6 +21,18 @@ async fn ask(client: &Client, sql: &str) -> Result<String, String> {
     Ok(Vec::from_iter(messages.iter().filter_map(line)).join("\n"))
 }
 
+/// On the analytic endpoint. Its password is its name.
+async fn as_role(cluster: &Cluster, role: &str) -> Client {
+    let address = cluster.url_of("query-1");
+    connect(&format!("postgresql://{role}:{role}@{}", address.rsplit_once('@').unwrap().1)).await
+}
+
+const EVERY_CHARACTERS_CASES: &str = "
+    SELECT md5(lower(simple) || upper(simple) || initcap(simple)), md5(lower(whole) || upper(whole) || initcap(whole))
+    FROM (SELECT it COLLATE pg_c_utf8 AS simple, it COLLATE pg_unicode_fast AS whole FROM (
+        SELECT string_agg(chr(n) || 'aΣ' || chr(n), ' ' ORDER BY n) AS it
+        FROM generate_series(1, 130000) n WHERE n NOT BETWEEN 55296 AND 57343))";
+
 async fn assert_refused(client: &Client, sql: &str, code: &str, words: &str) {
     let error = ask(client, sql).await.expect_err(sql);
     assert!(error.starts_with(code) && error.contains(words), "{sql}: {error}");
@@ -76,8 +88,16 @@ async fn what_is_new_is_answered_as_by_the_primary_or_refused() {
     let cluster = start(&[]).await;
     cluster
         .psql(
-            "CREATE TABLE virtual (a int, b int GENERATED ALWAYS AS (a * 2) VIRTUAL);
-             INSERT INTO virtual VALUES (1);
+            "CREATE TABLE virtual (
+                 tenth numeric(5, 1) GENERATED ALWAYS AS (10.0 / a), a int PRIMARY KEY,
+                 b int GENERATED ALWAYS AS (coalesce(a, 0) * 2), word text,
+                 loud text COLLATE \"en-x-icu\" GENERATED ALWAYS AS (word || '!'));
+             INSERT INTO virtual (a, word) VALUES (0, 'B'), (3, 'a');
+             CREATE TABLE hashed (a text, b int GENERATED ALWAYS AS (hashtext(a)));
+             INSERT INTO hashed VALUES ('a');
+             CREATE ROLE ann LOGIN PASSWORD 'ann'; GRANT SELECT (a, b, word) ON virtual TO ann;
+             CREATE TYPE lease AS (span interval, spans interval[]);
+             CREATE TABLE leases AS SELECT ROW('-infinity', '{infinity}')::lease;
              CREATE TABLE spans (id int, span interval, spans interval[]);
              INSERT INTO spans VALUES (1, '1 day', '{infinity}'), (2, '-infinity', NULL);
              CREATE VIEW forever AS SELECT interval 'infinity' AS span;
@@ -94,37 +114,51 @@ async fn what_is_new_is_answered_as_by_the_primary_or_refused() {
         )
         .await;
     let (primary, analytic) = (cluster.connect().await, connect(&cluster.url_of("query-1")).await);
-    for sql in [
-        "SELECT span FROM spans WHERE id = 1",
+    let answered = [
+        "SELECT *, v FROM virtual v WHERE a <> 0",
+        "SELECT b, loud FROM virtual GROUP BY a ORDER BY loud",
+        "SELECT id, b FROM spans LEFT JOIN virtual ON a = id + 1 ORDER BY 1",
+        "SELECT a FROM hashed",
+        "SELECT b, any_value(a) FROM unchecked GROUP BY b ORDER BY b",
+        "SELECT *, extract(day FROM span), to_json(spans) FROM spans ORDER BY span",
+        "SELECT id FROM spans WHERE span + '1 day' = span",
+        "SELECT sum(span), avg(span), max(span) FROM spans",
+        "SELECT span FROM forever",
+        "SELECT row, (row).spans[1] FROM leases",
+        "SELECT builtin, upper(builtin) FROM words ORDER BY 1",
+        EVERY_CHARACTERS_CASES,
+        "SELECT * FROM (SELECT 0x10, 1_000)",
         "SELECT count(*) FROM spans",
         "SELECT count(a), count(*) FILTER (WHERE a IS NULL) FROM unchecked",
         "SELECT b FROM unchecked WHERE a IS NULL",
         "SELECT * FROM grouped ORDER BY 1, 3",
         "SELECT upper(basic) FROM words ORDER BY basic",
-    ] {
-        assert_eq!(ask(&analytic, sql).await, Ok(ask(&primary, sql).await.unwrap()), "{sql}");
+    ];
+    // From the tail, and then from Parquet.
+    for _ in 0..2 {
+        for sql in answered {
+            assert_eq!(ask(&analytic, sql).await, Ok(ask(&primary, sql).await.unwrap()), "{sql}");
+        }
+        cluster.tidemark(&["checkpoint", "--compact"]).await;
     }
     for (sql, words) in [
-        ("SELECT b FROM virtual", "virtual generated column"),
-        ("SELECT span FROM spans", "infinite interval"),
-        ("SELECT id FROM spans WHERE span + '1 day' = span", "infinite interval"),
-        ("SELECT spans FROM spans", "interval"),
-        ("SELECT span FROM forever", "infinite interval"),
-        ("SELECT builtin FROM words ORDER BY 1", "built-in provider"),
-        ("SELECT upper(builtin) FROM words", "built-in provider"),
+        ("SELECT '010'::oid", "leading zero"),
+        ("SELECT b FROM hashed", "hashtext"),
+        ("SELECT hashed FROM hashed", "hashtext"),
         ("SELECT ruled FROM words ORDER BY 1", "ICU rules"),
-        ("SELECT * FROM (SELECT 1)", "alias"),
-        ("SELECT any_value(a) FROM unchecked", "any_value"),
+        ("SELECT json_value(to_jsonb(a), '$') FROM unchecked", "JSON"),
     ] {
         assert_refused(&analytic, sql, "0A000", words).await;
     }
-    cluster.tidemark(&["checkpoint", "--compact"]).await;
-    let said = cluster.try_tidemark(&["verify"]).await.unwrap_err();
-    assert!(said.contains("but postgres.public.spans could not be compared"), "{said}");
-    assert_refused(&analytic, "SELECT span FROM spans", "0A000", "infinite interval").await;
-    cluster.psql("ALTER TABLE virtual DROP b; DELETE FROM spans WHERE id = 2").await;
+    assert_refused(&analytic, "SELECT tenth FROM virtual", "22012", "division by zero").await;
+    cluster.psql("ALTER DATABASE postgres SET transaction_timeout = 1").await;
     cluster.tidemark(&["verify"]).await;
-    assert_eq!(ask(&analytic, "SELECT a, span FROM virtual, spans").await.unwrap(), "1|1 day");
+    ask(&primary, "ALTER DATABASE postgres RESET ALL").await.unwrap();
+    assert_eq!(ask(&primary, "SELECT system_user").await.unwrap(), "scram-sha-256:postgres");
+    cluster.psql("ALTER TABLE virtual ALTER b SET EXPRESSION AS (a + 1); ALTER TABLE virtual RENAME a TO c").await;
+    let ann = as_role(&cluster, "ann").await;
+    assert_eq!(ask(&ann, "SELECT sum(b) FROM virtual").await.unwrap(), "5");
+    assert_refused(&ann, "SELECT loud FROM virtual", "42501", "permission denied").await;
 
     let trigger = "CREATE EVENT TRIGGER greet ON login EXECUTE FUNCTION greet()";
     assert_refused(&primary, trigger, "0A000", "login triggers").await;
@@ -139,6 +173,46 @@ async fn what_is_new_is_answered_as_by_the_primary_or_refused() {
     }
 }
 
+/// A bulk load extends a table by many pages at once, and logs only those that it fills.
+#[tokio::test]
+async fn a_failover_leaves_out_only_the_pages_that_never_had_a_row() {
+    let cluster = start(&[]).await;
+    let pages = "SELECT pg_relation_size('t') / 8192, count(DISTINCT (ctid::text::point)[0]), count(*) FROM t";
+    let load = "CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 10000)";
+    assert_eq!(cluster.psql(&format!("{load}; {pages}")).await, "64|45|10000");
+    cluster.failover().await;
+    assert_eq!(cluster.psql(pages).await, "45|45|10000");
+}
+
+#[tokio::test]
+async fn each_way_of_waiting_for_a_page_can_be_cancelled() {
+    let cluster = start(&["--query-nodes", "0", "--set", "autovacuum=off"]).await;
+    cluster
+        .psql(
+            "CREATE EXTENSION pg_prewarm; CREATE TABLE warm AS SELECT 1 AS n;
+             CREATE TABLE cold AS SELECT generate_series(1, 100000) n",
+        )
+        .await;
+    cluster.failover().await;
+    let session = cluster.connect().await;
+    let ways = |table| {
+        let directly =
+            ["read", "prefetch"].map(|mode| format!("SELECT pg_prewarm('{table}', '{mode}')"));
+        directly.into_iter().chain([format!("SELECT count(*) FROM {table}")])
+    };
+    // These bring in the catalogs.
+    for sql in ways("warm").chain(["EXPLAIN SELECT count(*), 'cold'::regclass FROM cold".into()]) {
+        ask(&session, &sql).await.unwrap();
+    }
+    tokio::join!(cluster.pause("pageserver-1"), cluster.pause("pageserver-2"));
+    for sql in ways("cold") {
+        let sql = format!("SET LOCAL statement_timeout = '200ms'; {sql}");
+        assert_refused(&session, &sql, "57014", "statement timeout").await;
+    }
+    tokio::join!(cluster.resume("pageserver-1"), cluster.resume("pageserver-2"));
+    assert_eq!(ask(&session, "SELECT sum(n) FROM cold").await.unwrap(), "5000050000");
+}
+
 #[tokio::test]
 async fn each_grant_decides_what_is_inherited() {
     let cluster = start(&[]).await;
@@ -151,12 +225,7 @@ async fn each_grant_decides_what_is_inherited() {
              GRANT readers TO ann WITH INHERIT FALSE; GRANT readers TO bob WITH INHERIT TRUE;",
         )
         .await;
-    let as_role = async |role: &str| {
-        let address = cluster.url_of("query-1");
-        connect(&format!("postgresql://{role}:{role}@{}", address.rsplit_once('@').unwrap().1))
-            .await
-    };
-    let (ann, bob) = (as_role("ann").await, as_role("bob").await);
+    let (ann, bob) = (as_role(&cluster, "ann").await, as_role(&cluster, "bob").await);
     assert_refused(&ann, "TABLE secrets", "42501", "permission denied").await;
     assert_eq!(ask(&bob, "TABLE secrets").await.unwrap(), "42");
 
@@ -184,7 +253,7 @@ async fn the_gateway_speaks_protocol_3_2() {
 }
 
 #[tokio::test]
-async fn a_database_is_imported_from_15_but_not_from_18() {
+async fn a_database_is_imported_from_15_to_18_but_not_back() {
     let (old, new) = tokio::join!(Cluster::start_with(&["--postgres", "15"]), start(&[]));
     old.psql("CREATE ROLE ann; CREATE TABLE t (a int PRIMARY KEY); INSERT INTO t VALUES (7); GRANT ALL ON t TO ann").await;
     let refusal = old.try_tidemark(&["import", &new.url()]).await.unwrap_err();
@@ -192,6 +261,38 @@ async fn a_database_is_imported_from_15_but_not_from_18() {
     let said = new.tidemark(&["import", &old.url()]).await;
     assert!(said.contains("equals its source") && said.contains("views agree"), "{said}");
     assert_eq!(new.psql("SET ROLE ann; TABLE t").await, "7");
+}
+
+#[tokio::test]
+async fn what_is_new_is_imported() {
+    let (source, copy) = tokio::join!(start(&[]), start(&[]));
+    source
+        .psql(
+            "CREATE ROLE readers; CREATE ROLE ann; CREATE ROLE bob; CREATE ROLE cyd;
+             GRANT readers TO ann, cyd WITH ADMIN TRUE, INHERIT FALSE;
+             GRANT readers TO bob WITH SET FALSE GRANTED BY ann;
+             GRANT readers TO ann WITH ADMIN TRUE GRANTED BY cyd; REVOKE readers FROM ann;
+             CREATE DATABASE ruled TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'de' ICU_RULES '&b < a';
+             CREATE DATABASE shop TEMPLATE template0 LOCALE_PROVIDER builtin BUILTIN_LOCALE 'PG_UNICODE_FAST';
+             \\connect shop
+             CREATE TABLE t (a int, b int GENERATED ALWAYS AS (1 / a), span interval);
+             INSERT INTO t (a, span) VALUES (0, 'infinity'), (1, NULL), (NULL, NULL);
+             ALTER TABLE t ADD NOT NULL a NOT VALID, ADD CHECK (a > 5) NOT ENFORCED; GRANT MAINTAIN ON t TO bob",
+        )
+        .await;
+    let within =
+        |cluster: &Cluster, name| format!("{}{name}", cluster.url().trim_end_matches("postgres"));
+    for name in ["ruled", "shop"] {
+        copy.tidemark(&["import", &within(&source, name)]).await;
+    }
+    let all = "
+        SELECT roleid::regrole, member::regrole::text, grantor::regrole::text, admin_option, inherit_option, set_option
+        FROM pg_auth_members WHERE roleid = 'readers'::regrole ORDER BY 2, 3;
+        SELECT datname, datlocprovider, datlocale, daticurules FROM pg_database ORDER BY 1;
+        SELECT relacl FROM pg_class WHERE relname = 't';
+        SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 't'::regclass ORDER BY 1;
+        SELECT a, span FROM t ORDER BY 1; SELECT b FROM t WHERE a = 1";
+    assert_eq!(psql(&within(&copy, "shop"), all).await, psql(&within(&source, "shop"), all).await);
 }
 
 #[tokio::test]

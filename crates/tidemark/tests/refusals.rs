@@ -91,13 +91,18 @@ async fn a_stored_setting_that_postgresql_cannot_start_with_does_not_keep_the_cl
 #[tokio::test]
 async fn only_the_stored_settings_that_keep_everybody_out_are_left_out_and_none_is_erased() {
     let cluster = Cluster::start().await;
-    let script = r"
+    // 18 works with the fewest files that it can be given.
+    let (fatal, value) =
+        if testkit::is_18() { ("max_worker_processes", 0) } else { ("max_files_per_process", 64) };
+    let script = &format!(
+        r"
         ALTER SYSTEM SET default_transaction_isolation = serializable;
-        ALTER SYSTEM SET max_files_per_process = 64;
+        ALTER SYSTEM SET {fatal} = {value};
         ALTER SYSTEM SET session_preload_libraries = misspelt;
         CREATE DATABASE old ENCODING LATIN1 LOCALE 'C' TEMPLATE template0;
         \connect old
-        ALTER SYSTEM SET log_line_prefix = E'Z\xfcrich ';";
+        ALTER SYSTEM SET log_line_prefix = E'Z\xfcrich ';"
+    );
     cluster.psql(script).await;
     let left_out_after_failover = async || {
         let leader = cluster.failover().await;
@@ -105,9 +110,9 @@ async fn only_the_stored_settings_that_keep_everybody_out_are_left_out_and_none_
         cluster.status_of(&leader.name).await.problem.unwrap_or_default()
     };
     let problem = left_out_after_failover().await;
-    assert!(problem.contains(": max_files_per_process, session_preload_libraries,"), "{problem}");
+    assert!(problem.contains(&format!(": {fatal}, session_preload_libraries,")), "{problem}");
 
-    cluster.psql("ALTER SYSTEM RESET max_files_per_process").await;
+    cluster.psql(&format!("ALTER SYSTEM RESET {fatal}")).await;
     let problem = left_out_after_failover().await;
     assert!(problem.contains(": session_preload_libraries,"), "{problem}");
 

@@ -9,8 +9,10 @@ use crate::{FILL, SUM, TINY, compile};
 async fn indexes_that_are_logged_late_or_never_are_whole() {
     let library = compile("careless_index.c").await;
     let cluster = Cluster::start_with(TINY).await;
+    // conda-forge has no rum, which logs its pages only when it has built them all. So does GIN.
+    let (extension, late) = if testkit::is_18() { ("btree_gin", "gin") } else { ("rum", "rum") };
     let mut setup = format!(
-        "CREATE EXTENSION rum; CREATE EXTENSION bloom;
+        "CREATE EXTENSION {extension}; CREATE EXTENSION bloom;
          CREATE FUNCTION careless(internal) RETURNS index_am_handler LANGUAGE c AS '{}', 'careless_handler';
          CREATE ACCESS METHOD careless TYPE INDEX HANDLER careless;
          CREATE OPERATOR CLASS careless_ops DEFAULT FOR TYPE int USING careless
@@ -28,7 +30,7 @@ async fn indexes_that_are_logged_late_or_never_are_whole() {
     for (kind, table) in [("", "kept"), ("UNLOGGED", "emptied")] {
         setup += &format!(
             "CREATE {kind} TABLE {table} (a int, b int); {}
-             CREATE INDEX ON {table} USING rum (a); CREATE INDEX CONCURRENTLY ON {table} USING careless (b);
+             CREATE INDEX ON {table} USING {late} (a); CREATE INDEX CONCURRENTLY ON {table} USING careless (b);
              BEGIN; REINDEX TABLE {table}; ROLLBACK;",
             fill(table)
         );

@@ -238,7 +238,7 @@ async fn a_boot_makes_no_file_for_a_relation_and_nobody_can_tell() {
     let cluster = Cluster::start_with(&["--set", "autovacuum=off"]).await;
     let setup = r"
         CREATE DATABASE source; CREATE DATABASE measured; CREATE DATABASE dropped OID 50000;
-        CREATE TABLE sized AS SELECT generate_series(1, 10000); CREATE TABLE gone AS TABLE sized;
+        CREATE TABLE sized (n int); INSERT INTO sized SELECT generate_series(1, 10000); CREATE TABLE gone AS TABLE sized;
         SELECT pg_relation_filepath('sized'), pg_relation_filepath('gone'), pg_relation_size('sized');
         \connect source
         CREATE TABLE t AS SELECT generate_series(1, 1000) n; CREATE UNLOGGED TABLE u (n int PRIMARY KEY);";

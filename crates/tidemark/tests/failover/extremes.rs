@@ -88,7 +88,7 @@ async fn a_container_that_is_full_of_cached_names_is_not_short_of_memory() {
         Cluster::start_with(&[&setting, reserve, "--set=min_dynamic_shared_memory=0"]).await;
     // Its plan takes a large segment of shared memory.
     let query = "SELECT bool_and(relname <> repeat('x', 6000000)) FROM pg_class";
-    assert_eq!(cluster.psql(&format!("SET force_parallel_mode = on; {query}")).await, "t");
+    assert_eq!(cluster.psql(&format!("{}; {query}", testkit::force_parallel_query())).await, "t");
 }
 
 #[tokio::test]

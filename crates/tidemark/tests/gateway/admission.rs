@@ -76,6 +76,12 @@ async fn clients_that_pause_after_a_flush_keep_nobody_out() {
         .await
         .expect("a short statement was kept out");
     for session in &mut crowd {
+        // On 18 a simple query joins the pipeline's transaction, which only a Sync ends.
+        if testkit::is_18() {
+            assert_eq!(session.query("SELECT 1").await.last().unwrap(), "Z T");
+            session.send(&encode("S")).await;
+            assert_eq!(session.until(b'Z', 1).await, ["Z I"]);
+        }
         assert_eq!(session.query("SELECT 1").await.last().unwrap(), "Z I");
     }
 }

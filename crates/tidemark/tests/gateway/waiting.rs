@@ -201,7 +201,7 @@ async fn a_lock_that_holds_up_logins_to_one_database_keeps_nobody_out_of_another
         let is_stuck = async || {
             count(
                 &admin,
-                "pg_locks WHERE NOT granted AND pid NOT IN (SELECT pid FROM pg_stat_activity)",
+                "pg_locks WHERE NOT granted AND pid NOT IN (SELECT pid FROM pg_stat_activity WHERE state IS DISTINCT FROM 'starting')",
             )
             .await
                 > 0

@@ -202,7 +202,12 @@ async fn bench_ends_no_session_by_the_estimate_for_a_users_operator() {
     );
     psql(&as_user(&cluster, "u:p"), &trap).await;
     let said = cluster.try_tidemark(&BENCH).await.unwrap_err();
-    assert!(said.contains("must be a superuser to terminate"), "{said}");
+    let denial = if testkit::is_18() {
+        "permission denied to terminate"
+    } else {
+        "must be a superuser to terminate"
+    };
+    assert!(said.contains(denial), "{said}");
     victim.batch_execute("SELECT pg_sleep(0.1)").await.unwrap();
 }
 

@@ -846,6 +846,7 @@ async fn an_index_that_would_get_other_entries_is_named() {
             $$SELECT concat($1, current_setting('app.salt', true))$$;
         CREATE INDEX odd_own ON sale (salted(n));
         CREATE INDEX odd_path ON sale (is_a(c));
+        INSERT INTO sale TABLE sale; -- 18 builds an index under an empty path, and adds to it under the session's.
         CREATE INDEX odd_null ON sale (nullif(day(at), '2020-01-01'));
         CREATE INDEX odd_more ON sale (n) WHERE day(at) = '2020-01-02';
         CREATE INDEX odd_fewer ON sale (n) WHERE day(at) = '2020-01-01';

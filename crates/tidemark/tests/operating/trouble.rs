@@ -87,9 +87,11 @@ async fn a_role_adds_nothing_to_the_log_below_the_reserve() {
 
     set_for_all(&cluster, "tidemark.disk_reserve", 1 << 30).await;
     let user = stranger(&cluster).await;
-    let analyzed =
+    let analyzed = &format!(
         "CREATE TABLE mine AS SELECT generate_series(1, 100) n; CREATE INDEX ON mine (say(n));
-        SET force_parallel_mode = on; SELECT say(n) FROM mine";
+             {}; SELECT say(n) FROM mine",
+        testkit::force_parallel_query()
+    );
     user.batch_execute(analyzed).await.unwrap();
     let is_analyzed =
         "SELECT autoanalyze_count > 0 FROM pg_stat_user_tables WHERE relname = 'mine'";

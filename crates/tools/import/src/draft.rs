@@ -56,7 +56,9 @@ impl Properties {
             "SELECT d.oid::bigint, pg_get_userbyid(datdba) AS owner,
                 format('ENCODING %L LC_COLLATE %L LC_CTYPE %L LOCALE_PROVIDER %s',
                        pg_encoding_to_char(encoding), datcollate, datctype,
-                       coalesce('icu ICU_LOCALE ' || quote_literal(to_jsonb(d) ->> 'daticulocale'), 'libc')) AS locale,
+                       CASE fields ->> 'datlocprovider'
+                           WHEN 'i' THEN concat('icu ICU_LOCALE ', own_locale, ' ICU_RULES ' || quote_literal(fields ->> 'daticurules'))
+                           WHEN 'b' THEN 'builtin BUILTIN_LOCALE ' || own_locale ELSE 'libc' END) AS locale,
                 array(SELECT clause FROM ({SETTINGS}) setting
                       WHERE setdatabase = d.oid AND setrole = 0 AND clause ~* '^SET \"?({CONVENTIONS})\"? TO ') AS conventions,
                 array_to_string(array(
@@ -74,7 +76,9 @@ impl Properties {
                                   CASE grantee WHEN 0 THEN 'PUBLIC' ELSE quote_ident(pg_get_userbyid(grantee)) END,
                                   CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
                     FROM aclexplode(coalesce(datacl, acldefault('d', datdba)))), ' ') AS access
-             FROM pg_database d WHERE datname = {name}"
+             FROM pg_database d, to_jsonb(d) fields,
+                  quote_literal(coalesce(fields ->> 'datlocale', fields ->> 'daticulocale')) own_locale
+             WHERE datname = {name}"
         );
         Ok(server.query(&query).await?.pop())
     }

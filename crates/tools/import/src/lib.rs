@@ -17,6 +17,7 @@ mod snapshot;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use pgformat::Version;
 use serde::Deserialize;
 
 use crate::draft::{Draft, Properties, require_empty};
@@ -38,6 +39,8 @@ pub struct Import<'a> {
     pub source_url: &'a str,
     /// The operator's, for any database of the cluster: its sessions run users' code only as its owner.
     pub cluster_url: &'a str,
+    /// The cluster's. A source must not be newer.
+    pub version: Version,
     /// An empty database for the copy to replace. By default, the one with the source's name, made if need be.
     pub database: Option<&'a str>,
     /// How many pieces are copied, and indexes built, at once.
@@ -69,7 +72,7 @@ struct Filled {
 impl Import<'_> {
     /// If it fails, or `interrupted` completes, the cluster's databases are as they were.
     pub async fn run(&self, interrupted: impl Future<Output = ()>) -> Result<Imported> {
-        let cluster = Server::at(self.cluster_url, "the cluster")?;
+        let cluster = Server::at(self.cluster_url, "the cluster", self.version)?;
         let draft = Draft::new(&cluster);
         let outcome = async {
             let Filled { imported, source, replaced } = tokio::select! {
@@ -87,7 +90,9 @@ impl Import<'_> {
     }
 
     async fn fill(&self, cluster: &Server, draft: &Draft<'_>) -> Result<Filled> {
-        let source = Snapshot::take(Server::at(self.source_url, "the source")?).await?;
+        let source =
+            Snapshot::take(Server::at(self.source_url, "the source", self.version)?, self.version)
+                .await?;
         let name = &self.database.unwrap_or(&source.database).to_owned();
         let replaced = Properties::of(cluster, name, name).await?;
         if replaced.is_some() {
@@ -113,7 +118,7 @@ impl Import<'_> {
         let set_sequences = sequences::read(&source.server, &source.sequences).await?;
         roles::copy(&source.server, cluster, self.tell).await?;
         let restore = async |options: &[&str]| {
-            let mut restore = target.command("pg_restore");
+            let mut restore = target.with_plain_money().command("pg_restore");
             restore.args(["--exit-on-error", "--no-tablespaces"]).args(options).arg(dump.path());
             finish(restore.spawn()?).await.context("cannot restore the schema")
         };

@@ -3,13 +3,13 @@
 //! Any role of the source chooses some of what is copied. So each statement is made whole from the
 //! catalogs, with every name and value quoted by the server, and is run whole or not at all.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
 use crate::Name;
-use crate::server::Server;
+use crate::server::{Server, quoted};
 
 /// Each stored setting, as the end of an `ALTER`. A list's elements must be given one by one.
 pub const SETTINGS: &str = r#"
@@ -24,9 +24,11 @@ pub const SETTINGS: &str = r#"
          split_part(entry, '=', 1) name, substr(entry, length(name) + 2) value"#;
 
 /// Whether the role `r` may be taken for a superuser: it can become one, or is the operator's.
+/// Until 16, `CREATEROLE` was a way to.
 const IS_TRUSTED: &str = "(r.rolname = session_user OR EXISTS (
     SELECT FROM pg_roles mighty
-    WHERE (mighty.rolsuper OR mighty.rolcreaterole) AND pg_has_role(r.oid, mighty.oid, 'MEMBER')))";
+    WHERE (mighty.rolsuper OR mighty.rolcreaterole AND current_setting('server_version_num')::int < 160000)
+      AND pg_has_role(r.oid, mighty.oid, 'MEMBER')))";
 
 /// Whether the function `p` may have an effect, or read any table, with its caller's privileges.
 const IS_POWERFUL: &str = "(p.proowner IN (SELECT oid FROM pg_roles WHERE rolsuper)
@@ -44,11 +46,15 @@ const SETTINGS_OF_ALL: &str = "
     SELECT quote_ident(split_part(entry, '=', 1)) AS name FROM pg_db_role_setting, unnest(setconfig) entry
     WHERE setrole = 0 AND setdatabase = 0";
 
+/// From 16 on a grant has options, and only its grantor revokes it. Superusers grant as the role 10.
 const MEMBERSHIPS: &str = "
-    SELECT pg_get_userbyid(roleid) AS role, pg_get_userbyid(member) AS member,
-           format('GRANT %I TO %I%s;', pg_get_userbyid(roleid), pg_get_userbyid(member),
-                  CASE WHEN admin_option THEN ' WITH ADMIN OPTION' END) AS statement
-    FROM pg_auth_members";
+    SELECT pg_get_userbyid(roleid) AS role, pg_get_userbyid(member) AS member, admin_option AS is_admin,
+           CASE WHEN fields ? 'set_option' AND grantor <> 10 THEN pg_get_userbyid(grantor) END AS grantor,
+           format('GRANT %I TO %I%s', pg_get_userbyid(roleid), pg_get_userbyid(member), CASE
+               WHEN fields ? 'set_option' THEN format(' WITH ADMIN %s, INHERIT %s, SET %s',
+                   fields -> 'admin_option', fields -> 'inherit_option', fields -> 'set_option')
+               WHEN admin_option THEN ' WITH ADMIN OPTION' END) AS statement
+    FROM pg_auth_members m, to_jsonb(m) fields";
 
 const GRANTS_ON_SETTINGS: &str = "
     SELECT pg_get_userbyid(grantee) AS grantee,
@@ -61,7 +67,8 @@ const GRANTS_ON_SETTINGS: &str = "
 
 /// What the role `r` can do beyond its grants that reaches all data, or the server's machine.
 const POWERS: &str = "array(
-    SELECT CASE WHEN mighty.rolsuper OR mighty.rolcreaterole THEN 'all'
+    SELECT CASE WHEN mighty.rolsuper OR mighty.rolcreaterole AND current_setting('server_version_num')::int < 160000 THEN 'all'
+                WHEN mighty.rolcreaterole THEN concat('createrole', CASE WHEN mighty.rolreplication THEN ' replication' END)
                 WHEN mighty.rolreplication THEN 'replication' ELSE mighty.rolname::text END
     FROM pg_roles mighty WHERE pg_has_role(r.oid, mighty.oid, 'MEMBER')
     AND (mighty.rolsuper OR mighty.rolcreaterole OR mighty.rolreplication OR mighty.rolname ~ '^pg_.*_(server_|all_data)'))";
@@ -87,6 +94,8 @@ struct Role {
 struct Membership {
     role: String,
     member: String,
+    is_admin: bool,
+    grantor: Option<String>,
     statement: String,
 }
 
@@ -161,13 +170,15 @@ pub async fn copy(source: &Server, cluster: &Server, tell: &dyn Fn(&str)) -> Res
 
     let mut script: Vec<_> = new.iter().map(|role| role.definition.clone()).collect();
     script.extend(new.iter().map(|role| role.settings.clone()));
-    for Membership { role, member, statement } in source.query(MEMBERSHIPS).await? {
-        if is_new(&member) && namesakes.iter().any(|namesake| namesake.name == role) {
+    let mut memberships = source.query::<Membership>(MEMBERSHIPS).await?;
+    memberships.retain(|Membership { role, member, .. }| {
+        let gains = is_new(member) && namesakes.iter().any(|namesake| namesake.name == *role);
+        if gains {
             tell(&format!("{member} is not made a member of {role}, which has more powers here."));
-        } else if is_new(&member) || is_new(&role) {
-            script.push(statement);
         }
-    }
+        !gains && (is_new(member) || is_new(role))
+    });
+    script.extend(grants(memberships));
     if access.has_grants_on_settings {
         let grants = source.query::<Grant>(GRANTS_ON_SETTINGS).await?.into_iter();
         let grants = grants.filter(|grant| grant.grantee.as_deref().is_none_or(is_new));
@@ -182,6 +193,24 @@ pub async fn copy(source: &Server, cluster: &Server, tell: &dyn Fn(&str)) -> Res
         tell("Some roles have md5 passwords, and cannot log in until they are given new ones.");
     }
     cluster.execute(&format!("BEGIN;\n{}\nCOMMIT", script.join("\n"))).await.map(drop)
+}
+
+/// Each comes after the one that lets its grantor give it. If that one is not copied, the superuser gives it.
+fn grants(mut waiting: Vec<Membership>) -> Vec<String> {
+    let (mut admins, mut script) = (HashSet::new(), Vec::new());
+    loop {
+        let ready = Vec::from_iter(waiting.extract_if(.., |it| {
+            it.grantor.clone().is_none_or(|grantor| admins.contains(&(it.role.clone(), grantor)))
+        }));
+        if ready.is_empty() {
+            return waiting.into_iter().map(|it| it.statement + ";").chain(script).collect();
+        }
+        for Membership { role, member, is_admin, grantor, statement } in ready {
+            let by = grantor.map(|it| format!(" GRANTED BY {}", quoted(&it))).unwrap_or_default();
+            script.push(format!("{statement}{by};"));
+            admins.extend(is_admin.then_some((role, member)));
+        }
+    }
 }
 
 /// The planner puts a negator in place of NOT, and a superuser's check may name a user's operator.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use node::postgres::Postgres;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use pgformat::Version;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, Command};
@@ -23,7 +24,9 @@ const SESSION: &str = "SET TimeZone = UTC; SET DateStyle = ISO, MDY; SET Interva
     SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; \
     SET default_transaction_read_only = off; SET client_min_messages = warning; \
     SET standard_conforming_strings = on; SET array_nulls = on; SET transform_null_equals = off; \
-    SET constraint_exclusion = off; SET quote_all_identifiers = off";
+    SET constraint_exclusion = off; SET quote_all_identifiers = off; \
+    SELECT WHERE CASE WHEN current_setting('server_version_num')::int >= 170000 \
+                      THEN set_config('transaction_timeout', '0', false) = '' END";
 
 #[derive(Clone)]
 pub struct Server {
@@ -38,11 +41,10 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn at(url: &str, title: &'static str) -> Result<Server> {
+    pub fn at(url: &str, title: &'static str, programs: Version) -> Result<Server> {
         let url = Url::parse(url).ok().filter(|url| url.scheme().starts_with("postgres"));
         let mut url =
             url.with_context(|| format!("{title} must be a URL like postgresql://user@host/name"))?;
-        let decoded = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
         let mut password = url.password().map(decoded);
         let _ = url.set_password(None);
         let mut parameters = Vec::new();
@@ -59,17 +61,36 @@ impl Server {
             url,
             password: password.as_deref().map(password_file).transpose()?,
             encoding: "UTF8",
-            programs: programs()?.program(""),
+            programs: Postgres::with_version(programs)?.program(""),
         })
     }
 
     /// The last parameter counts. A path would not do, since it cannot be `.` or `..`.
     pub fn database(&self, name: &str) -> Server {
+        self.with_parameter("dbname", name)
+    }
+
+    /// `pg_dump` and `pg_restore` settle the other settings by which constants are printed and read, but not this.
+    pub fn with_plain_money(&self) -> Server {
+        let mut parameters = self.url.query().unwrap_or_default().rsplit('&');
+        let given = parameters.find_map(|parameter| parameter.strip_prefix("options="));
+        let given = given.map(decoded).or_else(|| std::env::var("PGOPTIONS").ok());
+        self.with_parameter("options", &format!("{} -c lc_monetary=C", given.unwrap_or_default()))
+    }
+
+    fn with_parameter(&self, name: &str, value: &str) -> Server {
         let mut server = self.clone();
         let before = self.url.query().map(|query| format!("{query}&")).unwrap_or_default();
-        let name = utf8_percent_encode(name, NON_ALPHANUMERIC);
-        server.url.set_query(Some(&format!("{before}dbname={name}")));
+        let value = utf8_percent_encode(value, NON_ALPHANUMERIC);
+        server.url.set_query(Some(&format!("{before}{name}={value}")));
         server
+    }
+
+    /// The oldest that can read that major version. 18.6's `pg_dump` copies an internal option of 15.20's columns.
+    pub fn with_programs_for(self, major: u32) -> Server {
+        let fitting = Version::ALL.into_iter().filter(|it| *it as u32 >= major);
+        let oldest = fitting.flat_map(Postgres::with_version).next();
+        Server { programs: oldest.map_or(self.programs, |it| it.program("")), ..self }
     }
 
     pub fn with_encoding_of(self, other: &Server) -> Server {
@@ -114,9 +135,8 @@ impl Server {
     }
 }
 
-/// Those of the newest version that is imported. 18.6's `pg_dump` copies an internal option of 15.20's columns.
-fn programs() -> Result<Postgres> {
-    Postgres::with_version("15".parse()?).or_else(|_| Postgres::find())
+fn decoded(text: &str) -> String {
+    percent_decode_str(text).decode_utf8_lossy().into_owned()
 }
 
 fn password_file(password: &str) -> Result<Arc<File>> {
@@ -173,7 +193,7 @@ mod tests {
             "postgresql://ann:a%40b@host/db?sslmode=require",
             "postgresql://ann@host/db?password=a%40b&sslmode=require",
         ] {
-            let server = Server::at(url, "it").unwrap();
+            let server = Server::at(url, "it", Version::V15).unwrap();
             assert_eq!(server.url.as_str(), "postgresql://ann@host/db?sslmode=require");
             let command = server.command("psql");
             let mut variables = command.as_std().get_envs();

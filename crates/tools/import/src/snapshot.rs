@@ -82,6 +82,7 @@ const ROUTER: &str = "
 /// No row of a catalog is made into JSON, which would call a user's cast on a column's missing value.
 fn tables_query(version: u32) -> String {
     let is_given = if version >= 120000 { "attgenerated = ''" } else { "true" };
+    let is_stored = if version >= 120000 { "attgenerated <> 'v'" } else { "true" };
     let router = if version >= 120000 { ROUTER } else { "SELECT NULL::oid, NULL::text" };
     let mut trees = "SELECT indrelid, concat(indexprs, indpred) FROM pg_index".to_owned();
     if version >= 140000 {
@@ -95,7 +96,7 @@ fn tables_query(version: u32) -> String {
                WHERE attrelid = coalesce(router_oid, c.oid) AND attnum > 0 AND NOT attisdropped AND {is_given} ORDER BY attnum), ', ') AS columns,
            array_to_string(array(
                SELECT quote_ident(attname) FROM pg_attribute
-               WHERE attrelid = coalesce(router_oid, c.oid) AND attnum > 0 AND NOT attisdropped ORDER BY attnum), ', ') AS all_columns,
+               WHERE attrelid = coalesce(router_oid, c.oid) AND attnum > 0 AND NOT attisdropped AND {is_stored} ORDER BY attnum), ', ') AS all_columns,
            relkind = 'm' AS is_view,
            c.oid NOT IN ({unsafe_to_plan}) AND ({IS_READERS} OR {CAN_ACT_AS_OWNER}) AS is_safe_to_plan,
            CASE WHEN NOT ({IS_READERS}) THEN quote_ident(pg_get_userbyid(relowner)) END AS planner,
@@ -141,7 +142,7 @@ pub struct Table {
     router: Option<String>,
     /// Those that are stored as given, separated by commas.
     pub columns: String,
-    /// With the generated ones.
+    /// With the generated ones that are stored.
     pub all_columns: String,
     /// A materialized one, whose rows need not be those that its query would give now.
     pub is_view: bool,
@@ -206,12 +207,16 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    pub async fn take(mut server: Server) -> Result<Snapshot> {
+    pub async fn take(server: Server, cluster: pgformat::Version) -> Result<Snapshot> {
         let version = server.query::<Version>(VERSION).await?.pop();
         let version = version.context("the source did not describe itself")?.number;
-        // From 16 on, grants of roles and databases' locales have options that are not copied.
         let major = version / 10000;
-        ensure!(major <= 15, "the source is PostgreSQL {major}; only 15 and older can be imported");
+        ensure!(
+            major <= cluster as u32,
+            "the source is PostgreSQL {major}, which is newer than the cluster's {cluster}; \
+             a cluster gets its version from --postgres when it is made"
+        );
+        let mut server = server.with_programs_for(major);
         let listing = tables_query(version);
         // A table that is truncated or rewritten after a snapshot looks empty to it. So the locks
         // come first, which takes knowing the tables before.
@@ -343,7 +348,7 @@ impl Snapshot {
 
     /// The schema, large objects and extensions' rows.
     pub async fn dump_all_but_rows(&self, file: &Path) -> Result<()> {
-        let mut dump = self.server.command("pg_dump");
+        let mut dump = self.server.with_plain_money().command("pg_dump");
         dump.args(["--format=custom", "--no-publications", "--no-subscriptions"]);
         dump.arg("--lock-wait-timeout=10s");
         dump.args(["--snapshot", &self.id, "--file"]).arg(file);
