@@ -1,7 +1,12 @@
 """The faults of `--reboots`: safekeepers that come back without their machine's memory, or on an old or empty disk, and backups."""
-import re, shutil, subprocess, time
+
+import re
+import shutil
+import subprocess
+import time
 from pathlib import Path
 from signal import SIGINT, SIGKILL
+
 from clients import position
 from cluster import Cluster, History, now
 from faults import both_ways, compare_at, stopped
@@ -14,13 +19,18 @@ def reboots(seconds=0, beside=()):
     def register(f):
         REBOOTS.append(f.__name__)
         return harsh(seconds, beside)(f)
+
     return register
 
 
 def forget(run, names):
     """A reboot takes a stopped safekeeper's imprint, which names its directory. The check has a `/dev/shm` of its own."""
     for name in names:
-        imprint, = [path for path in Path("/dev/shm").glob("tidemark-imprint-*") if bytes(run.cluster.dir / "nodes" / name) + b"\x10" in path.read_bytes()]  # Its token's length follows.
+        (imprint,) = [
+            path
+            for path in Path("/dev/shm").glob("tidemark-imprint-*")
+            if bytes(run.cluster.dir / "nodes" / name) + b"\x10" in path.read_bytes()
+        ]  # Its token's length follows.
         imprint.unlink()
 
 
@@ -40,7 +50,7 @@ def go_back(run, rng, empty, rebooted):
     """A bare majority acknowledges commits. One of them loses those, the rest stay away, and no other node remembers. Nothing may be served until they return."""
     cluster, old = run.cluster, run.folder / "old-safekeeper"
     name, *others = rng.sample(cluster.named("safekeeper"), run.args.safekeepers)
-    lagging, witnesses, folder = others[:len(others) // 2], others[len(others) // 2:], cluster.dir / "nodes" / name
+    lagging, witnesses, folder = others[: len(others) // 2], others[len(others) // 2 :], cluster.dir / "nodes" / name
     heal = cluster.impair("cut", both_ways([*lagging, "store-1"], cluster.nodes))
     for _ in stopped(run, [name]):
         subprocess.run(["cp", "-a", "--sparse=always", folder, old], check=True)

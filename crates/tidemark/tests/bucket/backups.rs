@@ -125,6 +125,10 @@ async fn a_backup_destroys_nothing_and_copies_no_damage() {
     cluster.down().await;
     let before = files(&backup);
     copy_dir(&older, &bucket(&cluster)).await;
+    assert_fails(back_up(&other).await, "the bucket lacks the log");
+    let back_up = async |to: &Path| {
+        cluster.try_tidemark(&["backup", "--bucket-only", to.to_str().unwrap()]).await
+    };
     assert_fails(back_up(&backup).await, "commits that the cluster's bucket lacks");
     assert_eq!(files(&backup), before);
 
@@ -143,18 +147,26 @@ async fn a_backup_in_a_bucket_outlasts_one_that_fails() {
     cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
     let first = cluster.tidemark(&["backup", to]).await;
     cluster.psql("INSERT INTO t VALUES (1)").await;
-    store.meddle(|it| {
+    // The first write of the index names what will be copied, and the second completes the backup.
+    let mut has_begun = false;
+    store.meddle(move |it| {
         let is_index = it.method == "PUT" && it.uri.path().ends_with("/backup.json");
-        is_index.then(|| StatusCode::FORBIDDEN.into_response())
+        (is_index && std::mem::replace(&mut has_begun, true))
+            .then(|| StatusCode::FORBIDDEN.into_response())
     });
     assert_fails(cluster.try_tidemark(&["backup", to]).await, "backup.json");
 
     let mut copy = cluster.prepare_another();
     store.introduce(&mut copy);
     assert_eq!(copy.tidemark(&["restore", "--dry-run", "--from", to]).await, first);
+    store.meddle(|_| None);
     // S3 may fail single keys of a deletion, inside a 200.
     let (client, stray) = (store.client_at("backup"), "log/stray".into());
     client.put(&stray, "".into()).await.unwrap();
+    let index = node::bucket::get(&*client, &"backup.json".into()).await.unwrap().unwrap();
+    let mut index: serde_json::Value = serde_json::from_slice(&index).unwrap();
+    index["loose"].as_array_mut().unwrap().push("log/stray".into());
+    client.put(&"backup.json".into(), index.to_string().into()).await.unwrap();
     let mut partial = Some(
         "<DeleteResult><Error><Key>backup/log/stray</Key><Code>InternalError</Code>\
          <Message>Try again</Message></Error></DeleteResult>",
