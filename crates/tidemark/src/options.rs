@@ -68,7 +68,8 @@ pub struct UpOptions {
     /// The bound on each primary's cache of pages on disk [default: 4GB]
     #[arg(long, value_name = "SIZE")]
     primary_cache: Option<ByteSize>,
-    /// The bound on what each pageserver keeps on disk [default: 16GiB]
+    /// The bound on what each pageserver keeps on disk [default: its share of two thirds of the free
+    /// space, and at least 16GiB]
     #[arg(long, value_name = "SIZE")]
     pageserver_disk: Option<ByteSize>,
     /// The limit on each pageserver's memory, with all its processes; at least 2GB [default: 16GiB]
@@ -313,9 +314,10 @@ impl UpOptions {
         cluster.query.lake_grace = self.lake_grace.unwrap_or(cluster.query.lake_grace);
         let cut_interval = &mut cluster.pageserver.cut_interval;
         *cut_interval = self.cut_interval.unwrap_or(*cut_interval);
+        let disk_bytes = &mut cluster.pageserver.disk_bytes;
+        *disk_bytes = self.pageserver_disk.map(|size| size.as_u64()).or(*disk_bytes);
         for (asked, bytes) in [
             (self.primary_cache, &mut cluster.postgres.cache_bytes),
-            (self.pageserver_disk, &mut cluster.pageserver.disk_bytes),
             (self.pageserver_memory, &mut cluster.pageserver.memory_bytes),
             (self.memory_table, &mut cluster.pageserver.memory_table_bytes),
             (self.query_memory, &mut cluster.query.memory_bytes),

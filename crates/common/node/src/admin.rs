@@ -84,6 +84,9 @@ pub struct Status {
     /// From a pageserver: so many of its layers wait for the bucket that bulk writers should wait too.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_backlog: bool,
+    /// From a pageserver: by how much the layers of its newest pages exceed its room on disk.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub overflow_bytes: Option<u64>,
     /// How far the newest cut that the node knows of has every table that can be written.
     pub columnar: Option<Lsn>,
     /// A primary's postmaster.

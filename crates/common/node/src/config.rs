@@ -77,8 +77,10 @@ pub struct PostgresConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PageserverConfig {
-    /// The bound on a pageserver's directory: its layers, and its caches of the lake's files.
-    pub disk_bytes: u64,
+    /// The bound on a pageserver's directory: its layers, and its caches of the lake's files. With none,
+    /// each pageserver takes one from its file system when it starts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disk_bytes: Option<u64>,
     /// The one limit on a pageserver's memory, with its workers and its publisher.
     pub memory_bytes: u64,
     /// How much a pageserver gathers in memory before it writes a layer.
@@ -97,9 +99,14 @@ impl PageserverConfig {
         self.memory_bytes / 4
     }
 
+    /// Until one is given or found, the least that a file system can lead to.
+    pub fn directory_bytes(&self) -> u64 {
+        self.disk_bytes.unwrap_or(16 << 30)
+    }
+
     /// The part of [`Self::disk_bytes`] for the lake's files that imaging reads back.
     pub fn lake_cache_bytes(&self) -> u64 {
-        (self.disk_bytes / 8).min(2 << 30)
+        (self.directory_bytes() / 8).min(2 << 30)
     }
 
     /// The part for deletion vectors, files' indexes, and the files that the publisher merges.
@@ -109,19 +116,19 @@ impl PageserverConfig {
 
     /// The part for layers.
     pub fn layer_bytes(&self) -> u64 {
-        self.disk_bytes - self.lake_cache_bytes() - self.publisher_cache_bytes()
+        self.directory_bytes() - self.lake_cache_bytes() - self.publisher_cache_bytes()
     }
 
     /// How much of that is for layers that the bucket has too.
     pub fn published_layer_bytes(&self) -> u64 {
-        self.layer_bytes() - self.disk_bytes / 16 * 3
+        self.layer_bytes() - self.directory_bytes() / 16 * 3
     }
 }
 
 impl Default for PageserverConfig {
     fn default() -> PageserverConfig {
         PageserverConfig {
-            disk_bytes: 16 << 30,
+            disk_bytes: None,
             memory_bytes: 16 << 30,
             memory_table_bytes: 64 << 20,
             cut_interval: Duration::from_secs(10),

@@ -97,7 +97,7 @@ impl Room {
             usual,
             in_use: most - if_slow / OVERDRAFT_PART_FOR_INGEST,
             most,
-            reserve: published.min(config.disk_bytes / RESERVED_PART),
+            reserve: published.min(config.directory_bytes() / RESERVED_PART),
             more_reserve: if_slow / RESERVED_PART,
             is_store_slow,
         }
@@ -149,6 +149,10 @@ pub fn is_stuck(shard: &Shard) -> bool {
 pub fn room_for_heirs(shard: &Shard) -> u64 {
     let room = Room::of(shard);
     if room.is_store_slow { room.most.saturating_sub(shard.disk.bytes()) / 2 } else { 0 }
+}
+
+pub fn published_bytes_max(shard: &Shard) -> u64 {
+    Room::of(shard).published
 }
 
 pub fn small_layer_bytes(shard: &Shard) -> u64 {

@@ -5,6 +5,7 @@
 
 pub mod archive;
 mod cache;
+mod capacity;
 mod disk;
 mod eviction;
 mod excerpt;
@@ -60,7 +61,8 @@ pub use {read::Reader, repair::lost_object, replica::Replica, workers::jobs};
 /// Between two rebuilds, should the first not have helped.
 const REBUILD_PAUSE: Duration = Duration::from_millis(500);
 
-pub async fn run(config: NodeConfig) -> Result<()> {
+pub async fn run(mut config: NodeConfig) -> Result<()> {
+    capacity::find_bound(&mut config)?;
     let me = config.me()?;
     memory::Shares::of(&config.cluster).enforce()?;
     // A replica that has never published reports these too, as zeros.

@@ -28,7 +28,7 @@ use crate::repair::aside::{self, Leftover};
 use crate::restore::Restores;
 use crate::shard::Shard;
 use crate::transcoder::Transcoder;
-use crate::{cache, eviction, genesis, repair};
+use crate::{cache, capacity, eviction, genesis, repair};
 
 const TICK: Duration = Duration::from_millis(200);
 
@@ -359,6 +359,7 @@ async fn work(
         () = replica.remote.run() => {}
         () = replica.transcoder.run() => {}
         () = eviction::run(shard) => {}
+        () = capacity::watch(shard) => {}
         () = repair::run(shard, || replica.remote.is_uploader()) => {}
         () = warm_up => {}
         () = serve => {}

@@ -165,6 +165,19 @@ async fn what_has_changed_in_the_catalogs_is_known_without_the_store() {
 }
 
 #[tokio::test]
+async fn the_status_warns_while_the_pages_do_not_fit() {
+    let options = ["--replicas=1", "--query-nodes=0", "--pageserver-disk=32MB"];
+    let cluster = Cluster::start_with(&options).await;
+    let warns = async || cluster.tidemark(&["status"]).await.contains("exceed its room on disk");
+    write_megabytes(&cluster, 25).await;
+    cluster.checkpoint().await;
+    wait_until("the status to warn", warns).await;
+    cluster.psql("DROP TABLE filler").await;
+    cluster.compact().await;
+    wait_until("the warning to end", async || !warns().await).await;
+}
+
+#[tokio::test]
 async fn the_caches_of_the_lakes_files_count_towards_the_bound() {
     const DISK_BYTES: u64 = 32_000_000;
 

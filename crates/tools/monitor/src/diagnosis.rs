@@ -75,7 +75,11 @@ pub fn diagnose(survey: &Survey) -> Vec<Problem> {
         });
     }
     for node in &survey.nodes {
-        problems.extend([complaint(node), lagging(node), full_disk(node)].into_iter().flatten());
+        problems.extend(
+            [complaint(node), lagging(node), full_disk(node), small_disk(node)]
+                .into_iter()
+                .flatten(),
+        );
     }
     problems.extend(backlog("The log in the object store", survey.archived_lag));
     problems.extend(backlog("The newest cut of the columnar tables", survey.columnar_lag));
@@ -138,6 +142,15 @@ fn full_disk(node: &Sighting) -> Option<Problem> {
             format!("{} has {} of disk left.", node.name, ByteSize(disk.free_bytes).display().si());
         warning(what, "Give it more room. Do not delete its files.", "A disk is filling")
     })
+}
+
+fn small_disk(node: &Sighting) -> Option<Problem> {
+    let what = format!(
+        "The pages of {} exceed its room on disk by {}, so some reads wait for the object store.",
+        node.name,
+        ByteSize(node.status.overflow_bytes?).display().si()
+    );
+    Some(warning(what, "Give it a larger disk, or raise --pageserver-disk.", "A disk is filling"))
 }
 
 fn backlog(title: &str, lag: Option<Lag>) -> Option<Problem> {

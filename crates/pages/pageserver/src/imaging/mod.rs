@@ -164,6 +164,6 @@ impl Imager {
 }
 
 fn has_room(shard: &Shard) -> bool {
-    let bound = shard.config.cluster.pageserver.disk_bytes;
+    let bound = shard.config.cluster.pageserver.directory_bytes();
     shard.layers().own_bytes() < bound.max(eviction::backlog_bytes_max(shard)) / 2
 }
