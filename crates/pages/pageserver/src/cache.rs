@@ -131,7 +131,9 @@ pub fn heirs_to_keep(shard: &Shard, map: &LayerMap) -> Vec<Published> {
     let mut current = map.current(&shard.view().lifetimes);
     heirs.iter().for_each(|it| _ = current.remove(&it.layer.id));
     let (mut room, small) = (eviction::room_for_heirs(shard), eviction::small_layer_bytes(shard));
-    for layer in map.snapshots.iter().chain(map.changes.iter().rev()).chain(&map.images) {
+    for layer in
+        map.snapshots.iter().chain(map.merged.iter().chain(&map.changes).rev()).chain(&map.images)
+    {
         let is_new = !known.contains(layer.id) && !shard.disk.has(layer);
         let is_wanted = layer.kind != LayerKind::Images || layer.bytes <= small;
         if is_new && is_wanted && current.contains(&layer.id) && layer.bytes <= room {
@@ -151,7 +153,7 @@ pub async fn check_heirs(
 ) -> Vec<Published> {
     let is_slow = shard.health.is_store_slow();
     let (changes, others): (Vec<_>, _) =
-        layers.into_iter().partition(|it| is_slow && it.layer.kind == LayerKind::Changes);
+        layers.into_iter().partition(|it| is_slow && it.layer.kind.has_changes());
     let map = &map;
     let reduce = |published: Published| async move {
         if fetch(shard, published.clone()).await.is_err() {

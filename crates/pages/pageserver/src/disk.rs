@@ -8,21 +8,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use base::ClusterId;
 use pageclient::Stripe;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
+use crate::catalog_files::CatalogFiles;
 use crate::layer::{Damage, Layer, LayerId, LayerKind, LayerReader, LayerWriter, Scan, packed};
-use crate::layer_map::{Catalog, LayerMap};
+use crate::layer_map::LayerMap;
 use crate::metrics::METRICS;
 use crate::open_layers::OpenLayers;
 use crate::read::Page;
-use crate::sealed::{seal_manifest, unseal_manifest};
-
-const UNCHECKED: &str = "unchecked";
+use crate::slices::Slices;
 
 /// Whose directory this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,10 +32,8 @@ pub struct Owner {
 }
 
 pub struct Disk {
-    owner: Owner,
-    catalog_path: PathBuf,
-    /// Nothing else says what the own layers hold, and they may be a last copy.
-    spare_catalog_path: PathBuf,
+    pub catalog: CatalogFiles,
+    pub slices: Slices,
     layers_dir: PathBuf,
     files: Mutex<Files>,
     /// By the layer that each is of. Their files are among the others.
@@ -95,83 +92,13 @@ impl Disk {
             .with_context(|| format!("cannot create {}", layers_dir.display()))?;
         let files = Files { all: HashMap::new(), bytes: 0, open: OpenLayers::new(index_bytes_max) };
         Ok(Disk {
-            owner,
-            catalog_path: dir.join("catalog"),
-            spare_catalog_path: dir.join("catalog.spare"),
+            catalog: CatalogFiles::new(dir, &layers_dir, owner),
+            slices: Slices::new(),
             aside_bytes: AtomicU64::new(0),
             layers_dir,
             files: Mutex::new(files),
             excerpts: Mutex::default(),
         })
-    }
-
-    /// `None` if there is no usable catalog: everything here can be rebuilt, so damage is no error.
-    pub fn load_catalog(&self) -> Result<Option<Catalog>> {
-        self.read_catalog(&self.catalog_path)
-    }
-
-    /// It may be older than the catalog was.
-    pub fn load_spare_catalog(&self) -> Result<Option<Catalog>> {
-        self.read_catalog(&self.spare_catalog_path)
-    }
-
-    fn read_catalog(&self, file: &Path) -> Result<Option<Catalog>> {
-        let path = file.display();
-        let bytes = match fs::read(file) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            bytes => bytes.map_err(anyhow::Error::from),
-        };
-        match bytes.and_then(|bytes| unseal_manifest::<Owner, Catalog>(&bytes)) {
-            Ok((owner, catalog)) => {
-                ensure!(
-                    owner == self.owner,
-                    "{path} belongs to {owner:?}, not {:?}; check the configuration, or empty the directory",
-                    self.owner
-                );
-                Ok(Some(catalog))
-            }
-            Err(error) => {
-                tracing::warn!("cannot use {path}, so rebuilding from the bucket: {error:#}");
-                Ok(None)
-            }
-        }
-    }
-
-    /// The files of the catalog's own layers are durable once this returns.
-    pub fn save_catalog(&self, catalog: &Catalog) -> io::Result<()> {
-        File::open(&self.layers_dir)?.sync_all()?;
-        let sealed = seal_manifest(&(self.owner, catalog));
-        self.write(&self.spare_catalog_path, &sealed)?;
-        self.write(&self.catalog_path, &sealed)?;
-        self.catalog_path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
-    }
-
-    /// The next start is as from an empty directory.
-    pub fn remove_catalog(&self) -> io::Result<()> {
-        // An earlier version wrote none.
-        drop(fs::remove_file(&self.spare_catalog_path));
-        match fs::remove_file(&self.catalog_path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            outcome => outcome,
-        }
-    }
-
-    /// Whether the catalog is the bucket's, and has not been compared with the log yet.
-    pub fn is_unchecked(&self) -> bool {
-        self.catalog_path.with_extension(UNCHECKED).exists()
-    }
-
-    /// Saving a catalog makes it durable.
-    pub fn set_unchecked(&self, is_unchecked: bool) -> io::Result<()> {
-        let path = self.catalog_path.with_extension(UNCHECKED);
-        match is_unchecked {
-            true => File::create(path).map(drop),
-            false => fs::remove_file(path),
-        }
-    }
-
-    pub fn write_catalog(&self, path: &Path, catalog: &Catalog) -> io::Result<()> {
-        self.write(path, &seal_manifest(&(self.owner, catalog)))
     }
 
     pub fn layers_dir(&self) -> &Path {
@@ -219,7 +146,7 @@ impl Disk {
     }
 
     pub fn store_fetched(&self, layer: &Arc<Layer>, bytes: &[u8]) -> io::Result<()> {
-        self.write(&self.path(layer), bytes)?;
+        write(&self.layers_dir, &self.path(layer), bytes)?;
         self.insert(layer, true);
         Ok(())
     }
@@ -381,12 +308,13 @@ impl Disk {
     fn path(&self, layer: &Layer) -> PathBuf {
         self.layers_dir.join(layer.file_name())
     }
+}
 
-    fn write(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
-        let mut file = NamedTempFile::new_in(&self.layers_dir)?;
-        file.write_all(bytes)?;
-        persist(file, path)
-    }
+/// By way of a file in `scratch`.
+pub fn write(scratch: &Path, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = NamedTempFile::new_in(scratch)?;
+    file.write_all(bytes)?;
+    persist(file, path)
 }
 
 /// An image that was rebuilt may have another length.

@@ -31,12 +31,7 @@ pub fn write(
     let Some(reader) = disk.reader(whole)? else { return Ok(None) };
     let (mut cursor, mut writer) = (Cursor::new(reader), disk.create_layer()?);
     for stripe in stripes {
-        cursor.entries_of::<ReadError>(stripe.relation, |entry| {
-            if Stripe::of(entry.key.page) == stripe {
-                writer.add(entry)?;
-            }
-            Ok(())
-        })?;
+        cursor.entries_of::<ReadError>(stripe, |entry| Ok(writer.add(entry)?))?;
     }
     Ok(Some(writer.finish(whole.kind, whole.span)?))
 }

@@ -1,6 +1,7 @@
 //! The layers that a replica reads from: a manifest's, and its own that go on from there.
 
-use std::collections::{HashMap, HashSet};
+use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use base::Lsn;
@@ -8,12 +9,12 @@ use lake::StoredFile;
 use pageclient::Stripe;
 use pgformat::relation::BlockNumber;
 use rows::TableId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::layer::{Layer, LayerId, LayerKind, Span, StripeShare};
 use crate::manifest::{Generation, Manifest, Published};
-use crate::relations::Lifetimes;
+use crate::relations::{Lifetimes, Origin};
 
 /// What a replica keeps on its disk to find its layers again.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -29,7 +30,7 @@ impl Catalog {
         let is_overtaken = match layer.kind {
             LayerKind::Changes => layer.span.end <= self.manifest.position,
             LayerKind::Snapshot => layer.span.end < self.manifest.position,
-            LayerKind::Images => false,
+            LayerKind::Images | LayerKind::Merged(_) => false,
         };
         if !is_overtaken {
             self.own.push(layer);
@@ -55,17 +56,23 @@ impl Catalog {
 #[derive(Default)]
 pub struct LayerMap {
     pub catalog: Catalog,
+    /// The rounds' layers. They answer what is asked by position: the journal, and which blocks changed.
     pub changes: Vec<Arc<Layer>>,
+    pub merged: Vec<Arc<Layer>>,
     pub images: Vec<Arc<Layer>>,
     pub snapshots: Vec<Arc<Layer>>,
-    stripes: FxHashMap<Stripe, StripeLayers>,
+    /// Shared with the maps before, for as long as a stripe's layers stay the same.
+    stripes: FxHashMap<Stripe, Arc<StripeLayers>>,
     /// Every layer, and for one that is published its generation.
-    generations: HashMap<LayerId, Option<Generation>>,
+    by_id: FxHashMap<LayerId, (Arc<Layer>, Option<Generation>)>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct StripeLayers {
+    /// In the order of their ends.
     pub changes: Vec<(Arc<Layer>, StripeShare)>,
+    /// Those whose span lies within that of a merged layer among `changes`. No read opens them.
+    pub covered: Vec<(Arc<Layer>, StripeShare)>,
     pub images: Vec<(Arc<Layer>, StripeShare)>,
 }
 
@@ -107,6 +114,40 @@ impl<'a> Image<'a> {
 }
 
 impl StripeLayers {
+    /// After layers have been added or taken away.
+    fn arrange(&mut self) {
+        self.images.sort_by_key(|(layer, _)| layer.span.end);
+        self.changes.append(&mut self.covered);
+        self.changes
+            .sort_by_key(|(it, _)| (it.span.end, Reverse(it.span.start), it.kind.rewrites()));
+        self.changes.reverse();
+        let mut merged_from = Lsn::MAX;
+        let is_covered = |(layer, _): &mut (Arc<Layer>, _)| {
+            let is_covered = layer.span.start >= merged_from;
+            if layer.kind.merge().is_some() {
+                merged_from = merged_from.min(layer.span.start);
+            }
+            is_covered
+        };
+        self.covered = self.changes.extract_if(.., is_covered).collect();
+        self.changes.reverse();
+        self.changes.shrink_to_fit();
+    }
+
+    /// No read from `oldest` on needs a change from before this position, given the images that `count`.
+    /// `origin` is the stripe's at `oldest`.
+    pub fn first_retained(
+        &self,
+        origin: Option<Origin>,
+        oldest: Lsn,
+        counts: impl Fn(&Layer) -> bool,
+    ) -> Lsn {
+        let Some(Origin { since, .. }) = origin else { return oldest + 1 };
+        let mut images = self.images.iter().map(|(layer, _)| layer);
+        let image = images.rfind(|it| (since..=oldest).contains(&it.span.end) && counts(it));
+        image.map_or(since, |image| image.span.end + 1)
+    }
+
     /// The newest image in `since..=at`. Of two at one position, the one that was made later.
     pub fn image(&self, since: Lsn, at: Lsn) -> Option<Image<'_>> {
         let older = &self.images[..self.images.partition_point(|(layer, _)| layer.span.end <= at)];
@@ -135,26 +176,64 @@ impl StripeLayers {
 
 impl LayerMap {
     pub fn new(catalog: Catalog) -> LayerMap {
+        LayerMap::default().with(catalog)
+    }
+
+    /// The map of another catalog. It visits only the stripes of the layers in which the two differ.
+    pub fn with(&self, catalog: Catalog) -> LayerMap {
         let published = catalog.manifest.layers.iter().map(|it| (&it.layer, Some(it.generation)));
         let mut layers: Vec<_> = published.chain(catalog.own.iter().map(|it| (it, None))).collect();
         layers.sort_by_key(|(layer, _)| layer.span.end);
 
-        let mut map = LayerMap::default();
+        let mut map = LayerMap { stripes: self.stripes.clone(), ..LayerMap::default() };
+        map.by_id.reserve(layers.len());
+        let mut added = Vec::new();
         for (layer, generation) in layers {
-            map.generations.insert(layer.id, generation);
+            map.by_id.insert(layer.id, (layer.clone(), generation));
             match layer.kind {
                 LayerKind::Changes => map.changes.push(layer.clone()),
+                LayerKind::Merged(_) => map.merged.push(layer.clone()),
                 LayerKind::Images => map.images.push(layer.clone()),
                 LayerKind::Snapshot => map.snapshots.push(layer.clone()),
             }
-            for share in &layer.stripes {
-                let stripe = map.stripes.entry(share.stripe).or_default();
-                let is_image = layer.kind == LayerKind::Images;
-                let list = if is_image { &mut stripe.images } else { &mut stripe.changes };
-                list.push((layer.clone(), *share));
+            added.extend(Some(layer).filter(|it| !self.has_just(it)));
+        }
+        let removed = Vec::from_iter(self.layers().filter(|it| !map.has_just(it)));
+        map.exchange(&removed, &added);
+        LayerMap { catalog, ..map }
+    }
+
+    /// A layer keeps its id when it is [thinned](crate::merging::thinned).
+    fn has_just(&self, layer: &Arc<Layer>) -> bool {
+        self.by_id.get(&layer.id).is_some_and(|(known, _)| known == layer)
+    }
+
+    fn exchange(&mut self, removed: &[&Arc<Layer>], added: &[&Arc<Layer>]) {
+        let gone = FxHashSet::from_iter(removed.iter().map(|layer| layer.id));
+        let shares = removed.iter().flat_map(|layer| &layer.stripes);
+        let mut touched = FxHashSet::from_iter(shares.map(|share| share.stripe));
+        for stripe in &touched {
+            let layers = Arc::make_mut(self.stripes.entry(*stripe).or_default());
+            for list in [&mut layers.changes, &mut layers.covered, &mut layers.images] {
+                list.retain(|(layer, _)| !gone.contains(&layer.id));
             }
         }
-        LayerMap { catalog, ..map }
+        for &layer in added {
+            let is_image = layer.kind == LayerKind::Images;
+            for share in layer.stripes.iter().filter(|it| is_image || !it.is_stub()) {
+                let layers = Arc::make_mut(self.stripes.entry(share.stripe).or_default());
+                let list = if is_image { &mut layers.images } else { &mut layers.changes };
+                list.push((layer.clone(), *share));
+                touched.insert(share.stripe);
+            }
+        }
+        for stripe in touched {
+            let layers = Arc::make_mut(self.stripes.entry(stripe).or_default());
+            layers.arrange();
+            if layers.changes.is_empty() && layers.images.is_empty() {
+                self.stripes.remove(&stripe);
+            }
+        }
     }
 
     /// The oldest readable position.
@@ -173,16 +252,16 @@ impl LayerMap {
     }
 
     pub fn layers(&self) -> impl Iterator<Item = &Arc<Layer>> {
-        self.snapshots.iter().chain(&self.images).chain(&self.changes)
+        self.snapshots.iter().chain(&self.images).chain(&self.merged).chain(&self.changes)
     }
 
     pub fn contains(&self, id: LayerId) -> bool {
-        self.generations.contains_key(&id)
+        self.by_id.contains_key(&id)
     }
 
     /// `None` unless the layer is published.
     pub fn generation(&self, id: LayerId) -> Option<Generation> {
-        *self.generations.get(&id)?
+        self.by_id.get(&id)?.1
     }
 
     pub fn published(&self, layer: &Arc<Layer>) -> Option<Published> {
@@ -190,7 +269,7 @@ impl LayerMap {
     }
 
     pub fn is_own(&self, id: LayerId) -> bool {
-        self.generations.get(&id) == Some(&None)
+        self.by_id.get(&id).is_some_and(|(_, generation)| generation.is_none())
     }
 
     pub fn own_changes(&self) -> impl Iterator<Item = &Arc<Layer>> {
@@ -202,11 +281,11 @@ impl LayerMap {
     }
 
     pub fn stripe(&self, stripe: Stripe) -> Option<&StripeLayers> {
-        self.stripes.get(&stripe)
+        self.stripes.get(&stripe).map(Arc::as_ref)
     }
 
     pub fn stripes(&self) -> impl Iterator<Item = (Stripe, &StripeLayers)> {
-        self.stripes.iter().map(|(stripe, layers)| (*stripe, layers))
+        self.stripes.iter().map(|(stripe, layers)| (*stripe, &**layers))
     }
 
     /// The snapshot that the ledger at `at` starts from, then the layers whose journals follow it.

@@ -6,7 +6,7 @@ use base::{Epoch, Lsn, Origin};
 use node::ClusterConfig;
 use serde::{Deserialize, Serialize};
 
-use crate::layer::{Layer, LayerKind};
+use crate::layer::{Layer, LayerKind, Merge, Stretch};
 use crate::retention::Ages;
 
 /// One replica's turn as its shard's uploader. A greater generation fences every lesser one.
@@ -42,6 +42,33 @@ impl Manifest {
             self.shards
         );
         Ok(())
+    }
+
+    /// Whether it stands on that object, with however many of its stripes.
+    pub fn names(&self, published: &Published) -> bool {
+        let name = |it: &Published| (it.layer.id, it.generation);
+        self.layers.iter().any(|it| name(it) == name(published))
+    }
+
+    /// Makes it as if the shard had stopped at the last round that ends by `limit`.
+    pub fn rewind(&mut self, limit: Lsn) {
+        let layers = self.layers.iter().map(|published| &published.layer);
+        let ends = layers.filter(|it| matches!(it.kind, LayerKind::Changes | LayerKind::Snapshot));
+        let end = ends.map(|it| it.span.end).filter(|end| *end <= limit).max().unwrap_or_default();
+        for Published { layer, .. } in &mut self.layers {
+            // Its inputs may be gone. The file stays as it is, and is read only up to the new end.
+            if let Some(merge) = layer.kind.merge().filter(|it| it.stretch.end > end)
+                && layer.span.start < end
+            {
+                let layer = Arc::make_mut(layer);
+                layer.kind =
+                    LayerKind::Merged(Merge { stretch: Stretch { end, ..merge.stretch }, ..merge });
+                layer.span.end = layer.span.end.min(end);
+                layer.stripes.iter_mut().for_each(|share| share.newest = share.newest.min(end));
+            }
+        }
+        self.layers.retain(|published| published.layer.span.end <= end);
+        self.position = end;
     }
 
     /// The oldest readable position.

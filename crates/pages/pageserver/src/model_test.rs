@@ -1,6 +1,7 @@
-//! Two replicas flush, merge, image, publish and expire at random, and every page at every retained
-//! position is compared with a model that simply keeps every state.
+//! Two replicas flush, merge, image, publish, expire, crash and are restored at random, and every page
+//! at every retained position is compared with a model that simply keeps every state.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -19,6 +20,7 @@ use crate::layer::{self, Entry, EntryKind, Key, Layer, LayerKind, Span};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Generation, Manifest, Published};
 use crate::memtable::MemTable;
+use crate::merging::{self, Policy};
 use crate::read::{ReadError, Reader, View};
 use crate::relations::{RelationChange, Relations};
 use crate::{imaging, retention};
@@ -31,6 +33,12 @@ const SLOTS: usize = 16;
 const SLOTS_OFFSET: usize = 64;
 type Slots = [u64; SLOTS];
 
+/// An entry has some 60 bytes. With the first, few shares are heavy, and with the second most.
+const POLICIES: [Policy; 2] = [
+    Policy { width: 2, heavy_bytes: 2000, dense_bytes: 2000, waste_bytes: 100, file_bytes: 200 },
+    Policy { width: 2, heavy_bytes: 120, dense_bytes: 130, waste_bytes: 100, file_bytes: 1000 },
+];
+
 #[derive(Clone, Debug)]
 enum Step {
     Write(PageId, usize),
@@ -42,6 +50,12 @@ enum Step {
     /// Publishes, letting all but so many positions expire.
     Publish(usize, u64),
     Adopt(usize),
+    /// Takes the steps of merging by key whose bit is set.
+    MergeByKey(usize, u32),
+    /// Loses all that is not published.
+    Crash(usize),
+    /// Gives up so many published positions, and all later ones.
+    Restore(u64),
 }
 
 fn forks() -> Vec<RelFork> {
@@ -66,6 +80,9 @@ fn step() -> impl Strategy<Value = Step> {
         3 => (replica(), prop_oneof![Just(u32::MAX), any::<u32>()], 0..8u64).prop_map(|(it, bits, back)| Step::Image(it, bits, back)),
         4 => (replica(), 0..20u64).prop_map(|(it, kept)| Step::Publish(it, kept)),
         1 => replica().prop_map(Step::Adopt),
+        6 => (replica(), prop_oneof![Just(u32::MAX), any::<u32>()]).prop_map(|(it, bits)| Step::MergeByKey(it, bits)),
+        1 => replica().prop_map(Step::Crash),
+        1 => (0..20u64).prop_map(Step::Restore),
     ]
 }
 
@@ -101,8 +118,33 @@ impl Model {
 
 struct Replica {
     catalog: Catalog,
+    /// The last that was made, from which the next is.
+    map: RefCell<Arc<LayerMap>>,
     table: Arc<MemTable>,
     relations: Relations,
+}
+
+impl Replica {
+    fn from_bucket(manifest: &Arc<Manifest>) -> Replica {
+        Replica {
+            catalog: Catalog { manifest: manifest.clone(), own: Vec::new() },
+            map: RefCell::default(),
+            table: Arc::new(MemTable::new(manifest.position)),
+            relations: Relations::default(),
+        }
+    }
+
+    fn ingest(&mut self, change: &RelationChange, write: Option<(PageId, usize)>, lsn: Lsn) {
+        self.relations.apply(change, lsn);
+        if lsn <= self.table.start {
+            return;
+        }
+        if let Some((page, slot)) = write {
+            let (key, bytes) = (Key { page, lsn }, &change_bytes(page, slot, lsn));
+            self.table.write().add(Entry { key, kind: EntryKind::Modify, bytes });
+        }
+        self.table.write().advance(lsn, &[]);
+    }
 }
 
 /// The replicas share a disk, which stands in for the bucket too.
@@ -112,22 +154,21 @@ struct World {
     manifest: Arc<Manifest>,
     /// By position.
     history: Vec<Model>,
+    /// The record that ends at each position after the first.
+    log: Vec<(RelationChange, Option<(PageId, usize)>)>,
+    policy: Policy,
 }
 
 impl World {
-    fn new(dir: &std::path::Path) -> World {
+    fn new(dir: &std::path::Path, policy: Policy) -> World {
         let disk = Disk::open(dir, Owner { cluster: ClusterId(1), shard: 0, shards: 1 }, u64::MAX)
             .unwrap();
         let genesis =
             snapshot(&disk, Span { start: Lsn(0), end: Lsn(0), ended_by: SystemTime::now() });
         let layers = vec![Published { generation: Generation(1), layer: genesis }];
         let manifest = Arc::new(Manifest { layers, ..Manifest::default() });
-        let replicas = [(); 2].map(|()| Replica {
-            catalog: Catalog { manifest: manifest.clone(), own: Vec::new() },
-            table: Arc::new(MemTable::new(Lsn(0))),
-            relations: Relations::default(),
-        });
-        World { disk, replicas, manifest, history: vec![Model::default()] }
+        let replicas = [(); 2].map(|()| Replica::from_bucket(&manifest));
+        World { disk, replicas, manifest, history: vec![Model::default()], log: Vec::new(), policy }
     }
 
     fn applied(&self) -> Lsn {
@@ -135,9 +176,10 @@ impl World {
     }
 
     fn view(&self, replica: usize) -> View {
-        let Replica { catalog, table, relations } = &self.replicas[replica];
-        let (layers, lifetimes) =
-            (Arc::new(LayerMap::new(catalog.clone())), relations.lifetimes.clone());
+        let Replica { catalog, map, table, relations } = &self.replicas[replica];
+        let layers = Arc::new(map.borrow().with(catalog.clone()));
+        map.replace(layers.clone());
+        let lifetimes = relations.lifetimes.clone();
         View { applied: self.applied(), tables: [table.clone()].into(), layers, lifetimes }
     }
 
@@ -153,24 +195,42 @@ impl World {
             Step::Image(replica, bits, back) => self.image(replica, bits, back),
             Step::Publish(replica, kept) => self.publish(replica, kept),
             Step::Adopt(replica) => self.replicas[replica].catalog.adopt(self.manifest.clone()),
+            Step::MergeByKey(replica, bits) => drop(self.merge_by_key(replica, bits)),
+            Step::Crash(replica) => self.crash(replica),
+            Step::Restore(back) => self.restore(back),
         }
+    }
+
+    /// Also on a replica that has been deposed, and does not know. Says how many steps were due.
+    fn merge_by_key(&mut self, replica: usize, bits: u32) -> usize {
+        let steps = merging::plan(&self.view(replica), self.policy);
+        for (_, step) in (0..).zip(&steps).filter(|(bit, _)| bits.rotate_right(*bit) & 1 == 1) {
+            let merged = merging::write(&self.disk, &self.view(replica), step).unwrap();
+            self.replicas[replica].catalog.add(admit(&self.disk, merged));
+        }
+        steps.len()
+    }
+
+    fn crash(&mut self, replica: usize) {
+        self.replicas[replica] = Replica::from_bucket(&self.manifest);
+        for (lsn, (change, write)) in (1..).map(Lsn).zip(&self.log) {
+            self.replicas[replica].ingest(change, *write, lsn);
+        }
+    }
+
+    fn restore(&mut self, back: u64) {
+        let limit = Lsn(self.manifest.position.0.saturating_sub(back)).max(self.manifest.oldest());
+        Arc::make_mut(&mut self.manifest).rewind(limit);
+        self.log.truncate(limit.0 as usize);
+        self.history.truncate(limit.0 as usize + 1);
+        (0..2).for_each(|replica| self.crash(replica));
     }
 
     fn record(&mut self, change: RelationChange, write: Option<(PageId, usize)>) {
         let lsn = self.applied() + 1;
         let mut model = self.history.last().unwrap().clone();
-        for replica in &mut self.replicas {
-            replica.relations.apply(&change, lsn);
-            if let Some((page, slot)) = write {
-                let bytes = &change_bytes(page, slot, lsn);
-                replica.table.write().add(Entry {
-                    key: Key { page, lsn },
-                    kind: EntryKind::Modify,
-                    bytes,
-                });
-            }
-            replica.table.write().advance(lsn, &[]);
-        }
+        self.replicas.iter_mut().for_each(|replica| replica.ingest(&change, write, lsn));
+        self.log.push((change.clone(), write));
         if let RelationChange::Event(event) = change {
             model.apply(event);
         }
@@ -182,7 +242,7 @@ impl World {
 
     fn flush(&mut self, replica: usize) {
         let oldest = self.view(replica).layers.oldest();
-        let Replica { catalog, table, relations } = &mut self.replicas[replica];
+        let Replica { catalog, table, relations, .. } = &mut self.replicas[replica];
         let span = table.read().span();
         if span.start < span.end {
             let mut writer = self.disk.create_layer().unwrap();
@@ -231,7 +291,14 @@ impl World {
         if self.replicas[replica].catalog.manifest != self.manifest {
             self.take(Step::Adopt(replica));
         }
-        let layers = self.view(replica).layers;
+        let View { layers, lifetimes, .. } = self.view(replica);
+        let published = layers.with(Catalog { manifest: self.manifest.clone(), own: Vec::new() });
+        // Some merged layers have not been read back yet.
+        let unread =
+            published.merged.iter().skip(kept as usize % 4).step_by(3).filter(|_| kept > 0);
+        let unread = Vec::from_iter(unread.map(|layer| layer.id));
+        let thinned = merging::thinned(&published, &lifetimes, |id| !unread.contains(&id));
+        self.replicas[replica].catalog.manifest = thinned.into();
         let tip = layers.tip().unwrap();
         if layers.snapshots.last().unwrap().span.end < tip.end {
             self.replicas[replica].catalog.add(snapshot(&self.disk, tip));
@@ -252,6 +319,15 @@ impl World {
         let view = self.view(replica);
         let mut reader = Reader::new(&view, &self.disk);
         let mut bytes = [0; PAGE_BYTES];
+        // Which blocks have changed is asked of the rounds that list the relation.
+        for (lsn, (_, write)) in (1..).map(Lsn).zip(&self.log) {
+            let is_in_layers = view.layers.oldest() < lsn && lsn <= view.layers.position();
+            if let Some((page, _)) = write.filter(|_| is_in_layers) {
+                let rounds = view.layers.changes_between(Lsn(lsn.0 - 1), lsn);
+                let mut shares = rounds.flat_map(|round| &round.stripes);
+                assert!(shares.any(|it| it.stripe.relation == page.relation && it.newest >= lsn));
+            }
+        }
         for (at, model) in (0..).map(Lsn).zip(&self.history) {
             for page in forks().into_iter().flat_map(|fork| BLOCKS.map(|block| fork.page(block))) {
                 let found = match reader.page(page, at, &mut bytes) {
@@ -317,16 +393,19 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: 64, failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
-    fn every_retained_page_is_the_models(steps in prop::collection::vec(step(), 1..150)) {
+    fn every_retained_page_is_the_models(steps in prop::collection::vec(step(), 1..160), policy in prop::sample::select(&POLICIES[..])) {
         let dir = tempfile::tempdir().unwrap();
-        let mut world = World::new(dir.path());
+        let mut world = World::new(dir.path(), policy);
         for step in steps {
-            let publishes = matches!(step, Step::Publish(..));
+            let publishes = matches!(step, Step::Publish(..) | Step::Restore(_));
             world.take(step);
             if publishes {
                 (0..2).for_each(|replica| world.check(replica));
             }
         }
+
+        prop_assert!((0..20).any(|_| world.merge_by_key(0, u32::MAX) == 0), "merging does not end");
+        world.check(0);
 
         // Once all is imaged and has expired, no change is left, and the pages are still right.
         for step in [Step::Flush(0), Step::Adopt(0), Step::Image(0, u32::MAX, 0), Step::Publish(0, 0)] {
@@ -335,5 +414,6 @@ proptest! {
         (0..2).for_each(|replica| world.check(replica));
         prop_assert_eq!(world.manifest.oldest(), world.applied());
         prop_assert!(world.view(0).layers.changes.is_empty());
+        prop_assert!(world.view(0).layers.merged.is_empty());
     }
 }

@@ -168,11 +168,23 @@ impl<'a> Reader<'a> {
         let (disk, stripe) = (self.disk, Stripe::of(newest.page));
         let excerpt = (!self.cursors.contains_key(&layer.id)).then(|| disk.excerpt(layer, stripe));
         let (whole, layer) = (layer.id, excerpt.as_ref().and_then(Option::as_ref).unwrap_or(layer));
+        let slice = |layer: &Layer| disk.slices.get(layer, newest.page);
         let needed = needed.filter(|it| it.id == whole || disk.excerpt(it, stripe).is_none());
+        let mut of_slice;
         let cursor = match self.cursors.entry(layer.id) {
             Slot::Occupied(cursor) => cursor.into_mut(),
-            Slot::Vacant(slot) => slot.insert(Cursor::new(open(self.disk, layer, needed)?)),
+            Slot::Vacant(slot) => match disk.reader(layer)? {
+                Some(reader) => slot.insert(Cursor::new(reader)),
+                None => {
+                    let absent = needed.filter(|it| !disk.has(it) && slice(it).is_none());
+                    let absent = || ReadError::Absent(absent.cloned().collect());
+                    of_slice = Cursor::new(slice(layer).ok_or_else(absent)?);
+                    &mut of_slice
+                }
+            },
         };
+        // A merged layer's file may go on into a history that a restore has given up.
+        let newest = Key { lsn: newest.lsn.min(layer.span.end), ..newest };
         Ok(cursor.walk_back(newest, |entry| self.chain.add_since(first, entry))?)
     }
 

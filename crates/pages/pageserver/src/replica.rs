@@ -93,14 +93,14 @@ pub async fn live(
     // They may be from a time when the bound was higher.
     eviction::empty_caches(config, 100);
     let disk = Disk::open(&config.dir, owner, cache_bytes)?;
-    let mut catalog = disk.load_catalog()?;
+    let mut catalog = disk.catalog.load()?;
     // Layers from before a restore may hold changes that the cluster has given up.
     let is_current = |it: &Catalog| it.manifest.epoch == config.cluster.epoch;
     if source == Source::Disk && !catalog.as_ref().is_some_and(is_current) {
         source = Source::Bucket;
     }
     if catalog.is_none() {
-        catalog = disk.load_spare_catalog()?;
+        catalog = disk.catalog.load_spare()?;
     }
     if let Some(catalog) = catalog.as_ref().filter(|it| is_current(it)) {
         catalog.manifest.origin.check_owner("this node's directory", config.cluster.owner())?;
@@ -162,7 +162,7 @@ async fn rebuilt_catalog(
     remote::check_fit(&manifest, &config.cluster)?;
     if let Some(old) = old.as_ref().filter(|it| it.manifest.epoch == manifest.epoch)
         && manifest.position < old.manifest.position
-        && !disk.is_unchecked()
+        && !disk.catalog.is_unchecked()
         && !lineage::is_log_kept_from(config, manifest.position).await
     {
         let problem = "the bucket is an older copy, and this directory may have the last copy, so \
@@ -203,7 +203,7 @@ async fn rebuilt_catalog(
         own = genesis::write_layers(&genesis, &config.cluster, shard, disk)?;
     }
     let catalog = Catalog { manifest, own };
-    let saved = disk.set_unchecked(true).and_then(|()| disk.save_catalog(&catalog));
+    let saved = disk.catalog.set_unchecked(true).and_then(|()| disk.catalog.save(&catalog));
     saved.context("cannot write the catalog")?;
     Ok((catalog, Source::Bucket, Vec::new()))
 }
@@ -273,7 +273,7 @@ async fn work(
         std::future::pending().await
     });
     // Nothing is served from another history's layers, added to them, or trimmed on their word.
-    if shard.disk.is_unchecked() {
+    if shard.disk.catalog.is_unchecked() {
         let manifest = shard.layers().catalog.manifest.clone();
         // With no safekeeper there is no log to differ from, and the bucket's pages are all there is.
         let serve_while_alone = async {
@@ -290,14 +290,16 @@ async fn work(
         };
         serving.send_replace(None);
         match verdict {
-            Ok(true) => shard.disk.set_unchecked(false).context("cannot write the catalog")?,
+            Ok(true) => {
+                shard.disk.catalog.set_unchecked(false).context("cannot write the catalog")?
+            }
             Ok(false) if !lost.is_empty() => {}
             Ok(false) => {
                 shard.rebuild("the safekeepers have trimmed the log that follows the manifest");
                 return Ok(Source::Bucket);
             }
             Err(_) => {
-                shard.disk.remove_catalog().context("cannot remove the catalog")?;
+                shard.disk.catalog.remove().context("cannot remove the catalog")?;
                 tokio::time::sleep(OTHER_HISTORY_PAUSE).await;
                 return Ok(Source::Bucket);
             }

@@ -14,8 +14,8 @@ const STORAGE_FORMAT: u16 = 1;
 const LEDGER_FORMAT: u16 = 5;
 
 /// Of a manifest and the local catalog. In format 1, the manifest has no [`Origin`], and in format 2
-/// its fingerprint has no tail.
-const MANIFEST_FORMAT: u16 = 3;
+/// its fingerprint has no tail. Up to format 3 no layer is a merged one, and the catalog has no lists.
+const MANIFEST_FORMAT: u16 = 4;
 
 /// Layers hold page changes and state changes, so their formats count too.
 fn formats(own: u16) -> [u16; 3] {
@@ -64,8 +64,10 @@ where
 {
     let (format, plain) = open(sealed, MANIFEST_FORMAT)?;
     let (before, rest) = postcard::take_from_bytes(&plain)?;
+    let (origin, no_lists) = (postcard::to_stdvec(&Origin::default())?, [0]);
     let value = match format {
-        1 => postcard::from_bytes(&[&postcard::to_stdvec(&Origin::default())?, rest].concat())?,
+        1 => postcard::from_bytes(&[&origin, rest, &no_lists].concat())?,
+        2 | 3 => postcard::from_bytes(&[rest, &no_lists].concat())?,
         _ => postcard::from_bytes(rest)?,
     };
     Ok((before, value))

@@ -166,7 +166,7 @@ async fn pages(
     {
         return Ok(page);
     }
-    replica.shard.read(read).await
+    replica.shard.read_of((count == 1).then(|| relation.page(first_block)), read).await
 }
 
 async fn position_at(shard: &Arc<Shard>, time: Timestamp) -> Result<Lsn, Refusal> {

@@ -10,6 +10,7 @@ use node::NodeConfig;
 use pageclient::protocol::Refusal;
 use pageclient::{Error, Hold, Holder, Stripe};
 use parking_lot::{Mutex, RwLock};
+use pgformat::relation::PageId;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -209,9 +210,9 @@ impl Shard {
 
         edit(&mut catalog);
         let forget = |_: &io::Error| written.iter().for_each(|layer| self.disk.remove(layer));
-        self.disk.save_catalog(&catalog).inspect_err(forget)?;
+        self.disk.catalog.save(&catalog).inspect_err(forget)?;
 
-        let new = Arc::new(LayerMap::new(catalog));
+        let new = Arc::new(old.with(catalog));
         self.view.write().layers = new.clone();
         self.announce(&new);
         self.layers.send_replace(new.clone());
@@ -223,9 +224,9 @@ impl Shard {
     }
 
     fn announce(&self, layers: &LayerMap) {
-        for kind in LayerKind::ALL {
-            let count = layers.layers().filter(|layer| layer.kind == kind).count();
-            METRICS.layers.with_label_values(&[kind.name()]).set(count as i64);
+        for kind in LayerKind::NAMES {
+            let count = layers.layers().filter(|layer| layer.kind.name() == kind).count();
+            METRICS.layers.with_label_values(&[kind]).set(count as i64);
         }
         METRICS.unpublished_bytes.set(layers.own_bytes() as i64);
         METRICS.oldest_position.set(layers.oldest().0 as i64);
@@ -265,6 +266,15 @@ impl Shard {
         self: &Arc<Self>,
         read: impl Fn(&Shard, &mut Reader) -> Result<T, ReadError> + Send + Sync + 'static,
     ) -> Result<T, Refusal> {
+        self.read_of(None, read).await
+    }
+
+    /// Likewise. A read that is of one page alone first fetches only that page's changes.
+    pub async fn read_of<T: Send + 'static>(
+        self: &Arc<Self>,
+        mut page: Option<PageId>,
+        read: impl Fn(&Shard, &mut Reader) -> Result<T, ReadError> + Send + Sync + 'static,
+    ) -> Result<T, Refusal> {
         let read = Arc::new(read);
         // Open layers are not evicted, so every attempt gets further than the last.
         let mut held = Vec::new();
@@ -273,9 +283,10 @@ impl Shard {
             let read = read.clone();
             match self.blocking(move |shard| shard.read_local(&*read)).await {
                 Ok(answer) => return Ok(answer),
-                Err(ReadError::Absent(layers)) => {
-                    held.extend(crate::cache::fetch_for_read(self, &layers).await?)
-                }
+                Err(ReadError::Absent(layers)) => held.extend(match page.take() {
+                    Some(page) => crate::slices::fetch_for_page(self, page, &layers).await?,
+                    None => crate::cache::fetch_for_read(self, &layers).await?,
+                }),
                 Err(ReadError::Damaged(damage)) if damaged < DAMAGE_PER_READ_MAX => {
                     damaged += 1;
                     self.discard(&damage);

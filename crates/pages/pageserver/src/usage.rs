@@ -13,7 +13,7 @@ use object_store::ObjectMeta;
 use pgformat::relation::RelFork;
 
 use crate::health::Health;
-use crate::layer::{Layer, LayerKind};
+use crate::layer::{Layer, LayerKind, MERGED_PREFIX};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::remote::Bucket;
 
@@ -142,6 +142,7 @@ fn kind_by_name(key: &str) -> Kind {
         Some("skeleton") => Kind::Skeletons,
         _ if key.starts_with(crate::archive::DIRECTORY) => Kind::Log,
         _ if name.starts_with(LayerKind::Changes.name()) => Kind::Changes,
+        _ if name.starts_with(MERGED_PREFIX) => Kind::Changes,
         _ if name.starts_with(LayerKind::Images.name()) => Kind::TablePages,
         _ => Kind::Metadata,
     }

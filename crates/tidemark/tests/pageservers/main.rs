@@ -4,6 +4,7 @@ mod bounds;
 mod cold;
 mod damage;
 mod losses;
+mod merges;
 mod replicas;
 mod support;
 mod uploads;

@@ -35,6 +35,7 @@ pub fn blocks(
         let shares = layer.stripes.iter().filter(|share| share.newest > after);
         let stripes = shares.map(|share| share.stripe);
         let stripes = Vec::from_iter(stripes.filter(|it| is_wanted(&it.relation.page(0))));
+        // A stub names the last of its stripes, and an excerpt has only first ones.
         let excerpt = shard.disk.excerpt(layer, *stripes.first()?).filter(|excerpt| {
             stripes.iter().all(|stripe| excerpt.stripes.iter().any(|it| it.stripe == *stripe))
         });

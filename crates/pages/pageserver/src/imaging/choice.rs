@@ -220,9 +220,15 @@ pub fn candidates(
 }
 
 fn tally(stripe: Stripe, layers: &StripeLayers, since: Lsn, at: Lsn) -> Option<Candidate> {
-    let imaged_end = layers.image(since, at).map_or(0, |image| image.last_part().1.blocks_end);
     let (oldest, _) = layers.changes(since, at).next()?;
-    let mut candidate = Candidate::untouched(stripe, imaged_end, oldest.span.ended_by);
+    let mut candidate = Candidate::untouched(stripe, 0, oldest.span.ended_by);
+    if let Some((image, share)) = layers.image(since, at).map(|image| image.last_part()) {
+        candidate.blocks_end = share.blocks_end;
+        // A merged layer is as old as its oldest change, which may lie beneath the image.
+        if oldest.kind.merge().is_some() {
+            candidate.since = candidate.since.max(image.span.ended_by);
+        }
+    }
     for (_, share) in layers.changes(since, at) {
         candidate.depth += 1;
         candidate.change_bytes += share.bytes;

@@ -1,6 +1,6 @@
 //! Layers: the immutable files in which a pageserver keeps everything, on disk and in the bucket.
 //!
-//! All three kinds share one container:
+//! All kinds share one container:
 //!
 //! ```text
 //! blocks   entries sorted by page and position, compressed about 8 KB at a time
@@ -16,6 +16,7 @@ pub mod fuzz;
 mod merge;
 pub mod packed;
 mod reader;
+mod slice;
 mod table_part;
 mod writer;
 
@@ -34,6 +35,8 @@ pub use merge::{merge, merge_entries};
 pub use reader::{Cursor, Damage, LayerReader, Scan};
 pub use table_part::TablePart;
 pub use writer::LayerWriter;
+
+pub const MERGED_PREFIX: &str = "merged-";
 
 /// Random, so that no two files anywhere share a name.
 #[derive(
@@ -70,16 +73,48 @@ pub enum LayerKind {
     Images,
     /// The ledger at `end`.
     Snapshot,
+    /// Every change in (start, end] to the stripes that it lists, as far as a retained position needs it.
+    /// Its file may have later ones, which a restore has given up.
+    Merged(Merge),
+}
+
+/// Where a merged layer stands in the [merging](crate::merging).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Merge {
+    pub stretch: Stretch,
+    /// Greater than that of each layer that it was made from.
+    pub rewrites: u32,
+}
+
+/// A part of the log whose changes are merged together. It begins where the one before ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stretch {
+    pub end: Lsn,
+    /// A round's layer has tier 0, and some stretches of one tier make one of the next.
+    pub tier: u8,
 }
 
 impl LayerKind {
-    pub const ALL: [LayerKind; 3] = [LayerKind::Changes, LayerKind::Images, LayerKind::Snapshot];
+    pub const NAMES: [&str; 4] = ["changes", "images", "snapshot", "merged"];
+
+    pub fn merge(self) -> Option<Merge> {
+        if let LayerKind::Merged(merge) = self { Some(merge) } else { None }
+    }
+
+    pub fn rewrites(self) -> u32 {
+        self.merge().map_or(0, |merge| merge.rewrites)
+    }
+
+    pub fn has_changes(self) -> bool {
+        matches!(self, LayerKind::Changes | LayerKind::Merged(_))
+    }
 
     pub fn name(self) -> &'static str {
         match self {
             LayerKind::Changes => "changes",
             LayerKind::Images => "images",
             LayerKind::Snapshot => "snapshot",
+            LayerKind::Merged(_) => "merged",
         }
     }
 }
@@ -89,7 +124,8 @@ impl LayerKind {
 pub struct Span {
     pub start: Lsn,
     pub end: Lsn,
-    /// A time by which `end` had been committed. It only paces images and snapshots.
+    /// A time by which `end` had been committed. It only paces images and snapshots. A merged layer
+    /// has that of its oldest input.
     pub ended_by: SystemTime,
 }
 
@@ -136,6 +172,14 @@ pub struct StripeShare {
     pub newest: Lsn,
 }
 
+impl StripeShare {
+    /// In a round's layer, one stub stands for all of a relation's shares that have been merged. It has
+    /// their last stripe and their newest position. No page is read by it.
+    pub fn is_stub(&self) -> bool {
+        self.bytes == 0
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Extent {
     offset: u64,
@@ -145,6 +189,10 @@ struct Extent {
 
 impl Extent {
     const TRAILER_BYTES: usize = 16;
+
+    fn end(self) -> u64 {
+        self.offset.saturating_add(self.bytes.into())
+    }
 
     fn to_trailer(self) -> Vec<u8> {
         let Extent { offset, bytes, checksum } = self;
@@ -158,7 +206,7 @@ impl Extent {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Index {
+pub struct Index {
     layer: LayerId,
     /// Each block, with the key of its first entry.
     blocks: Vec<(Key, Extent)>,
@@ -176,10 +224,14 @@ pub struct Note {
 impl Layer {
     pub fn file_name(&self) -> String {
         let Span { start, end, .. } = self.span;
-        format!("{}-{:016X}-{:016X}-{}", self.kind.name(), start.0, end.0, self.id)
+        match self.kind {
+            // A restore may move its end.
+            LayerKind::Merged(_) => format!("{MERGED_PREFIX}{:016X}-{}", start.0, self.id),
+            kind => format!("{}-{:016X}-{:016X}-{}", kind.name(), start.0, end.0, self.id),
+        }
     }
 
-    /// Where the layer with this [file name](Layer::file_name) ends.
+    /// Where the layer with this [file name](Layer::file_name) ends, unless it is a merged one.
     pub fn end_in_name(name: &str) -> Option<Lsn> {
         u64::from_str_radix(name.split('-').nth(2)?, 16).ok().map(Lsn)
     }

@@ -1,12 +1,13 @@
 //! Reads a layer's local file, checking every byte.
 
 use std::fs::File;
-use std::io;
-use std::ops::ControlFlow;
+use std::io::Read;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use pgformat::relation::RelFork;
+use pageclient::STRIPE_BLOCKS;
+use pgformat::relation::{PageId, RelFork};
 
 use super::*;
 use crate::sealed::{decompress, unseal_index};
@@ -26,15 +27,37 @@ impl Damage {
 }
 
 pub struct LayerReader {
-    layer: Arc<Layer>,
-    file: File,
-    index: Index,
+    pub(super) layer: Arc<Layer>,
+    pub(super) contents: Contents,
+    pub(super) index: Index,
+}
+
+pub(super) enum Contents {
+    File(File),
+    /// The file's bytes from this offset on, as far as the index needs them.
+    Slice(u64, Vec<u8>),
 }
 
 impl LayerReader {
     pub fn open(layer: &Arc<Layer>, file: File) -> Result<LayerReader, Damage> {
-        let mut reader = LayerReader { layer: layer.clone(), file, index: Index::default() };
-        let index = reader.find_index().map_err(|error| reader.damage(error))?;
+        let mut trailer = [0; Extent::TRAILER_BYTES];
+        let end = file.metadata().map(|it| it.len().saturating_sub(trailer.len() as u64));
+        let end = end.and_then(|end| file.read_exact_at(&mut trailer, end).map(|()| end));
+        let end = end.map_err(|error| Damage::new(layer, error))?;
+        LayerReader::with_index(layer, Contents::File(file), Extent::from_trailer(trailer), end)
+    }
+
+    /// `end` is where the trailer begins.
+    pub(super) fn with_index(
+        layer: &Arc<Layer>,
+        contents: Contents,
+        index: Extent,
+        end: u64,
+    ) -> Result<LayerReader, Damage> {
+        let mut reader = LayerReader { layer: layer.clone(), contents, index: Index::default() };
+        if index.end() != end {
+            return Err(reader.damage("its trailer is wrong"));
+        }
         reader.index = unseal_index(&reader.read(index)?).map_err(|error| reader.damage(error))?;
         if reader.index.layer != layer.id {
             return Err(reader.damage("it holds another layer"));
@@ -42,17 +65,9 @@ impl LayerReader {
         Ok(reader)
     }
 
-    fn find_index(&self) -> io::Result<Extent> {
-        let mut trailer = [0; Extent::TRAILER_BYTES];
-        let end = self.file.metadata()?.len().saturating_sub(trailer.len() as u64);
-        self.file.read_exact_at(&mut trailer, end)?;
-        let index = Extent::from_trailer(trailer);
-        let fits = end.checked_sub(index.bytes.into()) == Some(index.offset);
-        fits.then_some(index).ok_or_else(|| io::Error::other("its trailer is wrong"))
-    }
-
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(&self.index.blocks[..]) + size_of_val(&self.index.notes[..])
+        let held = if let Contents::Slice(_, bytes) = &self.contents { bytes.len() } else { 0 };
+        held + self.index.memory_bytes()
     }
 
     pub fn notes(&self) -> &[Note] {
@@ -77,9 +92,16 @@ impl LayerReader {
         decompress(&self.read(extent)?).map_err(|error| self.damage(error))
     }
 
-    fn read(&self, extent: Extent) -> Result<Vec<u8>, Damage> {
+    pub(super) fn read(&self, extent: Extent) -> Result<Vec<u8>, Damage> {
         let mut bytes = vec![0; extent.bytes as usize];
-        self.file.read_exact_at(&mut bytes, extent.offset).map_err(|error| self.damage(error))?;
+        let read = match &self.contents {
+            Contents::File(file) => file.read_exact_at(&mut bytes, extent.offset),
+            Contents::Slice(start, held) => {
+                let rest = extent.offset.checked_sub(*start).and_then(|at| held.get(at as usize..));
+                rest.unwrap_or_default().read_exact(&mut bytes)
+            }
+        };
+        read.map_err(|error| self.damage(error))?;
         if crc32c::crc32c(&bytes) != extent.checksum {
             return Err(self.damage(format!("the checksum at offset {} is wrong", extent.offset)));
         }
@@ -127,25 +149,33 @@ impl Cursor {
 
     /// Visits the keys of one fork's entries.
     pub fn keys_of(&mut self, relation: RelFork, mut visit: impl FnMut(Key)) -> Result<(), Damage> {
-        self.entries_of(relation, |entry| {
+        self.entries_in(relation.page(0)..=relation.page(BlockNumber::MAX), |entry| {
             visit(entry.key);
             Ok(())
         })
     }
 
-    /// Visits one fork's entries, in order.
+    /// Visits one stripe's entries, in order.
     pub fn entries_of<E: From<Damage>>(
         &mut self,
-        relation: RelFork,
+        stripe: Stripe,
+        visit: impl FnMut(Entry) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let page = |offset| stripe.relation.page(stripe.first_block().saturating_add(offset));
+        self.entries_in(page(0)..=page(STRIPE_BLOCKS - 1), visit)
+    }
+
+    fn entries_in<E: From<Damage>>(
+        &mut self,
+        pages: RangeInclusive<PageId>,
         mut visit: impl FnMut(Entry) -> Result<(), E>,
     ) -> Result<(), E> {
-        let blocks = &self.reader.index.blocks;
-        let before = blocks.partition_point(|(first, _)| first.page.relation < relation);
-        let end = blocks.partition_point(|(first, _)| first.page.relation <= relation);
-        for number in before.saturating_sub(1)..end {
+        for number in self.reader.index.blocks_with(&pages) {
             self.load(number)?;
-            let entries = self.offsets.iter().map(|&at| self.entry_at(at));
-            entries.filter(|it| it.key.page.relation == relation).try_for_each(&mut visit)?;
+            let before =
+                self.offsets.partition_point(|&at| self.entry_at(at).key.page < *pages.start());
+            let entries = self.offsets[before..].iter().map(|&at| self.entry_at(at));
+            entries.take_while(|it| pages.contains(&it.key.page)).try_for_each(&mut visit)?;
         }
         Ok(())
     }

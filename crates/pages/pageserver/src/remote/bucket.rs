@@ -8,6 +8,7 @@
 //! ```
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -204,6 +205,15 @@ impl Bucket {
     pub async fn get(&self, path: &Path) -> Option<Bytes> {
         let request = lake::Request::begin(path.as_ref());
         self.until_answered(|| request.read(node::bucket::get(&*self.store, path))).await
+    }
+
+    /// `None` on any failure, which is not repeated: an object that is too short would fail for ever.
+    pub async fn get_range(&self, path: &Path, range: Range<u64>) -> Option<Bytes> {
+        if range.is_empty() {
+            return Some(Bytes::new());
+        }
+        let _under_way = self.health.begin_request();
+        self.store.get_range(path, range).await.ok()
     }
 
     /// For a random name. It is only ever given to one content, so writing it twice, or in another

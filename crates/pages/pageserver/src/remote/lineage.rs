@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base::{Fingerprint, LogEnd, Lsn, OtherHistory, TailHash};
+use itertools::Itertools;
 use logclient::{Chunk, LogReader, Trimmed};
 use node::NodeConfig;
+use pageclient::Stripe;
 use pgformat::record::Record;
 use pgformat::state::Timestamp;
 use pgformat::wal::{SEGMENT_BYTES, Scanner};
@@ -38,7 +40,14 @@ pub fn has_the_changes_of(stand_in: &Layer, lost: &Layer) -> bool {
         let shares = layer.stripes.iter().filter(|it| it.newest > since);
         Vec::from_iter(shares.map(|it| (it.stripe, it.newest)))
     };
-    last_changes(stand_in) == last_changes(lost)
+    let (ours, theirs) = (last_changes(stand_in), last_changes(lost));
+    if !lost.stripes.iter().any(|share| share.is_stub()) {
+        return ours == theirs;
+    }
+    let by_relation = |last: Vec<(Stripe, Lsn)>| {
+        last.into_iter().map(|(stripe, newest)| (stripe.relation, newest)).into_grouping_map().max()
+    };
+    by_relation(ours) == by_relation(theirs)
 }
 
 /// Fails with [`OtherHistory`] if it was not. False if ingest has not come far enough to tell.

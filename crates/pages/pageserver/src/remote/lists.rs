@@ -7,6 +7,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::manifest::{Manifest, Published};
@@ -45,16 +46,19 @@ struct Draft {
 impl Root {
     /// Also gives its lists. Those that are not among `previous` must be written first.
     pub fn new(manifest: &Manifest, previous: &[List]) -> (Root, Vec<List>) {
-        let mut unlisted: HashSet<_> = manifest.layers.iter().map(|it| it.layer.id).collect();
+        let mut unlisted = FxHashMap::from_iter(manifest.layers.iter().map(|it| (it.layer.id, it)));
         let mut drafts = Vec::new();
         for list in previous {
-            let live = list.layers.iter().filter(|it| unlisted.remove(&it.layer.id));
+            // A layer that has been thinned is written anew.
+            let live = list.layers.iter().filter(|it| {
+                unlisted.get(&it.layer.id) == Some(it) && unlisted.remove(&it.layer.id).is_some()
+            });
             let live: Vec<_> = live.cloned().collect();
             let is_mostly_live = 2 * weight(&live) >= weight(&list.layers);
             push(&mut drafts, Draft { stored: is_mostly_live.then(|| list.clone()), live });
         }
         let mut own = manifest.clone();
-        own.layers.retain(|it| unlisted.contains(&it.layer.id));
+        own.layers.retain(|it| unlisted.contains_key(&it.layer.id));
         if weight(&own.layers) > ROOT_WEIGHT_MAX {
             for live in std::mem::take(&mut own.layers).chunks(LIST_WEIGHT_MAX / LAYER_WEIGHT / 2) {
                 push(&mut drafts, Draft { stored: None, live: live.to_vec() });

@@ -36,8 +36,8 @@ pub use swept::Swept;
 use crate::health::Concern;
 use crate::ingest::Ingest;
 use crate::layer::{Layer, LayerKind};
-use crate::layer_map::LayerMap;
 use crate::manifest::{Generation, Manifest, Published};
+use crate::merging::Merger;
 use crate::metrics::METRICS;
 use crate::restore::Restores;
 use crate::shard::Shard;
@@ -150,8 +150,10 @@ impl Remote {
 
         let (sender, checkpoints) = mpsc::channel(CHECKPOINTS_QUEUED_MAX);
         self.tenure.send_replace(Some(Tenure { generation, checkpoints: sender }));
+        let merger = Merger::default();
         tokio::select! {
-            ended = publish::run(shard, claimed, checkpoints) => ended,
+            ended = publish::run(shard, claimed, checkpoints, &merger) => ended,
+            never = merger.run(shard) => match never {},
             ended = sweep::run(shard, generation, || sweep::layers(shard, generation), || shard.layers().oldest()) => ended,
             ended = trim::run(shard) => ended,
             never = keep_records(shard) => match never {},
@@ -294,7 +296,7 @@ impl Remote {
         let known = shard.layers();
         let is_new = |it: &Published| !known.contains(it.layer.id) && !shard.disk.has(&it.layer);
         catalog.adopt(manifest.clone());
-        let next = Arc::new(LayerMap::new(catalog));
+        let next = Arc::new(known.with(catalog));
         shard.eviction.expect(&next);
         let mut warmed = cache::heirs_to_keep(shard, &next);
         warmed.retain(|it| warm_up_first && is_new(it));
@@ -342,7 +344,7 @@ pub async fn leave_stand_ins(shard: &Arc<Shard>, lost: &[Published]) -> Result<(
         check_not_swept(shard, &latest).await?;
         let mut stand_ins = StandIns::after(&latest);
         for lost in lost.iter().filter(|it| it.layer.kind == LayerKind::Changes) {
-            if latest.manifest.layers.contains(lost)
+            if latest.manifest.names(lost)
                 && !repair::confirm(shard, lost).await
                 && let Ok(layer) = repair::stand_in(shard, &lost.layer).await
                 && lineage::has_the_changes_of(&layer, &lost.layer)
@@ -385,8 +387,8 @@ impl StandIns {
         loop {
             let mut claim = claim_after(shard, &previous.manifest);
             for (lost, stand_in) in &self.for_lost {
-                if previous.manifest.layers.contains(lost) {
-                    claim.layers.retain(|it| it != lost);
+                if previous.manifest.names(lost) {
+                    claim.layers.retain(|it| it.layer.id != lost.layer.id);
                     claim.layers.push(stand_in.clone());
                 }
             }

@@ -20,8 +20,9 @@ use tokio::time::{Instant, timeout};
 use super::{Checkpoint, POLL_INTERVAL, Stored, lineage};
 use crate::health::Concern;
 use crate::layer::{self, Layer, LayerId, LayerKind, Span};
-use crate::layer_map::{Catalog, LayerMap};
+use crate::layer_map::Catalog;
 use crate::manifest::{Manifest, Published};
+use crate::merging::Merger;
 use crate::shard::Shard;
 use crate::{cache, eviction, read, repair, retention};
 
@@ -46,6 +47,7 @@ pub async fn run(
     shard: &Arc<Shard>,
     mut stored: Stored,
     mut requests: mpsc::Receiver<Checkpoint>,
+    merger: &Merger,
 ) -> Result<Infallible> {
     let interval = ROUND_INTERVAL.min(shard.config.cluster.retention);
     shard.retention.take_over(stored.manifest.ages.clone(), stored.manifest.oldest());
@@ -58,7 +60,7 @@ pub async fn run(
         let with_snapshot = waiting.iter().any(|checkpoint| checkpoint.with_snapshot);
         if !waiting.is_empty() || Instant::now() >= next_round {
             next_round = Instant::now() + interval;
-            stored = round(shard, stored, with_snapshot, &mut confirmed).await?;
+            stored = round(shard, stored, with_snapshot, &mut confirmed, merger).await?;
             shard.health.clear(Concern::Upload);
         }
         for checkpoint in waiting.extract_if(.., |it| it.position <= stored.manifest.position) {
@@ -78,6 +80,7 @@ async fn round(
     previous: Stored,
     with_snapshot: bool,
     confirmed: &mut HashSet<LayerId>,
+    merger: &Merger,
 ) -> Result<Stored> {
     let tip = merge_backlog(shard).await?;
     if is_snapshot_due(shard, tip, with_snapshot) {
@@ -89,8 +92,8 @@ async fn round(
     settled.retain(|layer| layer.span.end <= tip.end);
     let oldest = previous.manifest.oldest();
     let new: Vec<_> = settled.iter().filter(|it| it.may_be_published(oldest)).cloned().collect();
-    let mut manifest =
-        next_manifest(shard, &previous.manifest, &new, tip.end, cut, confirmed).await;
+    let thinned = merger.thin(shard, &previous.manifest).await;
+    let mut manifest = next_manifest(shard, &thinned, &new, tip.end, cut, confirmed).await;
     if settled.is_empty() && manifest.layers == previous.manifest.layers {
         return Ok(previous);
     }
@@ -203,7 +206,7 @@ async fn next_manifest(
     cut: Lsn,
     confirmed: &mut HashSet<LayerId>,
 ) -> Manifest {
-    let all = LayerMap::new(Catalog { manifest: previous.clone(), own: new.to_vec() });
+    let all = shard.layers().with(Catalog { manifest: previous.clone(), own: new.to_vec() });
     let lifetimes = shard.view().lifetimes;
     let choose = |limit: Lsn| {
         let limit = limit.min(shard.held_for_imaging());

@@ -20,7 +20,7 @@ use tokio::time::sleep;
 
 use super::confirm;
 use crate::disk::Disk;
-use crate::layer::{Layer, LayerId, LayerKind};
+use crate::layer::{Layer, LayerId, LayerKind, MERGED_PREFIX};
 use crate::layer_map::LayerMap;
 use crate::manifest::{Manifest, Published};
 use crate::remote::check_fit;
@@ -45,8 +45,10 @@ impl Leftover {
         let known = HashMap::<_, _>::from_iter(old.layers().map(|it| (it.id, it)));
         let leftover = |name: String| {
             let id: LayerId = name.parse().ok().filter(|id| !named.contains(id))?;
-            let end = Lsn(u64::from_str_radix(name.split('-').nth(2)?, 16).ok()?);
-            Some(Leftover { name, end, layer: known.get(&id).copied().cloned() })
+            let layer = known.get(&id).copied().cloned();
+            let end = layer.as_ref().map(|it| it.span.end).or(Layer::end_in_name(&name));
+            let end = end.or(name.starts_with(MERGED_PREFIX).then_some(manifest.position))?;
+            Some(Leftover { name, end, layer })
         };
         Ok(names_in(disk.layers_dir())?.into_iter().filter_map(leftover).collect())
     }
@@ -57,7 +59,7 @@ impl Leftover {
             layer.stripes.iter().any(|own| other.stripes.iter().any(|it| it.stripe == own.stripe))
         };
         match other.kind {
-            LayerKind::Changes => self.end > other.span.start,
+            LayerKind::Changes | LayerKind::Merged(_) => self.end > other.span.start,
             LayerKind::Images => self.layer.as_ref().is_none_or(has_stripe),
             LayerKind::Snapshot => self.end >= other.span.end,
         }
@@ -101,7 +103,7 @@ pub fn keep(
     }
     let catalog = aside.join(format!("catalog-{:016X}", old.position().0));
     if old.tip().is_some() && !catalog.exists() {
-        disk.write_catalog(&catalog, &old.catalog)?;
+        disk.catalog.write_whole(&catalog, &old.catalog)?;
     }
     tracing::warn!("{} keeps what this directory had of the lost layers", aside.display());
     [&aside, dir].into_iter().try_for_each(|dir| File::open(dir)?.sync_all())

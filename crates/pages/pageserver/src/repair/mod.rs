@@ -134,7 +134,7 @@ pub async fn unconfirmed(shard: &Arc<Shard>, layers: Vec<Published>) -> Vec<Publ
 /// Says whether it is a loss. It is none if the newest manifest does without the layer.
 pub async fn note(shard: &Shard, published: &Published, fault: Fault) -> bool {
     let latest = shard.bucket.manifest(shard.number).await;
-    if latest.is_ok_and(|latest| !latest.manifest.layers.contains(published)) {
+    if latest.is_ok_and(|latest| !latest.manifest.names(published)) {
         shard.health.losses.remove(published.layer.id);
         return false;
     }
@@ -175,7 +175,7 @@ pub fn paths(bucket: &Bucket, published: &Published) -> Vec<Path> {
 pub fn is_object_of(layer: &Layer, object: &[u8]) -> bool {
     match layer.kind {
         LayerKind::Images => packed::is_intact(layer, object),
-        LayerKind::Changes | LayerKind::Snapshot => layer.is_intact(object),
+        LayerKind::Changes | LayerKind::Merged(_) | LayerKind::Snapshot => layer.is_intact(object),
     }
 }
 

@@ -8,16 +8,16 @@ use futures::future::BoxFuture;
 use pageclient::protocol::Refusal;
 use pageclient::{Error, PAGE_BYTES};
 
-use crate::cache;
-use crate::layer::{self, Layer, LayerKind, Span, StripeShare};
+use crate::layer::{self, Layer, LayerKind, Merge, Span, StripeShare};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::ledger::journal_up_to;
 use crate::manifest::Manifest;
 use crate::read::{self, Page, ReadError, Reader, View};
 use crate::shard::Shard;
+use crate::{cache, eviction, merging};
 
-/// Writes the local file of an image or a snapshot from the layers beneath it. False if they are
-/// gone, as for changes they always are. It is boxed since it may fetch those layers, and a fetch may lead here.
+/// Writes the local file of a layer from those that it was made of. False if they are
+/// gone, as for a round's they always are. It is boxed since it may fetch those layers, and a fetch may lead here.
 pub fn remake<'a>(
     shard: &'a Arc<Shard>,
     layer: &'a Arc<Layer>,
@@ -40,7 +40,16 @@ pub fn remake<'a>(
         if layer.kind == LayerKind::Changes {
             return Ok(false);
         }
-        match shard.read(write).await {
+        let again = layer.clone();
+        let merge_again = move |shard: &Shard, reader: &mut Reader| {
+            let bytes_max = eviction::backlog_bytes_max(shard) / 2;
+            Ok(merging::write_again(&shard.disk, reader.view, &again, bytes_max)?.then_some(Ok(())))
+        };
+        let made = match layer.kind {
+            LayerKind::Merged(_) => shard.read(merge_again).await,
+            _ => shard.read(write).await,
+        };
+        match made {
             Ok(Some(stored)) => stored.map(|()| true).map_err(|it| cache::unstored(it.into())),
             Ok(None) => Ok(false),
             Err(Refusal::Error(error)) => {
@@ -122,9 +131,19 @@ fn read_share(
 /// It cannot be the same one, since no two replicas cut the log alike. Own layers must reach its end.
 pub async fn stand_in(shard: &Arc<Shard>, lost: &Layer) -> Result<Arc<Layer>, Refusal> {
     let (kind, span) = (lost.kind, lost.span);
+    let stripes = Vec::from_iter(lost.stripes.iter().map(|share| share.stripe));
     let write = move |shard: &Shard, reader: &mut Reader| {
         let layer = match kind {
             LayerKind::Snapshot => reader.ledger(span.end)?.write_snapshot(&shard.disk, span)?,
+            LayerKind::Merged(Merge { stretch, .. }) => {
+                let step = merging::Step {
+                    stretch,
+                    start: span.start,
+                    end: span.end,
+                    stripes: stripes.clone(),
+                };
+                merging::write(&shard.disk, reader.view, &step)?.into()
+            }
             _ => own_changes(shard, &reader.view.layers, span)?,
         };
         shard.disk.admit_copy(&layer);

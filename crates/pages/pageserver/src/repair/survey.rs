@@ -146,7 +146,7 @@ pub async fn lost_heirs(
     if !lost.is_empty()
         && let Ok(latest) = bucket.manifest(shard).await
     {
-        lost.retain(|(published, _)| latest.manifest.layers.contains(published));
+        lost.retain(|(published, _)| latest.manifest.names(published));
     }
     lost
 }

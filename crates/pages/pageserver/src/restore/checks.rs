@@ -8,7 +8,7 @@ use futures::future::{join_all, try_join_all};
 use object_store::path::Path;
 
 use super::{Survey, expiries};
-use crate::layer::{Layer, LayerId, LayerKind};
+use crate::layer::{Layer, LayerId};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Generation, Manifest, Published};
 use crate::remote::{Swept, manifest_path};
@@ -49,7 +49,7 @@ impl Survey {
         let current = ledger.map(|it| map.current(&it.relations.lifetimes)).ok();
         let is_vital = |layer: &Layer| {
             current.as_ref().is_none_or(|current| current.contains(&layer.id))
-                && (layer.kind == LayerKind::Changes || layer.span.end <= map.oldest())
+                && (layer.kind.has_changes() || layer.span.end <= map.oldest())
         };
         let layers = manifest.layers.iter().filter(|it| named.contains(&it.layer.id));
         let missing = |it| Some(Missing { path: lacks(it)?, is_vital: is_vital(&it.layer) });

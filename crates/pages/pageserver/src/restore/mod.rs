@@ -27,7 +27,6 @@ use pgformat::genesis::Genesis;
 
 use crate::disk::{Disk, Owner};
 use crate::health::Health;
-use crate::layer::LayerKind;
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Generation, Manifest};
 use crate::read::{ReadError, Reader, View};
@@ -216,14 +215,11 @@ impl Survey {
         );
         next.origin = next.origin.owned_by(self.cluster.owner());
         next.ages.forget_after(position);
-        let layers = next.layers.iter().map(|published| &published.layer);
-        let ends = layers.filter(|it| it.kind != LayerKind::Images).map(|layer| layer.span.end);
-        let position = ends.filter(|end| *end <= position).max().unwrap_or(Lsn::ZERO);
-        next.layers.retain(|published| published.layer.span.end <= position);
+        next.rewind(position);
         // The new epoch's log is made from the bucket, so there is nothing to compare.
         next.origin.fingerprint = None;
         let (revision, generation) = (next.revision + 1, Generation(next.generation.0 + 1));
-        Ok(Manifest { epoch, revision, generation, position, shards: self.cluster.shards, ..next })
+        Ok(Manifest { epoch, revision, generation, shards: self.cluster.shards, ..next })
     }
 
     /// Reads a shard's ledger from the bucket, with no pageserver.
