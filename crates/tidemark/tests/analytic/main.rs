@@ -10,6 +10,7 @@ mod levels;
 mod load;
 mod outages;
 mod past_privileges;
+mod plans;
 mod positions;
 mod protocol;
 mod serializable;

@@ -34,7 +34,7 @@ fn changes() -> Vec<String> {
 }
 
 /// In order. An error is only its SQLSTATE.
-async fn sorted(client: &Client, sql: &str) -> Result<Vec<String>, String> {
+pub async fn sorted(client: &Client, sql: &str) -> Result<Vec<String>, String> {
     let rows = attempt(client, sql).await.map_err(|(code, _)| code)?;
     let mut rows = Vec::from_iter(rows.split('\n').map(str::to_owned));
     rows.sort();

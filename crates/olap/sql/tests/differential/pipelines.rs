@@ -67,6 +67,18 @@ impl Draw {
         self.one(&["few", "more", "keyed"])
     }
 
+    fn join(&mut self) -> String {
+        self.one(&["JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"])
+    }
+
+    fn test(&mut self) -> String {
+        self.one(&["true", "a < 3", "b = 1", "c IS NULL", "a > 1 AND c > 0", "a = 2 OR b = 0"])
+    }
+
+    fn filtered(&mut self) -> String {
+        format!("(SELECT * FROM {} WHERE {})", self.one(&["few", "keyed"]), self.test())
+    }
+
     /// The three values in any order, under the usual names.
     fn list(&mut self, mut values: [&str; 3]) -> String {
         values.shuffle(&mut self.0);
@@ -108,7 +120,7 @@ impl Draw {
     /// A query of three columns, which reads `@`.
     fn step(&mut self) -> String {
         let ([x, y, z], n) = (self.columns(), self.below(4));
-        match self.below(14) {
+        match self.below(19) {
             0 => {
                 let test = self.one(&[&format!("= {n}"), &format!("> {n}"), "= b", "IS NULL"]);
                 format!("SELECT * FROM @ WHERE {x} {test}")
@@ -155,7 +167,7 @@ impl Draw {
                 format!("SELECT {own} FROM @ {operation} SELECT {other} FROM {}", self.table())
             }
             11 => {
-                let join = self.one(&["JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]);
+                let join = self.join();
                 let other = format!("SELECT {} FROM few", self.any_list());
                 let list = self.list([&format!("s.{x}"), &format!("s.{y}"), "o.b"]);
                 format!("SELECT {list} FROM @ s {join} ({other}) o ON s.{z} = o.a")
@@ -165,6 +177,42 @@ impl Draw {
                 &format!("SELECT * FROM @ WHERE {x} IN (SELECT {y} FROM few)"),
                 &format!("SELECT * FROM @ s WHERE NOT EXISTS (SELECT FROM few WHERE a > s.{x})"),
             ]),
+            13 | 14 => {
+                let [first, second] = [0; 2].map(|_| self.join());
+                let [left, right] = [0; 2].map(|_| self.filtered());
+                let key = self.one(&["s.a", "o.b", "o.c", "coalesce(o.b, 1)"]);
+                let more = self.one(&["", "", "AND p.b = s.b", "AND p.c <> o.c"]);
+                let test = self.one(&[
+                    "true",
+                    "o.b > 0",
+                    "p.c IS NULL",
+                    "s.b = p.b OR o.c = 1",
+                    "NOT (o.b = 1 AND s.a = 1)",
+                    "EXISTS (SELECT FROM few WHERE b = o.b)",
+                    "p.b NOT IN (SELECT b FROM keyed WHERE b > 3)",
+                ]);
+                format!(
+                    "SELECT {} FROM @ s {first} {left} o ON s.{z} = o.a
+                     {second} {right} p ON p.a = {key} {more} WHERE {test}",
+                    self.list([&format!("s.{x}"), "o.b", "p.c"])
+                )
+            }
+            15 => {
+                let (aggregate, other) = (self.aggregate(), self.filtered());
+                let more = self.one(&["", "AND b = s.b", "AND c < s.c", "AND s.a = 1"]);
+                let value = format!("(SELECT {aggregate} FROM {other} o WHERE a = s.{z} {more})");
+                format!("SELECT {} FROM @ s", self.list([x, y, &value]))
+            }
+            16 | 17 => {
+                let (aggregate, join) = (self.aggregate(), self.join());
+                let [first, second] = [0; 2].map(|_| self.test());
+                format!(
+                    "WITH w AS (SELECT {} FROM @ s GROUP BY s.{x}, s.{y}) SELECT p.a, q.b, q.c
+                     FROM (SELECT * FROM w WHERE {first}) p
+                     {join} (SELECT * FROM w WHERE {second}) q ON p.b = q.a",
+                    self.list([x, y, &aggregate])
+                )
+            }
             _ => format!(
                 "WITH RECURSIVE r AS (SELECT * FROM @ UNION SELECT {} FROM r) SELECT * FROM r",
                 self.list([x, y, &format!("{z} / 2")])
