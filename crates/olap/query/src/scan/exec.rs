@@ -1,5 +1,4 @@
-//! The scan's node in a physical plan. It deals out shares of files and tail batches to partitions,
-//! each of which streams its own.
+//! Chooses the shares of files and tail batches that a scan must read, and streams their rows.
 //!
 //! Planning needs only the cut, so it never waits for the store.
 
@@ -7,20 +6,10 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Result, Statistics};
 use datafusion::execution::memory_pool::MemoryLimit;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
-use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
-use datafusion::physical_plan::metrics::{
-    BaselineMetrics, Count, ExecutionPlanMetricsSet, MetricBuilder, MetricsSet,
-};
+use datafusion::physical_plan::metrics::{BaselineMetrics, Count, MetricBuilder};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{
-    DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties, StatisticsArgs,
-};
 use futures::future::join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -28,15 +17,10 @@ use lake::{Condition, DataFile, FileReader, Lake, ROW_GROUP_ROWS, Values};
 
 use super::block::Block;
 use super::filter::RowFilter;
-use super::{Conditions, TableScan, Tally, batch_of, estimate};
+use super::leaf::{Leaf, LeafExec, Place};
+use super::{Conditions, TableScan, Tally, batch_of};
 use crate::engine::storage_failure;
 use crate::tail::Part;
-
-/// Fewer rows than this are not worth another thread.
-const PARTITION_ROWS_MIN: usize = 64 << 10;
-
-/// What DataFusion too supposes of a filter that it knows nothing about.
-const ROWS_FOR_EACH_PASSING: usize = 5;
 
 /// Shares that a partition opens ahead, so that cold ones come from the store side by side.
 pub const OPEN_AHEAD: usize = 16;
@@ -86,53 +70,29 @@ impl Share {
     }
 }
 
-pub struct ScanExec {
+pub struct Scanning {
     pub table: Arc<TableScan>,
     pub condition: Arc<Condition>,
     pub filters: Arc<[RowFilter]>,
     /// Those of one file are neighbours.
     pub shares: Vec<Share>,
     tally: Tally,
-    partitions: Vec<Vec<Share>>,
-    properties: Arc<PlanProperties>,
-    metrics: ExecutionPlanMetricsSet,
 }
 
-impl ScanExec {
-    pub fn new(
+impl Scanning {
+    pub fn plan(
         table: TableScan,
         conditions: Conditions,
         filters: Arc<[RowFilter]>,
         threads: usize,
-    ) -> ScanExec {
+    ) -> LeafExec<Scanning> {
         let (shares, tally) = Share::all(&table, &conditions);
         table.tally.lock().add(tally);
-        let partitions = deal(shares.iter().map(|it| (it.clone(), it.rows())).collect(), threads);
-        ScanExec {
-            properties: properties(table.arrow(), partitions.len()),
-            table: Arc::new(table),
-            condition: Arc::new(conditions.files),
-            filters,
-            shares,
-            tally,
-            partitions,
-            metrics: ExecutionPlanMetricsSet::new(),
-        }
+        let (schema, work) =
+            (table.arrow(), shares.iter().map(|it| (it.clone(), it.rows())).collect());
+        let (table, condition) = (Arc::new(table), Arc::new(conditions.files));
+        LeafExec::new(Scanning { table, condition, filters, shares, tally }, schema, work, threads)
     }
-
-    /// A guess at how many of so many rows pass the filters.
-    pub fn passing(&self, rows: usize) -> usize {
-        if self.filters.is_empty() { rows } else { rows.div_ceil(ROWS_FOR_EACH_PASSING) }
-    }
-}
-
-pub fn properties(schema: SchemaRef, partitions: usize) -> Arc<PlanProperties> {
-    Arc::new(PlanProperties::new(
-        EquivalenceProperties::new(schema),
-        Partitioning::UnknownPartitioning(partitions),
-        EmissionType::Incremental,
-        Boundedness::Bounded,
-    ))
 }
 
 pub fn row_bytes_max(context: &TaskContext) -> usize {
@@ -168,21 +128,6 @@ pub fn candidates(
         end = rows.end;
         statistics.may_meet(condition).then_some((number, rows))
     })
-}
-
-/// Each share, of so many rows, goes to whoever has least. Neighbours, which a condition tends to select together,
-/// so go to different partitions.
-pub fn deal(shares: Vec<(Share, usize)>, threads: usize) -> Vec<Vec<Share>> {
-    let rows: usize = shares.iter().map(|(_, rows)| rows).sum();
-    let count = (rows / PARTITION_ROWS_MIN).min(threads).min(shares.len()).max(1);
-    let mut partitions = vec![(0, Vec::new()); count];
-    for (share, more) in shares {
-        let least = partitions.iter_mut().min_by_key(|(rows, _)| *rows);
-        let (rows, own) = least.expect("there is at least one");
-        *rows += more;
-        own.push(share);
-    }
-    partitions.into_iter().map(|(_, shares)| shares).collect()
 }
 
 /// A block reads its columns one after another, and each would wait for the store by itself.
@@ -240,90 +185,46 @@ impl ShareReader {
     }
 }
 
-impl ExecutionPlan for ScanExec {
-    fn name(&self) -> &str {
-        "ScanExec"
-    }
+impl Leaf for Scanning {
+    const NAME: &str = "ScanExec";
 
-    fn properties(&self) -> &Arc<PlanProperties> {
-        &self.properties
-    }
-
-    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
-        Vec::new()
-    }
-
-    fn with_new_children(
-        self: Arc<Self>,
-        _: Vec<Arc<dyn ExecutionPlan>>,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(self)
-    }
-
-    fn apply_expressions(
+    fn stream(
         &self,
-        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
-    }
-
-    fn execute(
-        &self,
-        partition: usize,
-        context: Arc<TaskContext>,
-    ) -> Result<SendableRecordBatchStream> {
-        let counter = |name| MetricBuilder::new(&self.metrics).counter(name, partition);
+        shares: Vec<Share>,
+        Place { partition, metrics, .. }: Place,
+        context: &TaskContext,
+    ) -> SendableRecordBatchStream {
+        let counter = |name| MetricBuilder::new(metrics).counter(name, partition);
         let reader = Arc::new(ShareReader {
             table: self.table.clone(),
             condition: self.condition.clone(),
             filters: self.filters.clone(),
             row_groups_read: counter("row_groups_read"),
-            row_bytes_max: row_bytes_max(&context),
+            row_bytes_max: row_bytes_max(context),
         });
-        let shares = stream::iter(self.partitions[partition].clone());
+        let shares = stream::iter(shares);
         let opener = reader.clone();
         let opened = shares.map(move |it| opener.clone().open(it)).buffered(OPEN_AHEAD);
         let blocks = opened.map_ok(|blocks| stream::iter(blocks).map(anyhow::Ok)).try_flatten();
         let values = blocks.and_then(move |block| reader.clone().read(block)).try_flatten();
 
-        let (schema, baseline) = (self.schema(), BaselineMetrics::new(&self.metrics, partition));
+        let (schema, baseline) = (self.table.arrow(), BaselineMetrics::new(metrics, partition));
         let batch = move |values: anyhow::Result<Values>| {
             let values = values.map_err(storage_failure)?;
             baseline.record_output(values.rows);
             batch_of(&schema, values)
         };
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), values.map(batch))))
-    }
-
-    fn metrics(&self) -> Option<MetricsSet> {
-        Some(self.metrics.clone_inner())
-    }
-
-    fn statistics_from_inputs(
-        &self,
-        _: &[Arc<Statistics>],
-        args: &StatisticsArgs,
-    ) -> Result<Arc<Statistics>> {
-        let is_asked = |number: &usize| args.partition().is_none_or(|asked| asked == *number);
-        let shares =
-            (0..self.partitions.len()).filter(is_asked).flat_map(|it| &self.partitions[it]);
-        Ok(Arc::new(estimate(&self.schema(), self.passing(shares.map(Share::rows).sum()))))
+        Box::pin(RecordBatchStreamAdapter::new(self.table.arrow(), values.map(batch)))
     }
 }
 
-impl DisplayAs for ScanExec {
-    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+impl fmt::Display for Scanning {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let table = &self.table;
         let names: Vec<_> = table.columns.iter().map(|column| column.name.as_str()).collect();
         let Tally { files, files_pruned, tail_rows, .. } = self.tally;
         write!(f, "ScanExec: columns=[{}], ", names.join(", "))?;
         self.filters.iter().try_for_each(|filter| write!(f, "filter={}, ", filter.test))?;
         write!(f, "files={files} of {}, tail_rows={tail_rows}", files + files_pruned)
-    }
-}
-
-impl fmt::Debug for ScanExec {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.fmt_as(DisplayFormatType::Default, f)
     }
 }

@@ -10,6 +10,7 @@ mod decoded;
 mod exec;
 mod filter;
 mod kept;
+mod leaf;
 mod totaller;
 mod totals;
 mod withheld;
@@ -35,7 +36,7 @@ use sql::KeptTotals;
 
 use crate::tail::Part;
 use decoded::Decoded;
-use exec::{ScanExec, Share};
+use exec::{Scanning, Share};
 use filter::RowFilter;
 use kept::Kept;
 pub use kept::fresh_id;
@@ -218,7 +219,7 @@ impl TableProvider for TableScan {
         let own = own.collect::<Result<_>>()?;
         let (table, threads) =
             (TableScan { columns, ..self.clone() }, session.config().target_partitions());
-        Ok(Arc::new(ScanExec::new(table, self.conditions(filters), own, threads)))
+        Ok(Arc::new(Scanning::plan(table, self.conditions(filters), own, threads)))
     }
 }
 

@@ -3,25 +3,22 @@
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Result, Statistics, internal_datafusion_err};
+use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::memory_pool::MemoryLimit;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::Expr;
-use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricBuilder, MetricsSet};
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::metrics::MetricBuilder;
 use datafusion::physical_plan::stream::RecordBatchReceiverStreamBuilder;
-use datafusion::physical_plan::{
-    DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
-};
 use futures::{StreamExt, stream};
 use itertools::{Either, Itertools};
 use sql::{KeptTotals, Recipe, Totals};
 
-use super::exec::{OPEN_AHEAD, ScanExec, Share, deal, properties, row_bytes_max};
+use super::TableScan;
+use super::exec::{OPEN_AHEAD, Scanning, Share, row_bytes_max};
 use super::kept::Aggregate;
+use super::leaf::{Leaf, LeafExec, Place};
 use super::totaller::{Totaller, Totalling};
-use super::{TableScan, estimate};
 use crate::engine::storage_failure;
 
 /// Of one set of totals that is being made, of which a partition has two.
@@ -30,8 +27,6 @@ const BYTES_MAX: usize = 32 << 20;
 const MEMORY_SHARES: usize = 8;
 /// Finding which of so many rows have changed costs what scanning one does.
 const ROWS_COMPARED_FOR_ONE: usize = 64;
-/// What a join is told, as our planner guesses for any aggregate.
-const ROWS_IN_A_GROUP: usize = 10;
 
 /// A table, with the aggregate that a statement asks of it.
 #[derive(Debug)]
@@ -78,36 +73,26 @@ impl KeptTotals for TableTotals {
         recipe: Arc<Recipe>,
         threads: usize,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let scan = scan.downcast_ref::<ScanExec>();
+        let scan = scan.downcast_ref::<LeafExec<Scanning>>().map(|it| &it.leaf);
         let scan = scan.ok_or_else(|| internal_datafusion_err!("totals are made of a scan"))?;
         let filters = scan.filters.iter().cloned().zip_eq(&recipe.sliding);
         let (sliding, fixed) = filters.partition_map(|(filter, slides)| match slides {
             true => Either::Left(filter),
             false => Either::Right(filter),
         });
-        let partitions = deal(self.work(&scan.shares), threads);
         let (table, condition) = (scan.table.clone(), scan.condition.clone());
         let (schema, aggregate) = (recipe.schema.clone(), self.aggregate.clone());
-        Ok(Arc::new(TotalsExec {
-            properties: properties(schema, partitions.len()),
-            totalling: Totalling { table, condition, sliding, fixed, recipe, aggregate }.into(),
-            partitions,
-            groups: scan.passing(scan.shares.iter().map(Share::rows).sum()) / ROWS_IN_A_GROUP + 1,
-            shown: format!("{scan:?}"),
-            metrics: ExecutionPlanMetricsSet::new(),
-        }))
+        let totalling = Totalling { table, condition, sliding, fixed, recipe, aggregate }.into();
+        let leaf = TotalsLeaf { totalling, shown: scan.to_string() };
+        Ok(Arc::new(LeafExec::new(leaf, schema, self.work(&scan.shares), threads)))
     }
 }
 
-struct TotalsExec {
+/// A share of a file stands for all of it.
+struct TotalsLeaf {
     totalling: Arc<Totalling>,
-    /// A share of a file stands for all of it.
-    partitions: Vec<Vec<Share>>,
-    groups: usize,
     /// The scan that it stands for.
     shown: String,
-    properties: Arc<PlanProperties>,
-    metrics: ExecutionPlanMetricsSet,
 }
 
 async fn total(totaller: Totaller, shares: Vec<Share>) -> anyhow::Result<()> {
@@ -133,81 +118,40 @@ async fn total(totaller: Totaller, shares: Vec<Share>) -> anyhow::Result<()> {
     totaller.send(totals.take()?).await
 }
 
-impl ExecutionPlan for TotalsExec {
-    fn name(&self) -> &str {
-        "TotalsExec"
-    }
+impl Leaf for TotalsLeaf {
+    const NAME: &str = "TotalsExec";
 
-    fn properties(&self) -> &Arc<PlanProperties> {
-        &self.properties
-    }
-
-    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
-        Vec::new()
-    }
-
-    fn with_new_children(
-        self: Arc<Self>,
-        _: Vec<Arc<dyn ExecutionPlan>>,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(self)
-    }
-
-    fn apply_expressions(
+    fn stream(
         &self,
-        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
-    }
-
-    fn execute(
-        &self,
-        partition: usize,
-        context: Arc<TaskContext>,
-    ) -> Result<SendableRecordBatchStream> {
+        shares: Vec<Share>,
+        Place { partition, partitions, metrics }: Place,
+        context: &TaskContext,
+    ) -> SendableRecordBatchStream {
         let bytes_max = match context.memory_pool().memory_limit() {
-            MemoryLimit::Finite(bytes) => bytes / MEMORY_SHARES / self.partitions.len(),
+            MemoryLimit::Finite(bytes) => bytes / MEMORY_SHARES / partitions,
             _ => BYTES_MAX,
         };
-        let mut batches = RecordBatchReceiverStreamBuilder::new(self.schema(), 1);
-        let counter = |name| MetricBuilder::new(&self.metrics).counter(name, partition);
+        let mut batches =
+            RecordBatchReceiverStreamBuilder::new(self.totalling.recipe.schema.clone(), 1);
+        let counter = |name| MetricBuilder::new(metrics).counter(name, partition);
         let totaller = Totaller {
             of: self.totalling.clone(),
             output: batches.tx(),
             bytes_max: bytes_max.min(BYTES_MAX),
-            row_bytes_max: row_bytes_max(&context),
+            row_bytes_max: row_bytes_max(context),
             rows_totalled: counter("rows_totalled"),
             files_kept: counter("files_kept"),
         };
-        let totalled = total(totaller, self.partitions[partition].clone());
+        let totalled = total(totaller, shares);
         batches.spawn(async move {
             totalled.await.map_err(|error| error.downcast().unwrap_or_else(storage_failure))
         });
-        Ok(batches.build())
-    }
-
-    fn metrics(&self) -> Option<MetricsSet> {
-        Some(self.metrics.clone_inner())
-    }
-
-    fn statistics_from_inputs(
-        &self,
-        _: &[Arc<Statistics>],
-        args: &StatisticsArgs,
-    ) -> Result<Arc<Statistics>> {
-        let parts = args.partition().map_or(1, |_| self.partitions.len());
-        Ok(Arc::new(estimate(&self.schema(), self.groups.div_ceil(parts))))
+        batches.build()
     }
 }
 
-impl DisplayAs for TotalsExec {
-    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+impl fmt::Display for TotalsLeaf {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "TotalsExec: of {}", self.shown)
-    }
-}
-
-impl fmt::Debug for TotalsExec {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.fmt_as(DisplayFormatType::Default, f)
     }
 }
