@@ -170,7 +170,6 @@ impl Fold for IntervalSum {
     }
 }
 
-reduction!(NumericSum(Numeric), Numeric, "sum_numeric", ordered: false, |a, b| a.add(&b)?);
 reduction!(Float4Sum(f32), Float4, "sum_float4", ordered: true, |a, b| add_floats(a, b)?);
 reduction!(Float8Sum(f64), Float8, "sum_float8", ordered: true, |a, b| add_floats(a, b)?);
 reduction!(FloatMin(f64), Float8, "min_float", ordered: true, |a, b| if float_key(a) < float_key(b) { a } else { b });
@@ -179,6 +178,41 @@ reduction!(MoneySum(i64), Int8, "sum_money", ordered: false, |a, b| fits(a.check
 reduction!(BitAnd(i64), Int8, "bit_and", ordered: false, |a, b| a & b);
 reduction!(BitOr(i64), Int8, "bit_or", ordered: false, |a, b| a | b);
 reduction!(BitXor(i64), Int8, "bit_xor", ordered: false, |a, b| a ^ b);
+
+/// The sum of any numerics. It is added to in place for as long as 128 bits and one scale will do.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NumericSum(Option<Numeric>);
+
+impl Fold for NumericSum {
+    const NAME: &'static str = "sum_numeric";
+
+    fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()> {
+        let values = form::Numeric::open(&call.arguments[0], &call.types[0]);
+        each_row(states, groups, call, |state, row| {
+            if let Some(Numeric::Small { units: sum, scale }) = &mut state.0
+                && let Some((units, _)) = values.small(row).filter(|(_, own)| own == scale)
+                && let Some(greater) = sum.checked_add(units)
+            {
+                *sum = greater;
+                return Ok(());
+            }
+            quota::checkpoint();
+            state.merge(Self(Some(values.get(row))))
+        })
+    }
+
+    fn merge(&mut self, later: Self) -> Result<()> {
+        self.0 = match (self.0.take(), later.0) {
+            (Some(a), Some(b)) => Some(a.add(&b)?),
+            (a, b) => a.or(b),
+        };
+        Ok(())
+    }
+
+    fn finish(&self, _: &PgType) -> Result<Value> {
+        Ok(self.0.clone().map_or(Value::Null, Value::Numeric))
+    }
+}
 
 /// The sum of a `Decimal128` column that is short enough never to overflow in practice.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

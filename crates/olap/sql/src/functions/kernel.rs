@@ -210,6 +210,19 @@ impl<'a> Numerics<'a> {
         }
     }
 
+    /// Its units and scale, if they are at hand.
+    #[inline]
+    pub fn small(&self, row: usize) -> Option<(i128, u16)> {
+        match self {
+            Self::Decimal { units, scale } => {
+                Some((units[row], (*scale).into())).filter(|it| it.0 != types::DECIMAL_NAN)
+            }
+            Self::General(array) => {
+                Numeric::from_view(array.views()[row]).map(|(units, scale)| (units.into(), scale))
+            }
+        }
+    }
+
     #[inline]
     pub fn get(&self, row: usize) -> Numeric {
         match self {

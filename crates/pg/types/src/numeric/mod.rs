@@ -38,6 +38,8 @@ const TAG_FINITE: u8 = 0;
 const TAG_NAN: u8 = 1;
 const TAG_INFINITY: u8 = 2;
 const TAG_NEGATIVE_INFINITY: u8 = 3;
+/// The length and the tag with which a view begins that holds units of 64 bits.
+const INLINE_HEAD: u64 = (TAG_FINITE as u64) << 32 | 11;
 
 impl Numeric {
     pub const ZERO: Numeric = Numeric::Small { units: 0, scale: 0 };
@@ -93,6 +95,18 @@ impl Numeric {
             Numeric::Infinity => consume(&[TAG_INFINITY]),
             Numeric::NegativeInfinity => consume(&[TAG_NEGATIVE_INFINITY]),
         }
+    }
+
+    /// The view that holds what [`Numeric::write`] gives for these units and this scale.
+    #[inline]
+    pub fn view(units: i64, scale: u16) -> u128 {
+        u128::from(units.cast_unsigned()) << 56 | u128::from(scale) << 40 | u128::from(INLINE_HEAD)
+    }
+
+    #[inline]
+    pub fn from_view(view: u128) -> Option<(i64, u16)> {
+        (view as u64 % (1 << 40) == INLINE_HEAD)
+            .then_some(((view >> 56) as i64, (view >> 40) as u16))
     }
 
     #[inline]
