@@ -1,16 +1,18 @@
 //! One table's own rows as one statement reads them: behind its role's privileges, and perhaps
 //! only once they have been brought to its position.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::{Constraint, Constraints, DataFusionError, Statistics};
+use datafusion::common::{Constraint, Constraints, DataFusionError};
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
+use parking_lot::Mutex;
 use rows::{Column, Table, TableKind};
-use sql::{KeptTotals, Storage};
+use sql::{KeptTotals, Sieve, Storage};
 use types::{Error, Result, SqlState};
 
 use crate::reading::Reading;
@@ -27,11 +29,12 @@ pub fn primary_key(table: &Table) -> Constraints {
 }
 
 /// Checks the privileges on columns at the scan, where no column can be read without being named.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Source {
     /// It has the columns, which is all that resolving a statement needs.
     pub empty: TableScan,
     pub loaded: OnceLock<TableScan>,
+    pub estimates: Arc<Estimates>,
     pub key: Constraints,
     pub table: Arc<Table>,
     /// The table itself, or the partition or heir whose rows these are.
@@ -41,6 +44,13 @@ pub struct Source {
     pub reader: u32,
     /// The statement's id, unless it is to do without kept totals.
     pub keeping_statement: Option<u64>,
+}
+
+/// What the planner has asked about the rows. It asks again and again, and a table may have many files.
+#[derive(Debug, Default)]
+pub struct Estimates {
+    rows: OnceLock<usize>,
+    ranges: Mutex<BTreeMap<usize, Option<(i128, i128)>>>,
 }
 
 impl Source {
@@ -57,6 +67,24 @@ impl Source {
 }
 
 impl Storage for Source {
+    fn rows(&self) -> usize {
+        self.loaded.get().map_or(0, |all| *self.estimates.rows.get_or_init(|| all.rows()))
+    }
+
+    fn range(&self, column: usize) -> Option<(i128, i128)> {
+        let all = self.loaded.get()?;
+        *self.estimates.ranges.lock().entry(column).or_insert_with(|| all.range(column))
+    }
+
+    fn sifted(&self, sieves: Vec<(usize, Arc<Sieve>)>) -> Arc<dyn TableProvider> {
+        let mut source = self.clone();
+        if let Some(all) = source.loaded.get_mut() {
+            all.sieves =
+                sieves.into_iter().map(|(at, it)| ([all.columns[at].clone()].into(), it)).collect();
+        }
+        Arc::new(source)
+    }
+
     fn rows_to_read(&self, filters: &[Expr]) -> usize {
         self.loaded.get().map_or(0, |rows| rows.rows_to_read(filters))
     }
@@ -78,10 +106,6 @@ impl TableProvider for Source {
 
     fn constraints(&self) -> Option<&Constraints> {
         Some(&self.key)
-    }
-
-    fn statistics(&self) -> Option<Statistics> {
-        self.loaded.get()?.statistics()
     }
 
     fn supports_filters_pushdown(

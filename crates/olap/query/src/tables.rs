@@ -285,6 +285,7 @@ impl Tables {
         let source = Arc::new(Source {
             empty,
             loaded: Default::default(),
+            estimates: Arc::default(),
             key: primary_key(head),
             table: head.clone(),
             member: member.clone(),

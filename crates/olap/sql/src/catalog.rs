@@ -8,7 +8,7 @@ use datafusion::logical_expr::Expr;
 use datafusion::physical_plan::ExecutionPlan;
 use types::{Collation, Definitions, PgType, Result};
 
-use crate::Recipe;
+use crate::{Recipe, Sieve};
 
 /// A relation's definition. It is the same object for as long as nothing in it has changed.
 pub type Definition = Arc<dyn Send + Sync + std::fmt::Debug>;
@@ -96,6 +96,14 @@ pub struct Part {
 /// What a stored table offers beyond its rows. Its scan applies every filter that it is given,
 /// which only compare columns and constants.
 pub trait Storage: Debug + Send + Sync {
+    fn rows(&self) -> usize;
+
+    /// About the least and the greatest value of the column in this place, if they are held as integers.
+    fn range(&self, column: usize) -> Option<(i128, i128)>;
+
+    /// The table's rows, but that it may leave out those whose value in a place does not pass its sieve.
+    fn sifted(&self, sieves: Vec<(usize, Arc<Sieve>)>) -> Arc<dyn TableProvider>;
+
     /// Those that statistics do not rule out.
     fn rows_to_read(&self, filters: &[Expr]) -> usize;
 

@@ -14,7 +14,7 @@ use crate::bind::{Binder, Bound};
 use crate::error::from_planning;
 use crate::functions::aggregate::is_row;
 use crate::introspection::has_system_schema;
-use crate::lower::Lowering;
+use crate::lower::{Lowering, OwnPlanner};
 use crate::plan::{Named, Rel, bounds};
 use crate::prepared::LastAnalysis;
 use crate::{Catalog, Session};
@@ -201,8 +201,9 @@ fn fields(bound: &Bound, binder: &Binder) -> Vec<Field> {
 impl Resolved {
     pub fn plan(self, session: &Arc<Session>) -> Result<Plan> {
         bounds::enforced(|| {
-            let (rel, mut lowering) = (self.rel.optimize(session)?, Lowering::new(session.clone()));
-            let logical = lowering.rel(&rel).map_err(from_planning)?;
+            let (plan, mut lowering) =
+                (self.rel.optimize(session)?, Lowering::new(session.clone()));
+            let logical = lowering.plan(&plan).map_err(from_planning)?;
             Ok(Plan { columns: self.columns, logical, rows: lowering.rows })
         })
     }
@@ -219,5 +220,6 @@ pub(crate) async fn physical(
     logical: &LogicalPlan,
     state: &SessionState,
 ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
-    DefaultPhysicalPlanner::default().create_physical_plan(logical, state).await
+    let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(OwnPlanner)]);
+    planner.create_physical_plan(logical, state).await
 }

@@ -3,10 +3,10 @@
 //! Small queries and large ones have a lane each. The large lane's threads have a lower priority, so
 //! the kernel takes a core from a scan the moment that a small query needs it.
 
-mod joins;
 mod lane;
 mod memory;
 mod pace;
+mod pacing;
 mod temporary;
 mod trial;
 mod turns;
@@ -38,9 +38,9 @@ use types::{Result, SqlState};
 use crate::account::Account;
 use crate::metrics::METRICS;
 use crate::spill::{Full, Spill};
-use joins::YieldAfterJoins;
 use lane::{Lane, Turn};
 use memory::QueryMemory;
+use pacing::PaceLongValues;
 use trial::{Trial, run_on};
 pub use turns::{Permits, Shares};
 use work::{Awaited, Inheritance, fault};
@@ -137,7 +137,7 @@ impl Engine {
         let planner = |threads| {
             sql::planner(SessionConfig::new().with_target_partitions(threads))
                 .with_runtime_env(runtime.clone())
-                .with_physical_optimizer_rule(Arc::new(YieldAfterJoins))
+                .with_physical_optimizer_rule(Arc::new(PaceLongValues))
                 .build()
         };
         let cores = threads.large.metrics().num_workers();

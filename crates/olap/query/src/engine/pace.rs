@@ -23,7 +23,6 @@ const SLICE_BYTES: usize = 32 << 20;
 #[derive(Debug)]
 pub struct PaceExec {
     pub input: Arc<dyn ExecutionPlan>,
-    pub rows_max: usize,
 }
 
 pub fn has_long_values(schema: &Schema) -> bool {
@@ -70,7 +69,7 @@ impl ExecutionPlan for PaceExec {
         self: Arc<Self>,
         children: Vec<Arc<dyn ExecutionPlan>>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Arc::new(PaceExec { input: children[0].clone(), rows_max: self.rows_max }))
+        Ok(Arc::new(PaceExec { input: children[0].clone() }))
     }
 
     fn apply_expressions(
@@ -85,12 +84,11 @@ impl ExecutionPlan for PaceExec {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        let rows_max = self.rows_max;
         let slices = move |batch: RecordBatch| {
             let (rows, bytes) =
                 (batch.num_rows(), batch.columns().iter().map(value_bytes).sum::<usize>());
-            let step = (rows / (bytes / SLICE_BYTES + 1)).clamp(1, rows_max);
-            let yields = step < rows || rows_max < usize::MAX;
+            let step = (rows / (bytes / SLICE_BYTES + 1)).max(1);
+            let yields = step < rows;
             let slice = move |at| batch.slice(at, step.min(rows - at));
             stream::iter((0..rows).step_by(step).map(slice)).then(move |slice| async move {
                 if yields {

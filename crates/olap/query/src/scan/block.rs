@@ -48,6 +48,32 @@ impl Block {
         }
     }
 
+    /// Drops rows that the joins above would, by the finest sieve first.
+    pub async fn sift(
+        &self,
+        mut selected: BooleanBuffer,
+        table: &TableScan,
+    ) -> Result<BooleanBuffer> {
+        let useful = table.sieves.iter().filter_map(|it| Some((it.1.passing_share()?, it)));
+        let useful = useful.sorted_by(|a, b| a.0.total_cmp(&b.0));
+        for (_, (column, sieve)) in useful {
+            if selected.count_set_bits() == 0 {
+                break;
+            }
+            let loaded = self.load(column, table).await?;
+            let mut narrowed = BooleanBufferBuilder::new(selected.len());
+            for (batch, selected) in in_batches(selected) {
+                let values = loaded.arrays(batch, selected.len(), None)?.remove(0);
+                narrowed.append_buffer(&match Withheld::rows(&values).is_empty() {
+                    true => sieve.narrow(&values, &selected)?,
+                    false => selected,
+                });
+            }
+            selected = narrowed.finish();
+        }
+        Ok(selected)
+    }
+
     /// Those of the rows that pass the filters.
     pub async fn narrow(
         &self,

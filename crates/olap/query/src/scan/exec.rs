@@ -159,11 +159,14 @@ struct ShareReader {
 impl ShareReader {
     async fn open(self: Arc<Self>, share: Share) -> anyhow::Result<Vec<Block>> {
         Ok(match share {
+            Share::File(file, _) if !self.table.may_pass(&file.statistics) => vec![],
             Share::File(file, share) => {
                 let file =
                     Arc::new(quota::shared(self.table.files_from.lake.open_file(&file)).await?);
                 let own = candidates(file.row_groups(), &self.condition);
                 let own = own.filter(|(_, rows)| share.contains(&rows.start));
+                let own =
+                    own.filter(|(number, _)| self.table.may_pass(&file.row_groups()[*number]));
                 let own = Vec::from_iter(own.map(|(number, _)| number));
                 prefetch(&self.table, &self.filters, &file, &own).await;
                 own.into_iter().map(|number| Block::RowGroup(file.clone(), number)).collect()
@@ -180,7 +183,8 @@ impl ShareReader {
         // A block that gives no rows must still let the query be stopped, and others run.
         tokio::task::yield_now().await;
         let ShareReader { table, filters, row_bytes_max, .. } = &*self;
-        let rows = block.narrow(block.live(table), table, filters, *row_bytes_max).await?;
+        let rows = block.sift(block.live(table), table).await?;
+        let rows = block.narrow(rows, table, filters, *row_bytes_max).await?;
         Ok(stream::iter(block.read(rows, table, *row_bytes_max).await?).boxed())
     }
 }

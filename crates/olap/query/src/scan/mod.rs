@@ -15,6 +15,8 @@ mod totaller;
 mod totals;
 mod withheld;
 
+use std::borrow::Borrow;
+use std::cmp::Ordering::{Greater, Less};
 use std::fmt;
 use std::sync::Arc;
 
@@ -22,17 +24,16 @@ use async_trait::async_trait;
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::stats::Precision;
-use datafusion::common::{Result, Statistics};
+use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
-use lake::{Condition, DataFile, Lake, Values};
+use lake::{Bound, Condition, DataFile, Lake, Test, Values};
 use node::config::QueryConfig;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rows::catalog::arrow_schema;
 use rows::{Column, HeapAddress, TableId};
-use sql::KeptTotals;
+use sql::{KeptTotals, Sieve};
 
 use crate::tail::Part;
 use decoded::Decoded;
@@ -121,6 +122,8 @@ pub struct TableScan {
     /// so one that only a newer row has had does no harm.
     pub ended: Vec<Arc<[HeapAddress]>>,
     pub tail: Vec<Part>,
+    /// Each with the one column that it tests.
+    pub sieves: Vec<(Arc<[Column]>, Arc<Sieve>)>,
 }
 
 impl TableScan {
@@ -130,7 +133,32 @@ impl TableScan {
         tally: Arc<Mutex<Tally>>,
         columns: Arc<[Column]>,
     ) -> TableScan {
-        TableScan { files_from, tally, columns, files: None, ended: Vec::new(), tail: Vec::new() }
+        let (files, ended, tail, sieves) = Default::default();
+        TableScan { files_from, tally, columns, files, ended, tail, sieves }
+    }
+
+    /// About so many.
+    pub fn rows(&self) -> usize {
+        let stored: u64 = self.data_files().map(DataFile::live_rows).sum();
+        let born: usize = self.tail.iter().map(Part::live_rows).sum();
+        let ended: usize = self.ended.iter().map(|addresses| addresses.len()).sum();
+        (stored as usize).saturating_sub(ended) + born
+    }
+
+    /// See [`sql::Storage::range`].
+    pub fn range(&self, column: usize) -> Option<(i128, i128)> {
+        let all = self.data_files().map(|file| &file.statistics);
+        let all = all.map(Borrow::borrow).chain(self.tail.iter().map(Part::statistics));
+        let ends = all.filter_map(|statistics: &lake::Statistics| {
+            let own = statistics.column(self.columns[column].number)?;
+            let (Bound::Integer(low), Bound::Integer(high)) =
+                own.lower.as_ref().zip(own.upper.as_ref())?
+            else {
+                return None;
+            };
+            Some((*low, *high))
+        });
+        ends.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
     }
 
     pub fn rows_to_read(&self, filters: &[Expr]) -> usize {
@@ -151,6 +179,19 @@ impl TableScan {
             }
         };
         Some(Arc::new(TableTotals { table: self.clone(), aggregate }))
+    }
+
+    /// False if a sieve's range rules out all the rows of a file or a row group.
+    fn may_pass(&self, statistics: &lake::Statistics) -> bool {
+        self.sieves.iter().all(|(column, sieve)| {
+            let is_known = self.files.iter().any(|it| it.has_statistics_for(&column[0]));
+            let Some(range) = sieve.range().filter(|_| is_known) else { return true };
+            let is = |order, value| {
+                let test = Test::Is(order, Bound::Integer(value));
+                statistics.may_meet(&Condition::Column(column[0].number, test))
+            };
+            is(Greater, i128::from(*range.start()) - 1) && is(Less, i128::from(*range.end()) + 1)
+        })
     }
 
     fn arrow(&self) -> SchemaRef {
@@ -197,13 +238,6 @@ impl TableProvider for TableScan {
         Ok(vec![TableProviderFilterPushDown::Exact; filters.len()])
     }
 
-    fn statistics(&self) -> Option<Statistics> {
-        let stored: u64 = self.data_files().map(DataFile::live_rows).sum();
-        let born: usize = self.tail.iter().map(Part::live_rows).sum();
-        let ended: usize = self.ended.iter().map(|addresses| addresses.len()).sum();
-        Some(estimate(&self.schema(), (stored as usize).saturating_sub(ended) + born))
-    }
-
     async fn scan(
         &self,
         session: &dyn Session,
@@ -226,11 +260,6 @@ impl TableProvider for TableScan {
 fn batch_of(schema: &SchemaRef, Values { rows, arrays }: Values) -> Result<RecordBatch> {
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
     Ok(RecordBatch::try_new_with_options(schema.clone(), arrays, &options)?)
-}
-
-/// Never exact, or DataFusion would answer `count(*)` from it.
-fn estimate(schema: &SchemaRef, rows: usize) -> Statistics {
-    Statistics::new_unknown(schema).with_num_rows(Precision::Inexact(rows))
 }
 
 impl fmt::Debug for TableScan {

@@ -9,7 +9,7 @@ use crate::functions::aggregate::Input;
 use crate::functions::{cast, compare};
 use crate::plan::{Column, Comparison, Named, Over, Rel, SortKey};
 
-/// Each set reads the input once more.
+/// Each set is a branch of the plan.
 const SETS_MAX: usize = 256;
 
 type Sets = Vec<Vec<Scalar>>;
@@ -193,10 +193,13 @@ impl Grouping {
         if self.sets.len() > 1 {
             input = input.repeatable();
         }
-        let branch = |set: &Vec<Scalar>| {
+        let used = |set: &Vec<Scalar>| {
+            let present = keys.iter().zip(&originals).filter(|(_, key)| set.contains(key));
+            Vec::from_iter(present.map(|(key, _)| key.clone()))
+        };
+        let grouped = super::rollup::group_by_each(input, self.sets.iter().map(used), &aggregates)?;
+        let branch = |(set, groups): (&Vec<Scalar>, Rel)| {
             let present = |index: &usize| set.contains(&originals[*index]);
-            let used: Vec<Named> =
-                (0..keys.len()).filter(present).map(|index| keys[index].clone()).collect();
             let key = |index: usize| match present(&index) {
                 true => Named::kept(&keys[index].column),
                 false => Named::fresh(Scalar::null(keys[index].column.ty.clone())),
@@ -212,13 +215,13 @@ impl Grouping {
             let results = aggregates.iter().map(|aggregate| Named::kept(&aggregate.column));
             let outputs =
                 (0..keys.len()).map(key).chain(results).chain(groupings.iter().map(bits)).collect();
-            Ok(group(input.clone(), used, aggregates.clone(), &[])?.project(outputs))
+            groups.project(outputs)
         };
         let columns: Vec<Column> = [&keys, &aggregates, &groupings]
             .into_iter()
             .flat_map(|list| Named::columns(list))
             .collect();
-        Ok(Rel::union(columns, self.sets.iter().map(branch).collect::<Result<_>>()?))
+        Ok(Rel::union(columns, self.sets.iter().zip(grouped).map(branch).collect()))
     }
 
     /// A column that is not grouped by may be used if its table's primary key is, or all that `USING`

@@ -16,6 +16,7 @@ mod operator;
 mod parameter;
 mod query;
 mod resolve;
+mod rollup;
 mod row;
 mod scope;
 mod select;

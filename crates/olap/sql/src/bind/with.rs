@@ -69,6 +69,13 @@ impl Binder<'_> {
         self.common_tables.truncate(visible);
         let mut bound = recursive?.map_or_else(|| self.subquery(select), Ok)?;
         rename(&mut bound.fields, &table.aliascolnames, &table.ctename)?;
+        // Groups are few for the work that they take. Other rows are better made again, for each
+        // reader's own filters and joins to cut down.
+        if table.ctematerialized() != pb::CteMaterialize::Never
+            && bound.rel.any(&|node| matches!(node, Node::Aggregate { .. }))
+        {
+            bound.rel = bound.rel.shared();
+        }
         bound.rel = bound.rel.copyable();
         self.common_tables.push(CommonTable { name: table.ctename.clone(), bound: Some(bound) });
         Ok(())

@@ -23,6 +23,17 @@ impl Aggregator {
         matches!(self, Aggregator::Fold(fold) if fold.depends_on_order)
     }
 
+    /// The one that makes its result for some rows from its results for parts of them.
+    pub fn of_parts(self) -> Option<Aggregator> {
+        let sums = [folds::DecimalSum::NAME, folds::NumericSum::NAME];
+        match self {
+            Aggregator::Count => Some(Aggregator::Sum),
+            Aggregator::Sum | Aggregator::Min | Aggregator::Max => Some(self),
+            Aggregator::Fold(fold) if sums.contains(&fold.name) => Some(self),
+            _ => None,
+        }
+    }
+
     pub fn of(self, args: Vec<Scalar>, ty: PgType) -> Scalar {
         Scalar::new(Op::Aggregate(self), args, ty)
     }
@@ -206,7 +217,7 @@ fn avg(input: &Input, ty: &PgType) -> Result<Scalar> {
         return Ok(Scalar::call("avg", kernel, vec![sum, count], ty.clone()));
     }
     let kernel = kernel!(|call| (sum: Numeric, count: Int8) sum.divide(&count.into())?);
-    Ok(Scalar::total("avg", kernel, vec![cast::convert(sum, ty)?, count], ty.clone()))
+    Ok(Scalar::total("avg", kernel, vec![cast::convert(sum, ty)?, count], ty.clone()).strict())
 }
 
 fn extreme(input: &Input, ty: &PgType, greatest: bool) -> Result<Scalar> {

@@ -93,7 +93,7 @@ pub fn reform(value: Scalar, ty: &PgType) -> Scalar {
     match (value.ty.arrow(), ty.arrow()) {
         (from, to) if from == to => value.relabel(ty.clone()),
         (DataType::Decimal128(..), DataType::Decimal128(..)) => {
-            Scalar::total(WIDEN, rescale, vec![value], ty.clone())
+            Scalar::total(WIDEN, rescale, vec![value], ty.clone()).strict()
         }
         _ => Scalar::total("reform", kernel!(|call| (n: Numeric) n), vec![value], ty.clone()),
     }
@@ -123,6 +123,20 @@ pub fn widen_moment(value: Scalar, to: &PgType) -> Scalar {
                 Err(_) => local,
             });
             Scalar::total("in_session_zone", kernel, vec![value], PgType::TIMESTAMPTZ)
+        }
+        _ => value,
+    }
+}
+
+/// What has the same bits, or is the same integer in fewer.
+pub fn unwidened(value: &Scalar) -> &Scalar {
+    let is_integer = |it: &Scalar| matches!(it.ty, PgType::Int2 | PgType::Int4 | PgType::Int8);
+    match (&value.op, &value.args[..]) {
+        (Op::Relabel, [inner]) => unwidened(inner),
+        (Op::Call(callee), [inner])
+            if callee.name == WIDEN && is_integer(value) && is_integer(inner) =>
+        {
+            unwidened(inner)
         }
         _ => value,
     }
@@ -208,7 +222,8 @@ pub fn clip_name(text: &str) -> &str {
 
 fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
     use PgType::*;
-    let widen = |value, kernel: Kernel, ty| Ok(Scalar::total(WIDEN, kernel, vec![value], ty));
+    let widen =
+        |value, kernel: Kernel, ty| Ok(Scalar::total(WIDEN, kernel, vec![value], ty).strict());
     let total = |value, kernel: Kernel| Ok(Scalar::total("cast", kernel, vec![value], to.plain()));
     let via = |value, ty: PgType| convert(convert(value, &ty)?, &to.plain());
     let value = match named_cast::change_type(value, to)? {

@@ -2,9 +2,12 @@
 
 mod accumulator;
 mod frame;
+mod join;
+mod own;
 mod scalar;
 mod series;
 mod shared;
+mod sieves;
 mod totals;
 
 use std::collections::HashMap;
@@ -15,24 +18,24 @@ use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::catalog::TableProvider;
 use datafusion::catalog::cte_worktable::CteWorkTable;
-use datafusion::common::{DFSchema, JoinConstraint, NullEquality, Result, UnnestOptions};
+use datafusion::common::{DFSchema, Result, UnnestOptions, internal_err};
 use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::logical_expr::{
-    Aggregate, EmptyRelation, Expr, ExprSchemable, Filter, Join, JoinType, LogicalPlan,
-    LogicalPlanBuilder, Projection, RecursiveQuery, Sort, TableProviderFilterPushDown, Union,
-    Window, ident,
+    Aggregate, EmptyRelation, Expr, ExprSchemable, Filter, LogicalPlan, LogicalPlanBuilder,
+    Projection, RecursiveQuery, Sort, TableProviderFilterPushDown, Union, Window, ident,
 };
+use datafusion::physical_plan::empty::EmptyExec;
 use types::{ColumnBuilder, Value};
 
 pub use accumulator::fold_function;
+pub use own::OwnPlanner;
 pub use series::Series;
+use sieves::Sifting;
 
 use crate::Session;
 use crate::error::external;
 use crate::physical::recursion_name;
-use crate::plan::{
-    Column, Comparison, Id, JoinKind, Named, Node, Op, Rel, Scalar, Scan, estimate_rows,
-};
+use crate::plan::{Column, Id, Named, Node, Optimized, Rel, Scalar, Scan, estimate_rows, filters};
 
 pub struct Lowering {
     session: Arc<Session>,
@@ -41,13 +44,22 @@ pub struct Lowering {
     names: HashMap<Id, String>,
     /// The recursion that comes next, if a limit is sure to stop it.
     stopped: Option<Id>,
+    /// How many it is inside of. Their joins hold other rows in each round, so they fill no sieves.
+    recursions: usize,
     /// That its scans of stored tables will read.
     pub rows: usize,
 }
 
 impl Lowering {
     pub fn new(session: Arc<Session>) -> Lowering {
-        Lowering { session, shared: HashMap::new(), names: HashMap::new(), stopped: None, rows: 0 }
+        Lowering {
+            session,
+            shared: HashMap::new(),
+            names: HashMap::new(),
+            stopped: None,
+            recursions: 0,
+            rows: 0,
+        }
     }
 
     fn name(&mut self, id: Id) -> String {
@@ -55,21 +67,42 @@ impl Lowering {
         self.names.entry(id).or_insert_with(|| format!("#{next}")).clone()
     }
 
-    pub fn rel(&mut self, rel: &Rel) -> Result<LogicalPlan> {
+    pub fn plan(&mut self, Optimized { rel, shared }: &Optimized) -> Result<LogicalPlan> {
+        for (id, plan) in shared {
+            let table = shared::SharedTable::new(self.rel(plan)?, estimate_rows(plan));
+            self.shared.insert(*id, Arc::new(table));
+        }
+        self.rel(rel)
+    }
+
+    fn rel(&mut self, rel: &Rel) -> Result<LogicalPlan> {
+        self.sifted(rel, &[])
+    }
+
+    /// It may leave out the rows that do not pass these.
+    fn sifted(&mut self, rel: &Rel, siftings: &[Sifting]) -> Result<LogicalPlan> {
         Ok(match &rel.node {
-            Node::Scan(scan) => self.scan(scan)?,
+            Node::Scan(scan) => self.scan(scan, siftings)?,
             Node::Values { columns, rows } => self.values(columns, rows)?,
             Node::Project(outputs) => {
-                let input = self.rel(&rel.inputs[0])?;
+                let input = self.read_by_scalars(rel, siftings)?;
                 project(input, self.named(outputs)?)?
             }
+            Node::Filter(conditions) if conditions.iter().any(filters::is_never_true) => {
+                let (input, schema) = (self.rel(&rel.inputs[0])?, self.schema(&rel.columns()));
+                own::own(vec![input], schema.clone(), move |_| {
+                    Arc::new(EmptyExec::new(schema.clone()))
+                })?
+            }
             Node::Filter(conditions) => {
-                let input = self.input(rel)?;
+                let input = self.sifted(&rel.inputs[0], &sieves::below(rel, 0, siftings))?.into();
                 LogicalPlan::Filter(Filter::try_new(self.predicate(conditions)?, input)?)
             }
-            Node::Join { kind, conditions } => self.join(rel, kind, conditions)?,
+            Node::Join { kind, conditions } => {
+                self.join(rel, (kind, conditions), rel.columns(), siftings)?
+            }
             Node::Aggregate { keys, aggregates } => {
-                let input = self.input(rel)?;
+                let input = self.read_by_scalars(rel, siftings)?.into();
                 LogicalPlan::Aggregate(Aggregate::try_new(
                     input,
                     self.named(keys)?,
@@ -91,15 +124,12 @@ impl Lowering {
                     self.sort(&rel.inputs[0], fetch.and_then(|fetch| fetch.checked_add(*skip)))?;
                 LogicalPlanBuilder::new(input).limit(*skip, *fetch)?.build()?
             }
-            Node::Union(columns) => {
-                LogicalPlan::Union(Union::try_new_with_loose_types(self.branches(rel, columns)?)?)
-            }
-            Node::Shared(id) => {
-                if !self.shared.contains_key(id) {
-                    let table = shared::SharedTable::new(self.rel(&rel.inputs[0])?);
-                    self.shared.insert(*id, Arc::new(table));
-                }
-                let source = provider_as_source(self.shared[id].clone());
+            Node::Union(columns) => LogicalPlan::Union(Union::try_new_with_loose_types(
+                self.branches(rel, columns, siftings)?,
+            )?),
+            Node::Shared(_) => return internal_err!("a shared plan was left in its place"),
+            Node::Reader(reader) => {
+                let source = provider_as_source(self.shared[&reader.id].clone());
                 let scan = LogicalPlanBuilder::scan("shared", source, None)?.build()?;
                 self.reorder(scan, &rel.columns(), &rel.columns())?
             }
@@ -117,7 +147,9 @@ impl Lowering {
                 let finite = is_bounded.then(|| rel.inputs[1].finite_places());
                 let name = recursion_name(&self.name(*id), finite);
                 self.names.insert(*id, name);
-                let branches = self.branches(rel, columns)?;
+                self.recursions += 1;
+                let branches = self.branches(rel, columns, &[])?;
+                self.recursions -= 1;
                 let (first, step) = (branches[0].clone(), branches[1].clone());
                 LogicalPlan::RecursiveQuery(RecursiveQuery::try_new(
                     self.name(*id),
@@ -135,6 +167,16 @@ impl Lowering {
 
     fn input(&mut self, rel: &Rel) -> Result<Arc<LogicalPlan>> {
         self.rel(&rel.inputs[0]).map(Arc::new)
+    }
+
+    /// The input of a node that passes on none of its columns but those that its expressions read.
+    fn read_by_scalars(&mut self, rel: &Rel, siftings: &[Sifting]) -> Result<LogicalPlan> {
+        let (input, siftings) = (&rel.inputs[0], sieves::below(rel, 0, siftings));
+        let Node::Join { kind, conditions } = &input.node else {
+            return self.sifted(input, &siftings);
+        };
+        let read = rel.node.scalars().into_iter().flat_map(Scalar::columns).collect();
+        self.join(input, (kind, conditions), read, &siftings)
     }
 
     fn named(&mut self, list: &[Named]) -> Result<Vec<Expr>> {
@@ -170,12 +212,17 @@ impl Lowering {
         project(plan, exprs)
     }
 
-    fn branches(&mut self, rel: &Rel, columns: &[Column]) -> Result<Vec<Arc<LogicalPlan>>> {
-        let branch = |input| {
-            let plan = self.rel(input)?;
+    fn branches(
+        &mut self,
+        rel: &Rel,
+        columns: &[Column],
+        siftings: &[Sifting],
+    ) -> Result<Vec<Arc<LogicalPlan>>> {
+        let branch = |(place, input)| {
+            let plan = self.sifted(input, &sieves::below(rel, place, siftings))?;
             self.reorder(plan, &input.columns(), columns).map(Arc::new)
         };
-        rel.inputs.iter().map(branch).collect()
+        rel.inputs.iter().enumerate().map(branch).collect()
     }
 
     fn whole_table(
@@ -210,13 +257,18 @@ impl Lowering {
         Ok(usable.map(|(hint, _)| hint).collect())
     }
 
-    fn scan(&mut self, scan: &Scan) -> Result<LogicalPlan> {
+    fn scan(&mut self, scan: &Scan, siftings: &[Sifting]) -> Result<LogicalPlan> {
+        let placed = siftings.iter().filter_map(|Sifting { column, sieve, .. }| {
+            Some((scan.columns.iter().find(|(_, own)| own.id == *column)?.0, sieve.clone()))
+        });
+        let storage = scan.storage.as_ref().filter(|_| !siftings.is_empty());
+        let source = storage.map_or_else(|| scan.source.clone(), |it| it.sifted(placed.collect()));
         let hints = self.hints(scan)?;
         self.rows += scan.storage.as_ref().map_or(0, |storage| storage.rows_to_read(&hints));
         let (projection, columns): (Vec<usize>, Vec<Column>) = scan.columns.iter().cloned().unzip();
         let plan = LogicalPlanBuilder::scan_with_filters(
             datafusion::common::TableReference::bare(scan.name.as_str()),
-            provider_as_source(scan.source.clone()),
+            provider_as_source(source),
             Some(projection),
             hints,
         );
@@ -275,62 +327,6 @@ impl Lowering {
             .build()
     }
 
-    fn join(&mut self, rel: &Rel, kind: &JoinKind, conditions: &[Scalar]) -> Result<LogicalPlan> {
-        let (mut left, mut right) = (&rel.inputs[0], &rel.inputs[1]);
-        let mut join_type = match kind {
-            JoinKind::Inner => JoinType::Inner,
-            JoinKind::Left => JoinType::Left,
-            JoinKind::Full => JoinType::Full,
-            JoinKind::Semi => JoinType::LeftSemi,
-            JoinKind::Anti => JoinType::LeftAnti,
-            JoinKind::Mark(_) => JoinType::LeftMark,
-        };
-        // The left side is the one held in memory.
-        if estimate_rows(right) < estimate_rows(left) {
-            (left, right, join_type) = (right, left, join_type.swap());
-        }
-        let (left_columns, right_columns) = (left.columns(), right.columns());
-        let key_of = |condition| Scalar::join_key(condition, &left_columns, &right_columns);
-        let matches_nulls =
-            |condition: &Scalar| condition.op == Op::Compare(Comparison::NotDistinct);
-        let nulls_are_equal = conditions.iter().any(|c| matches_nulls(c) && key_of(c).is_some());
-        let (mut on, mut rest) = (vec![], vec![]);
-        for condition in conditions {
-            match key_of(condition) {
-                Some((a, b)) => {
-                    on.push((self.scalar(a)?, self.scalar(b)?));
-                    if nulls_are_equal && !matches_nulls(condition) {
-                        rest.push(a.clone().null_test().negated());
-                    }
-                }
-                None => rest.push(condition.clone()),
-            }
-        }
-        let is_cross = on.is_empty() && join_type == JoinType::Inner;
-        let filter =
-            (!rest.is_empty() || on.is_empty() && !is_cross).then(|| self.predicate(&rest));
-        let join = LogicalPlan::Join(Join::try_new(
-            Arc::new(self.rel(left)?),
-            Arc::new(self.rel(right)?),
-            on,
-            filter.transpose()?,
-            join_type,
-            JoinConstraint::On,
-            if nulls_are_equal {
-                NullEquality::NullEqualsNull
-            } else {
-                NullEquality::NullEqualsNothing
-            },
-            false,
-        )?);
-        // Only names are relied on, so the sides of a join may come in either order.
-        let JoinKind::Mark(mark) = kind else { return Ok(join) };
-        let mut exprs: Vec<Expr> = join.schema().columns().into_iter().map(Expr::Column).collect();
-        let marked = exprs.pop().map(|expr| expr.alias(self.name(mark.id)));
-        exprs.extend(marked);
-        project(join, exprs)
-    }
-
     fn column(&mut self, id: Id) -> Expr {
         ident(self.name(id))
     }
@@ -348,5 +344,14 @@ fn read_directly(rel: &Rel, may_filter: bool) -> Option<Id> {
 }
 
 fn project(input: LogicalPlan, exprs: Vec<Expr>) -> Result<LogicalPlan> {
+    let is_same = |(expr, (table, field)): (&Expr, (Option<_>, &Arc<Field>))| {
+        matches!(expr, Expr::Alias(alias) if table.is_none() && alias.name == *field.name()
+            && matches!(&*alias.expr, Expr::Column(column) if column.name == alias.name))
+    };
+    if exprs.len() == input.schema().fields().len()
+        && exprs.iter().zip(input.schema().iter()).all(is_same)
+    {
+        return Ok(input);
+    }
     Projection::try_new(exprs, Arc::new(input)).map(LogicalPlan::Projection)
 }

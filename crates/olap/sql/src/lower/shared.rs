@@ -19,12 +19,17 @@ use std::sync::OnceLock;
 
 use crate::plan::failure;
 
+/// Fewer rows than this are not worth another thread.
+const PARTITION_ROWS_MIN: f64 = 32_000.0;
+
 type Rows = Arc<(Vec<RecordBatch>, MemoryReservation)>;
 type Computation = Shared<BoxFuture<'static, Result<Rows, Arc<DataFusionError>>>>;
 
 #[derive(Debug)]
 pub struct SharedTable {
     plan: LogicalPlan,
+    /// A guess.
+    rows: f64,
     keeps_failure: bool,
     source: OnceLock<Arc<Source>>,
 }
@@ -38,13 +43,13 @@ struct Source {
 }
 
 impl SharedTable {
-    pub fn new(plan: LogicalPlan) -> SharedTable {
-        SharedTable { plan, keeps_failure: false, source: OnceLock::new() }
+    pub fn new(plan: LogicalPlan, rows: f64) -> SharedTable {
+        SharedTable { plan, rows, keeps_failure: false, source: OnceLock::new() }
     }
 
     /// If the plan fails, this gives one row of nulls, with the error in its last column.
     pub fn attempting(plan: LogicalPlan) -> SharedTable {
-        SharedTable { keeps_failure: true, ..SharedTable::new(plan) }
+        SharedTable { keeps_failure: true, ..SharedTable::new(plan, 1.0) }
     }
 
     fn shown(&self, schema: SchemaRef) -> SchemaRef {
@@ -85,9 +90,12 @@ impl TableProvider for SharedTable {
             }
         };
         let schema = source.schema.clone();
+        let of = ((self.rows / PARTITION_ROWS_MIN) as usize)
+            .clamp(1, session.config().target_partitions());
+        let share = |number| Arc::new(Share { source: source.clone(), number, of }) as _;
         Ok(Arc::new(StreamingTableExec::try_new(
             schema,
-            vec![source],
+            (0..of).map(share).collect(),
             projection,
             [],
             false,
@@ -96,15 +104,24 @@ impl TableProvider for SharedTable {
     }
 }
 
-impl PartitionStream for Source {
+/// One of so many partitions, which take the batches in turn.
+#[derive(Debug)]
+struct Share {
+    source: Arc<Source>,
+    number: usize,
+    of: usize,
+}
+
+impl PartitionStream for Share {
     fn schema(&self) -> &SchemaRef {
-        &self.schema
+        &self.source.schema
     }
 
     fn execute(&self, context: Arc<TaskContext>) -> SendableRecordBatchStream {
-        let start = || compute(self.plan.clone(), context).map(|rows| rows.map_err(Arc::new));
-        let rows = self.computation.get_or_init(|| start().boxed().shared()).clone();
-        let (schema, keeps_failure) = (self.schema.clone(), self.keeps_failure);
+        let &Share { ref source, number, of } = self;
+        let start = || compute(source.plan.clone(), context).map(|rows| rows.map_err(Arc::new));
+        let rows = source.computation.get_or_init(|| start().boxed().shared()).clone();
+        let (schema, keeps_failure) = (source.schema.clone(), source.keeps_failure);
         let batches =
             stream::once(rows).map(move |rows| match rows.map_err(DataFusionError::Shared) {
                 Ok(rows) if !keeps_failure => Ok(rows.0.clone()),
@@ -112,8 +129,9 @@ impl PartitionStream for Source {
                 Err(error) if keeps_failure => Ok(vec![failed(&schema, error)?]),
                 Err(error) => Err(error),
             });
-        let batches = batches.map_ok(|all| stream::iter(all).map(Ok));
-        Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), batches.try_flatten()))
+        let batches = batches
+            .map_ok(move |all| stream::iter(all.into_iter().skip(number).step_by(of)).map(Ok));
+        Box::pin(RecordBatchStreamAdapter::new(source.schema.clone(), batches.try_flatten()))
     }
 }
 

@@ -6,15 +6,14 @@ use async_trait::async_trait;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::{DFSchema, Result, internal_datafusion_err, internal_err};
-use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableType};
-use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use datafusion::physical_plan::ExecutionPlan;
 
 use super::Lowering;
+use super::join::compile;
 use crate::KeptTotals;
 use crate::plan::totals::{Totalling, slides};
-use crate::plan::{Column, Named, Node, Rel, Scan};
+use crate::plan::{Named, Node, Rel, Scan};
 use crate::totals::{Measure, Recipe, Step};
 
 #[derive(Debug)]
@@ -59,25 +58,20 @@ impl Lowering {
             return Ok(scan);
         }
         let (scan, columns) = (self.steps(&rel.inputs[0], steps)?, rel.inputs[0].columns());
+        let schema = DFSchema::try_from(self.schema(&columns))?;
         steps.push(match &rel.node {
             Node::Filter(conditions) => {
                 let test = self.predicate(conditions)?;
-                Step::Filter(self.compile(&test, &columns)?)
+                Step::Filter(compile(&test, &schema)?)
             }
             Node::Project(outputs) => {
                 let exprs = self.named(outputs)?;
-                let exprs = exprs.iter().map(|expr| self.compile(expr, &columns));
+                let exprs = exprs.iter().map(|expr| compile(expr, &schema));
                 Step::Project(exprs.collect::<Result<_>>()?, self.schema(&rel.columns()))
             }
             _ => return internal_err!("totals are made of one scan's rows"),
         });
         Ok(scan)
-    }
-
-    /// It finds its columns by their places.
-    fn compile(&mut self, expr: &Expr, columns: &[Column]) -> Result<Arc<dyn PhysicalExpr>> {
-        let schema = DFSchema::try_from(self.schema(columns))?;
-        create_physical_expr(expr, &schema, &ExecutionProps::new(), &Default::default())
     }
 }
 

@@ -6,7 +6,6 @@ use datafusion::common::Result;
 use datafusion::config::ConfigOptions;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
@@ -32,8 +31,7 @@ fn first_rows(operator: &Operator, rows: usize) -> Result<Operator> {
         return replace_children_if_necessary(operator.clone(), inputs.collect::<Result<_>>()?);
     }
     // These would save up a whole batch, or all their rows.
-    let saves_up =
-        operator.is::<FilterExec>() || operator.is::<HashJoinExec>() || operator.is::<SortExec>();
+    let saves_up = operator.is::<FilterExec>() || operator.is::<SortExec>();
     let told = saves_up.then(|| operator.with_fetch(Some(rows))).flatten();
     Ok(told.unwrap_or_else(|| Arc::new(LocalLimitExec::new(operator.clone(), rows))))
 }

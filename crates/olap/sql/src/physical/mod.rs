@@ -4,10 +4,12 @@
 //! constants, uniqueness and statistics, and many of those beliefs are false. So only the rules
 //! that are named here run, and none of them lets a belief decide an answer.
 
+pub mod join;
 mod limits;
 mod opaque;
 mod recursion;
 mod requirements;
+mod sieve;
 
 use std::sync::Arc;
 
@@ -17,22 +19,21 @@ use datafusion::config::ConfigOptions;
 use datafusion::execution::SessionStateBuilder;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
-use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::prelude::SessionConfig;
 
 pub use opaque::explained;
 pub use recursion::recursion_name;
+pub use sieve::Sieve;
 
-type Operator = Arc<dyn ExecutionPlan>;
+pub type Operator = Arc<dyn ExecutionPlan>;
 
 /// A planner with the settings and the rules that our plans rely on.
 pub fn planner(mut config: SessionConfig) -> SessionStateBuilder {
     let options = config.options_mut();
-    // These filters let a scan skip rows that a join or a limit would drop; the gain is not measured. They are
-    // off since our scans make no use of them, and a join can wait for ever to build one. Turn them on once the
-    // scans take them and that hang is traced. See journal/21.
+    // These filters let a scan skip rows that a limit would drop; the gain is not measured. They are off since
+    // our scans make no use of them. Turn them on once the scans take them. See journal/21.
     options.optimizer.enable_dynamic_filter_pushdown = false;
     options.optimizer.enable_join_dynamic_filter_pushdown = false;
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;
@@ -40,8 +41,6 @@ pub fn planner(mut config: SessionConfig) -> SessionStateBuilder {
     options.execution.skip_physical_aggregate_schema_check = true;
     SessionStateBuilder::new().with_config(config).with_physical_optimizer_rules(vec![
         Arc::new(FromTheLeaves("Recursion", recursion::complete)),
-        // Statistics choose which side of a join is held, and either gives the same rows.
-        Arc::new(JoinSelection::new()),
         Arc::new(FromTheLeaves("Limits", limits::stop_early)),
         Arc::new(FromTheLeaves("Requirements", requirements::meet)),
         Arc::new(EnsureCooperative::new()),

@@ -5,6 +5,7 @@
 
 pub mod bounds;
 mod collation;
+mod estimate;
 pub mod failure;
 pub mod filters;
 pub mod fold;
@@ -12,6 +13,7 @@ mod guard;
 mod joins;
 mod prune;
 mod scalar;
+mod sharing;
 pub mod subquery;
 pub mod totals;
 mod volatile;
@@ -25,8 +27,9 @@ use datafusion::catalog::TableProvider;
 use types::{Result, Value};
 
 pub use collation::Collated;
-pub use joins::{estimate_rows, is_endless};
+pub use estimate::{estimate_rows, is_endless};
 pub use scalar::*;
+pub use sharing::Optimized;
 pub use window::*;
 
 use crate::{Session, Storage};
@@ -71,6 +74,8 @@ pub enum Node {
     Union(Vec<Column>),
     /// Its input is computed once for all nodes with this id.
     Shared(Id),
+    /// What stands for that in an optimized plan.
+    Reader(sharing::Reader),
     /// Its input's one row, with a null in this column. If the input fails, a row of nulls with the error
     /// in this column, for [`failure::raise`].
     Attempt(Column),
@@ -272,6 +277,7 @@ impl Rel {
         let input = |index: usize| self.inputs[index].columns();
         match &self.node {
             Node::Scan(scan) => scan.columns.iter().map(|(_, column)| column.clone()).collect(),
+            Node::Reader(reader) => reader.columns.iter().map(|it| it.0.clone()).collect(),
             Node::Values { columns, .. }
             | Node::Union(columns)
             | Node::Recursive { columns, .. }
@@ -385,6 +391,15 @@ impl Rel {
         if !is_shared && self.any(&varies) { Node::Shared(Id::fresh()).over([self]) } else { self }
     }
 
+    /// Computed once however many copies are made of it, if that can be done.
+    pub fn shared(self) -> Rel {
+        let is_recursive = |node: &Node| matches!(node, Node::WorkTable { .. });
+        match matches!(self.node, Node::Shared(_)) || self.any(&is_recursive) {
+            false if self.outer_columns().is_empty() => Node::Shared(Id::fresh()).over([self]),
+            _ => self.repeatable(),
+        }
+    }
+
     fn count_shared(&self, uses: &mut HashMap<Id, usize>) {
         if let Node::Shared(id) = self.node {
             let count = uses.entry(id).or_default();
@@ -396,15 +411,12 @@ impl Rel {
         self.inputs.iter().for_each(|input| input.count_shared(uses));
     }
 
-    pub fn optimize(mut self, session: &Session) -> Result<Rel> {
+    pub fn optimize(mut self, session: &Session) -> Result<Optimized> {
         self.check_drawn_once()?;
         let mut uses = HashMap::new();
         self.count_shared(&mut uses);
         self.simplify(&uses, session)?;
-        let wanted = self.columns().iter().map(|column| column.id).collect();
-        let mut rel = prune::keep(filters::push(self, vec![]), &wanted);
-        totals::push(&mut rel, session);
-        Ok(rel)
+        Ok(sharing::optimize(self, session))
     }
 
     fn simplify(&mut self, uses: &HashMap<Id, usize>, session: &Session) -> Result<()> {

@@ -13,6 +13,7 @@ pub fn keep(rel: Rel, wanted: &HashSet<Id>) -> Rel {
         Node::Scan(scan) => scan
             .unread
             .extend(scan.columns.extract_if(.., |(_, column)| !wanted.contains(&column.id))),
+        Node::Reader(reader) => reader.columns.retain(|(column, _)| wanted.contains(&column.id)),
         Node::Project(outputs) => {
             drop_unwanted(outputs);
             needed.clear();
@@ -42,7 +43,7 @@ pub fn keep(rel: Rel, wanted: &HashSet<Id>) -> Rel {
             };
             return node.over(inputs.into_iter().map(narrow).collect::<Vec<_>>());
         }
-        Node::Shared(_) | Node::Recursive { .. } => {
+        Node::Recursive { .. } => {
             return node.over(inputs.into_iter().map(keep_all).collect::<Vec<_>>());
         }
         Node::Attempt(_) => return node.over([keep(inputs.remove(0), wanted)]),

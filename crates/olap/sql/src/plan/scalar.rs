@@ -186,6 +186,14 @@ impl Scalar {
         Scalar::new(Op::Call(Callee::new(name, kernel, traits)), args, ty)
     }
 
+    /// The same call, known to give null if any argument is null.
+    pub fn strict(mut self) -> Scalar {
+        if let Op::Call(callee) = &mut self.op {
+            callee.traits.strict = true;
+        }
+        self
+    }
+
     pub fn of_domain(self, domain: Option<u32>) -> Scalar {
         Scalar { domain, ..self }
     }

@@ -72,6 +72,42 @@ impl Subquery {
         Subquery::enclose(first.aggregate(vec![], vec![rows]), has_rows, false)
     }
 
+    /// An aggregate of the rows that equal its parameters needs no domain: it is an aggregate by
+    /// those columns. Gives the groups, the conditions of a left join to them, and the result.
+    fn as_groups(&self, arguments: &[Scalar]) -> Option<(Rel, Vec<Scalar>, Scalar)> {
+        let Node::Aggregate { keys, aggregates } = &self.rel.node else { return None };
+        // It will also be computed for groups that no outer row asks for.
+        let fails = |part: &Scalar| {
+            matches!(part.op, Op::Call(callee) if !callee.traits.total)
+                && !part.columns().is_empty()
+        };
+        let is_risky = |it: &Scalar| it.is_volatile() || it.any(&mut { fails });
+        if self.exists
+            || arguments.is_empty()
+            || !keys.is_empty()
+            || self.rel.any_scalar(&is_risky)
+            || aggregates.iter().any(|it| it.value.reads_any(&self.parameters))
+        {
+            return None;
+        }
+        let (input, lifted) = lift_conditions(self.rel.inputs[0].clone(), &self.parameters)?;
+        let values =
+            self.parameters.iter().map(|it| it.id).zip(arguments.iter().cloned()).collect();
+        let (own, mut keys, mut on) = (input.columns(), vec![], vec![]);
+        for condition in &lifted {
+            let (inner, outer) = condition.join_key(&own, &self.parameters)?;
+            let args = vec![Named::intern(&mut keys, inner), outer.clone()];
+            on.push_mut(Scalar { args, ..condition.clone() }).substitute(&values);
+        }
+        let (mut renamed, mut results) = (vec![], Substitution::new());
+        for Named { column, value } in aggregates {
+            results.insert(column.id, even_of_no_rows(value, &mut renamed));
+        }
+        let mut result = self.result.clone();
+        result.substitute(&results);
+        Some((input.aggregate(keys, renamed), on, result))
+    }
+
     fn enclose(mut rel: Rel, result: Scalar, exists: bool) -> Scalar {
         let outer = rel.outer_columns();
         let (parameters, arguments) = parameterize(&mut rel, &outer);
@@ -110,6 +146,17 @@ fn parameterize(rel: &mut Rel, outer: &[Column]) -> (Vec<Column>, Vec<Scalar>) {
     }
     rel.substitute_outer(&substitution);
     (parameters, arguments)
+}
+
+/// A reference to an aggregate, for after a left join that may find no group.
+fn even_of_no_rows(aggregate: &Scalar, list: &mut Vec<Named>) -> Scalar {
+    let result = Named::intern(list, aggregate);
+    match aggregate.op {
+        Op::Aggregate(Aggregator::Count | Aggregator::CountDistinct) => {
+            result.or_else(Scalar::int8(0))
+        }
+        _ => result,
+    }
 }
 
 fn renaming(from: &[Column], to: &[Column]) -> Substitution {
@@ -160,7 +207,7 @@ impl Rel {
         // A recursion's rows can be read only once, and a gate must not make a subquery correlated.
         let may_gate = calls.iter().any(needs_gate)
             && self.outer_columns().is_empty()
-            && !joins::is_endless(&self)
+            && !is_endless(&self)
             && !self.any(&|node| matches!(node, Node::WorkTable { .. }));
         let outer = if correlated || may_gate { self.copyable() } else { self };
         let (mut joined, mut results, mut in_place) = (outer.clone(), vec![], vec![]);
@@ -173,6 +220,13 @@ impl Rel {
             let is_narrowed = !guard.is_empty() && !value.args.is_empty();
             let asking = is_narrowed.then(|| outer.clone().filter(guard.clone()));
             let Op::Subquery(subquery) = &value.op else { continue };
+            if guard.is_empty()
+                && let Some((groups, on, value)) = subquery.as_groups(&value.args)
+            {
+                joined = joined.join(JoinKind::Left, groups, on);
+                results.push(Named { column, value });
+                continue;
+            }
             // The same subquery may be joined in again further up, so its columns are renamed.
             let result = Named::fresh(subquery.result.clone());
             let (kind, inner) = if subquery.exists {
@@ -259,7 +313,10 @@ impl Rel {
 
     /// A plan that may be copied: its copies agree, and are small.
     pub fn copyable(self) -> Rel {
-        if self.size() > COPIED_SIZE_MAX && self.outer_columns().is_empty() {
+        if self.size() > COPIED_SIZE_MAX
+            && !matches!(self.node, Node::Shared(_))
+            && self.outer_columns().is_empty()
+        {
             return Node::Shared(Id::fresh()).over([self]);
         }
         self.repeatable()
@@ -359,7 +416,7 @@ fn through_domain(
     if inner.any_scalar(&Scalar::is_volatile) {
         return Err(Error::unsupported("a volatile function in a correlated subquery"));
     }
-    if joins::is_endless(outer) {
+    if is_endless(outer) {
         return Err(Error::unsupported(
             "a correlated subquery for each row of an endless recursion",
         ));
@@ -486,13 +543,7 @@ impl Domain<'_> {
         let mut outputs: Vec<Named> = columns.iter().map(Named::kept).collect();
         let mut aggregates = vec![];
         for Named { column, value } in all {
-            let counts =
-                matches!(value.op, Op::Aggregate(Aggregator::Count | Aggregator::CountDistinct));
-            let result = Named::intern(&mut aggregates, &value);
-            outputs.push(Named {
-                column,
-                value: if counts { result.or_else(Scalar::int8(0)) } else { result },
-            });
+            outputs.push(Named { column, value: even_of_no_rows(&value, &mut aggregates) });
         }
         let groups = input.aggregate(carried.iter().map(Named::kept).collect(), aggregates);
         (

@@ -201,7 +201,7 @@ impl Draw {
                 let (aggregate, other) = (self.aggregate(), self.filtered());
                 let more = self.one(&["", "AND b = s.b", "AND c < s.c", "AND s.a = 1"]);
                 let value = format!("(SELECT {aggregate} FROM {other} o WHERE a = s.{z} {more})");
-                format!("SELECT {} FROM @ s", self.list([x, y, &value]))
+                format!("SELECT {} FROM @", self.list([x, y, &value]))
             }
             16 | 17 => {
                 let (aggregate, join) = (self.aggregate(), self.join());
