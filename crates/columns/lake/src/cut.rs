@@ -26,7 +26,9 @@ use crate::statistics::Statistics;
 
 /// Names a cut: when it was begun, in milliseconds since 1970, but always later than the cut before.
 /// A position would not do, because a cut that only compacts may have its predecessor's.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Stamp(pub u64);
 
 impl Stamp {
@@ -62,7 +64,21 @@ pub struct Cut {
     pub(crate) unfinished: Option<Unfinished>,
     /// `None` if its publisher did not know.
     pub(crate) shown: Option<Shown>,
+    /// `None` if other engines can read this very cut.
+    pub(crate) export_lag: Option<ExportLag>,
     pub(crate) parts: Parts,
+}
+
+/// What other engines read in place of a cut that lacks some of Iceberg's files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExportLag {
+    /// An earlier cut that has them all.
+    pub served: Extent,
+    /// That cut's.
+    pub stamp: Stamp,
+    pub complete_through: Lsn,
+    /// The cut that is being exported to take its place.
+    pub next: Option<Extent>,
 }
 
 /// The transactions that a cut shows in one table, and that another may lack.
@@ -92,6 +108,17 @@ impl Unfinished {
 impl Cut {
     pub fn files(&self) -> impl Iterator<Item = &DataFile> {
         self.tables.values().flat_map(|table| table.files())
+    }
+
+    /// [`Cut::complete_through`] of what other engines read.
+    pub fn exported_through(&self) -> Lsn {
+        self.export_lag.as_ref().map_or(self.complete_through, |lag| lag.complete_through)
+    }
+
+    /// How much older than this cut that is.
+    pub fn export_age(&self) -> Duration {
+        let stamp = self.export_lag.as_ref().map_or(self.stamp, |lag| lag.stamp);
+        Duration::from_millis(self.stamp.0.saturating_sub(stamp.0))
     }
 
     pub fn is_held_back(&self, table: TableId) -> bool {
@@ -209,6 +236,11 @@ impl Table {
         !self.suits(&self.columns) || self.files().any(DataFile::has_shared_vector)
     }
 
+    /// Whether Iceberg's files have been written for it as it is.
+    pub(crate) fn is_exported(&self) -> bool {
+        self.snapshot.files.is_some()
+    }
+
     /// Of the last cut that changed it.
     pub fn stamp(&self) -> Stamp {
         self.snapshot.stamp
@@ -241,8 +273,34 @@ pub struct Group {
     #[serde(skip)]
     pub files: Arc<[DataFile]>,
     pub listing: Listing,
-    pub data_manifest: Manifest,
+    /// A manifest is dropped when it is outdated, and written by the next export.
+    #[serde(deserialize_with = "types::added::optional_since::<8, _, _>")]
+    pub data_manifest: Option<Manifest>,
     pub delete_manifest: Option<Manifest>,
+    /// What later cuts have changed in the listing, oldest first.
+    #[serde(deserialize_with = "types::added::since::<8, _, _>")]
+    pub edits: Vec<Listing>,
+}
+
+impl Group {
+    pub fn new(files: Vec<DataFile>) -> Group {
+        let (data_manifest, delete_manifest, edits) = Default::default();
+        Group {
+            files: files.into(),
+            listing: Listing::Unwritten,
+            data_manifest,
+            delete_manifest,
+            edits,
+        }
+    }
+
+    /// Where the listing and the edits of a group that has been read are.
+    pub fn blobs(&self) -> impl Iterator<Item = &Blob> {
+        std::iter::once(&self.listing).chain(&self.edits).filter_map(|listing| match listing {
+            Listing::At(blob) => Some(blob),
+            Listing::InThisCut(_) | Listing::Unwritten => None,
+        })
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -275,6 +333,16 @@ pub struct DataFile {
     pub deleted: Option<DeletionVector>,
     /// The stripes in which it has live rows, in order.
     pub live: Arc<[LiveInStripe]>,
+    #[serde(deserialize_with = "types::added::since::<8, _, _>")]
+    pub(crate) ended: Option<Arc<EndedRows>>,
+}
+
+/// The rows of a file that have ended and are not in its deletion vector yet.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct EndedRows {
+    pub rows: RoaringBitmap,
+    /// The cut that added the last of them.
+    pub last: Stamp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -304,8 +372,26 @@ impl DataFile {
             statistics: Arc::new(statistics),
             value_bytes: index.value_bytes,
             deleted: None,
+            ended: None,
             live: index.live_by_stripe(&RoaringBitmap::new(), position),
         })
+    }
+
+    /// The same in every cut that has it, for as long as it stays in its table.
+    pub(crate) fn identity(&self) -> (Stamp, &str) {
+        (self.added, &self.contents.key)
+    }
+
+    /// For rows that were live.
+    pub(crate) fn lose(&mut self, mut rows: RoaringBitmap, live: Arc<[LiveInStripe]>, at: Stamp) {
+        self.ended.iter().for_each(|before| rows |= &before.rows);
+        rows.optimize();
+        (self.ended, self.live) = (Some(Arc::new(EndedRows { rows, last: at })), live);
+    }
+
+    /// About when it last lost a row.
+    pub fn last_loss(&self) -> Option<Stamp> {
+        self.ended.as_ref().map(|it| it.last).or(self.deleted.as_ref().map(|it| it.added))
     }
 
     pub fn stored(&self) -> StoredFile {
@@ -321,7 +407,9 @@ impl DataFile {
     /// Whether its vector follows another in a Puffin file, where DuckDB [misreads it](puffin).
     /// Only a lake that an older version wrote has those.
     pub(crate) fn has_shared_vector(&self) -> bool {
-        self.deleted.as_ref().is_some_and(|vector| vector.blob.range.start > puffin::FIRST_OFFSET)
+        self.deleted
+            .as_ref()
+            .is_some_and(|vector| vector.puffin().range.start > puffin::FIRST_OFFSET)
     }
 
     /// Whether its footer has bounds of floats, by which other engines skip rows with NaN. Only an
@@ -342,7 +430,8 @@ impl DataFile {
     }
 
     pub fn live_rows(&self) -> u64 {
-        self.rows() - self.deleted.as_ref().map_or(0, |vector| vector.rows)
+        let ended = self.ended.as_ref().map_or(0, |ended| ended.rows.len());
+        self.rows() - self.deleted.as_ref().map_or(0, |vector| vector.rows) - ended
     }
 
     /// False only if it has no live row at any of the ascending `addresses`.
@@ -362,12 +451,22 @@ pub struct StoredFile {
     pub rows: u64,
 }
 
-/// All the rows of one file that have ended.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// All the rows of one file that had ended when it was last exported.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DeletionVector {
-    /// In a Puffin file.
+    /// Where we read it.
     pub blob: Blob,
     pub rows: u64,
-    /// The cut that wrote it.
+    /// Of the snapshot that it was written for.
     pub added: Stamp,
+    /// Its Puffin file, if `blob` is a copy that lies beside others.
+    #[serde(deserialize_with = "types::added::since::<8, _, _>")]
+    pub(crate) apart: Option<Blob>,
+}
+
+impl DeletionVector {
+    /// Where other engines read it.
+    pub(crate) fn puffin(&self) -> &Blob {
+        self.apart.as_ref().unwrap_or(&self.blob)
+    }
 }

@@ -4,7 +4,7 @@
 //! of files. A cut's object holds the listings, the sections and the rest of the catalog only where
 //! they have changed, and then the *root*. All else stays in the objects of earlier cuts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,8 +17,11 @@ use rows::{Catalog, Cursor, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::bucket::{self, Lost};
-use crate::cut::{Cut, DataFile, Family, Listing, Shown, Stamp, Table, Unfinished};
+use crate::cut::{
+    Cut, DataFile, ExportLag, Family, Group, Listing, Shown, Stamp, Table, Unfinished,
+};
 use crate::extent::{Blob, Extent};
+use crate::listing::{EDITS_MAX, Edit};
 use crate::publisher::is_untidy;
 use crate::reader::{EXPANSION, Lake};
 use crate::sealed::{seal, seal_root, unseal, unseal_root};
@@ -38,6 +41,8 @@ pub struct Root {
     sections: Vec<Listing>,
     #[serde(deserialize_with = "types::added::since::<5, _, _>")]
     shown: Option<Shown>,
+    #[serde(deserialize_with = "types::added::since::<8, _, _>")]
+    export_lag: Option<ExportLag>,
 }
 
 pub type Section = Vec<Member>;
@@ -68,7 +73,9 @@ impl Parts {
 
 impl Member {
     fn is_same_as(&self, other: &Member) -> bool {
-        let family = |it: &Member| it.family.as_ref().map(|it| (it.snapshot.stamp, it.whole_at));
+        let family = |it: &Member| {
+            it.family.as_ref().map(|it| (it.snapshot.stamp, it.snapshot.files.clone(), it.whole_at))
+        };
         self.definition == other.definition
             && self.files.as_ref().map(Arc::as_ptr) == other.files.as_ref().map(Arc::as_ptr)
             && family(self) == family(other)
@@ -84,14 +91,31 @@ impl Object {
         Listing::InThisCut(start..self.0.len() as u64)
     }
 
-    fn add_section(&mut self, mut section: Section) -> Listing {
-        let tables = section.iter_mut().filter_map(|member| member.files.as_mut());
-        for group in tables.flat_map(|table| &mut Arc::make_mut(table).groups) {
-            if matches!(group.listing, Listing::Unwritten) {
-                group.listing = self.add(&*group.files);
+    fn add_section(&mut self, mut section: Section, base: &Cut) -> Listing {
+        for Member { definition, files, .. } in &mut section {
+            let Some(table) = files.as_mut().map(Arc::make_mut) else { continue };
+            let before = base.tables.get(&definition.id).into_iter().flat_map(|it| &it.groups);
+            let by_file = std::cell::LazyCell::new(|| {
+                let files =
+                    before.flat_map(|it| it.files.iter().map(move |file| (file.identity(), it)));
+                HashMap::<_, _>::from_iter(files)
+            });
+            for group in
+                table.groups.iter_mut().filter(|it| matches!(it.listing, Listing::Unwritten))
+            {
+                let before = group.files.first().and_then(|file| (*by_file).get(&file.identity()));
+                (group.listing, group.edits) = self.add_files(&group.files, before.copied());
             }
         }
         self.add(&section)
+    }
+
+    fn add_files(&mut self, files: &[DataFile], before: Option<&Group>) -> (Listing, Vec<Listing>) {
+        let before = before.filter(|it| it.edits.len() < EDITS_MAX);
+        match before.and_then(|it| Some((it, Edit::between(&it.files, files)?))) {
+            Some((it, edit)) => (it.listing.clone(), [&it.edits[..], &[self.add(&edit)]].concat()),
+            None => (self.add(files), Vec::new()),
+        }
     }
 }
 
@@ -127,7 +151,7 @@ pub fn write(cut: Cut, base: &Cut, touched: &BTreeSet<TableId>) -> Vec<u8> {
             {
                 Listing::At(blob.clone())
             }
-            _ => object.add_section(new),
+            _ => object.add_section(new, base),
         }
     };
     let sections = (0..count).map(place).collect();
@@ -146,6 +170,7 @@ pub fn write(cut: Cut, base: &Cut, touched: &BTreeSet<TableId>) -> Vec<u8> {
         frame,
         sections,
         shown: cut.shown,
+        export_lag: cut.export_lag,
     };
     [object.0, seal_root(&root), start.to_le_bytes().into()].concat()
 }
@@ -216,7 +241,10 @@ impl Lake {
         for (index, listing) in root.sections.iter().enumerate() {
             let blob = listing.blob(extent)?;
             if last.parts.sections.get(index).is_none_or(|old| old.0 != blob) {
-                sections.push(async move { anyhow::Ok((index, self.section(&blob).await?, blob)) });
+                let last = &*last;
+                sections.push(async move {
+                    anyhow::Ok((index, self.section(&blob, last).await?, blob))
+                });
             }
         }
         let (frame, sections) = tokio::try_join!(frame, try_join_all(sections))?;
@@ -230,6 +258,7 @@ impl Lake {
             cursor: root.cursor.clone(),
             unfinished: root.unfinished,
             shown: root.shown.clone(),
+            export_lag: root.export_lag.clone(),
             ..Cut::clone(&last)
         };
         cut.cursor.fingerprint = root.origin.fingerprint;
@@ -292,34 +321,57 @@ impl Lake {
         let own = self.find(|_| true).await.ok()??.extent;
         let cut = self.cut(&own).await.ok()?;
         let groups = cut.tables.values().flat_map(|table| &table.groups);
-        let listings = groups.filter_map(|group| group.listing.blob(&own).ok());
-        let blobs = listings.chain(cut.parts.blobs().cloned());
+        let blobs = groups.flat_map(Group::blobs).chain(cut.parts.blobs()).cloned();
         let all = blobs.map(|blob| blob.extent).chain([own.clone()]);
         Some(BTreeMap::from_iter(all.map(|it| (it.key.clone(), it))).into_values().collect())
     }
 
     /// With its groups' files.
-    async fn section(&self, blob: &Blob) -> Result<Arc<Section>> {
+    async fn section(&self, blob: &Blob, last: &Cut) -> Result<Arc<Section>> {
         let load = async {
             let sealed = self.cache.read_blob(blob).await?;
             let mut section: Section =
                 unseal(&sealed).with_context(|| format!("cannot use {}", blob.extent))?;
-            let tables = section.iter_mut().filter_map(|member| member.files.as_mut());
-            let groups = tables.flat_map(|table| &mut Arc::make_mut(table).groups);
             let mut loads = Vec::new();
-            for group in groups {
-                let listing = group.listing.blob(&blob.extent)?;
-                loads.push(async move {
-                    let files = self.record::<Arc<[DataFile]>>(&listing).await?;
-                    let bytes = (listing.range.end - listing.range.start) as usize;
-                    (group.files, group.listing) =
-                        (Arc::unwrap_or_clone(files), Listing::At(listing));
-                    anyhow::Ok(bytes)
-                });
+            for Member { definition, files, .. } in &mut section {
+                let known = last.tables.get(&definition.id).map_or(&[][..], |it| &it.groups);
+                for group in files.iter_mut().flat_map(|table| &mut Arc::make_mut(table).groups) {
+                    loads.push(self.load_group(group, &blob.extent, known));
+                }
             }
             let listed_bytes: usize = try_join_all(loads).await?.into_iter().sum();
             Ok((section, (sealed.len() + listed_bytes) * EXPANSION))
         };
         self.remember(blob, load).await
+    }
+
+    /// Goes on from one of the `known` groups, if that only lacks some edits. Gives the bytes that it is stored in.
+    async fn load_group(&self, group: &mut Group, own: &Extent, known: &[Group]) -> Result<usize> {
+        for listing in std::iter::once(&mut group.listing).chain(&mut group.edits) {
+            *listing = Listing::At(listing.blob(own)?);
+        }
+        let blobs = Vec::from_iter(group.blobs());
+        let known = known.iter().find(|it| blobs.starts_with(&Vec::from_iter(it.blobs())));
+        let start = async {
+            match known {
+                Some(known) => Ok(known.files.clone()),
+                None => self.record::<Arc<[DataFile]>>(blobs[0]).await.map(Arc::unwrap_or_clone),
+            }
+        };
+        let edits = &blobs[1 + known.map_or(0, |it| it.edits.len())..];
+        let read = try_join_all(edits.iter().map(|blob| self.cache.read_blob(blob)));
+        let (mut files, sealed) = tokio::try_join!(start, read)?;
+        if !edits.is_empty() {
+            let mut edited = files.to_vec();
+            for (blob, sealed) in edits.iter().zip(sealed) {
+                let applied = unseal::<Edit>(&sealed).and_then(|edit| edit.apply(&mut edited));
+                applied.with_context(|| format!("cannot use {}", blob.extent))?;
+            }
+            files = edited.into();
+        }
+        let bytes =
+            blobs.iter().map(|it| it.range.end.saturating_sub(it.range.start) as usize).sum();
+        group.files = files;
+        Ok(bytes)
     }
 }

@@ -54,8 +54,7 @@ impl Lake {
         if current.is_none() {
             newest.send_replace(Some(cut.clone()));
         }
-        let fetched = current.as_ref().map(|current| current.settled_stamp());
-        let wanted = self.worth_fetching(&cut, fetched);
+        let wanted = self.worth_fetching(&cut, current.as_deref());
         for _ in 0..PREFETCH_ATTEMPTS {
             match self.prefetch(&wanted).await {
                 Ok(()) => break,
@@ -70,9 +69,11 @@ impl Lake {
 
     /// What `cut` has added since `previous`, newest first, up to half of the cache. Queries that
     /// still read the previous cut need the other half.
-    fn worth_fetching(&self, cut: &Cut, previous: Option<Stamp>) -> Vec<Extent> {
-        let vectors = cut.files().filter_map(|file| file.deleted.as_ref());
-        let vectors = vectors.map(|vector| (vector.added, &vector.blob.extent));
+    fn worth_fetching(&self, cut: &Cut, previous: Option<&Cut>) -> Vec<Extent> {
+        // A vector may be written long after the snapshot that it is for, so its stamp does not tell.
+        let known: HashSet<_> = previous.into_iter().flat_map(vectors).collect();
+        let vectors = vectors(cut).filter(|it| !known.contains(it)).map(|it| (cut.stamp, it));
+        let previous = previous.map(Cut::settled_stamp);
         let files = cut.tables.values().flat_map(|table| {
             let bytes = || table.files().map(|file| file.contents.bytes).sum::<u64>();
             let part: fn(&DataFile) -> &Extent = match previous {
@@ -98,4 +99,8 @@ impl Lake {
         let fetch = |extent| self.cache.fetch(extent);
         futures::stream::iter(extents).map(Ok).try_for_each_concurrent(PREFETCHES_MAX, fetch).await
     }
+}
+
+fn vectors(cut: &Cut) -> impl Iterator<Item = &Extent> {
+    cut.files().filter_map(|file| Some(&file.deleted.as_ref()?.blob.extent))
 }

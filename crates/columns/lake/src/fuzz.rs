@@ -21,6 +21,7 @@ pub fn record(plain: &[u8]) -> Option<()> {
     let _ = without_origin::<Head>(plain);
     let _ = postcard::from_bytes::<Vec<Entry>>(plain);
     let _ = postcard::from_bytes::<Vec<DataFile>>(plain);
+    let _ = postcard::from_bytes::<crate::listing::Edit>(plain).map(|it| it.apply(&mut Vec::new()));
     if let Ok(FileIndex { addresses, .. }) = postcard::from_bytes(plain) {
         let _ = (addresses.first(), addresses.last(), addresses.rows_of(0));
         addresses.find(0..addresses.rows(), &[HeapAddress { block: 0, slot: 1 }], drop);

@@ -3,13 +3,16 @@
 //! A cut refers only to what its predecessor did or left unfinished, to objects with its own stamp, and to
 //! the images that enter it. So it is enough to read the oldest retained cut: whatever is older and not in it is
 //! in none of the others either. That finds the leavings of a publisher that died, too.
+//!
+//! A cut may also name an earlier one that other engines read, and one that is being exported. Those are kept with it.
 
 use std::collections::HashSet;
 
 use anyhow::{Result, ensure};
 use base::Lsn;
 
-use crate::cut::{Cut, Listing, Stamp};
+use crate::bucket::Lost;
+use crate::cut::{Cut, Group, Stamp};
 use crate::head::{Entry, Head};
 use crate::reader::Lake;
 
@@ -23,7 +26,7 @@ pub struct Kept {
 }
 
 impl Lake {
-    /// What the cuts from `position` on need. `None` if there is no cut to keep yet.
+    /// What the cuts from `position` on need. `None` if that cannot be said yet.
     ///
     /// Images from before `position` that have not entered a cut by now are the caller's concern.
     /// An earlier publisher may have some in a draft, so this fails until `generation` has fenced it.
@@ -57,11 +60,26 @@ impl Lake {
 
         let cut = self.cut(&oldest.extent).await?;
         let records = head.pages.iter().chain([oldest]).map(|entry| &*entry.extent.key);
-        let named = keys(&cut).chain(records).map(str::to_owned).collect();
+        let mut named: HashSet<_> = keys(&cut).chain(records).map(str::to_owned).collect();
+        let mut newer_than = cut.settled_stamp();
+        if let Some(lag) = &cut.export_lag {
+            for extent in lag.next.iter().chain([&lag.served]) {
+                let earlier = match self.cut(extent).await {
+                    Err(error) if error.downcast_ref().is_some_and(Lost::is_certain) => {
+                        return Ok(None);
+                    }
+                    earlier => earlier?,
+                };
+                named.extend(keys(&earlier).chain([&*extent.key]).map(str::to_owned));
+                if *extent != lag.served {
+                    newer_than = newer_than.min(earlier.stamp);
+                }
+            }
+        }
         let images = newer.iter().map(|entry| entry.oldest_image);
         let images = images.chain(cut.unfinished.map(|unfinished| unfinished.oldest_image));
         let images_from = images.fold(position, Lsn::min);
-        Ok(Some(Kept { named, newer_than: cut.settled_stamp(), images_from }))
+        Ok(Some(Kept { named, newer_than, images_from }))
     }
 }
 
@@ -85,16 +103,9 @@ impl Kept {
 
 /// Every object that a reader of the cut may ask for, another engine included, but for its own.
 fn keys(cut: &Cut) -> impl Iterator<Item = &str> {
-    let groups = || cut.tables.values().flat_map(|table| &table.groups);
-    let listings = groups().filter_map(|group| match &group.listing {
-        Listing::At(blob) => Some(&*blob.extent.key),
-        Listing::InThisCut(_) | Listing::Unwritten => None,
-    });
-    let manifests = groups().flat_map(|it| it.delete_manifest.iter().chain([&it.data_manifest]));
-    let snapshots = cut.tables.values().map(|table| &table.snapshot);
-    let snapshots = snapshots.chain(cut.families.values().map(|family| &family.snapshot));
-    let metadata = snapshots.flat_map(|it| [&*it.manifest_list_key, &*it.metadata_key]);
-    let files = cut.files().flat_map(|file| file.keys());
-    let listings = listings.chain(cut.parts.keys());
-    files.chain(listings).chain(manifests.map(|manifest| &*manifest.key)).chain(metadata)
+    let groups = cut.tables.values().flat_map(|table| &table.groups);
+    let listings = groups.flat_map(Group::blobs).map(|blob| &*blob.extent.key);
+    let metadata = cut.tables.values().flat_map(|table| table.metadata_keys());
+    let metadata = metadata.chain(cut.families.values().flat_map(|it| it.snapshot.keys()));
+    cut.files().flat_map(|file| file.keys()).chain(listings).chain(cut.parts.keys()).chain(metadata)
 }

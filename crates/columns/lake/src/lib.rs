@@ -18,6 +18,7 @@ pub mod fuzz;
 mod garbage;
 mod head;
 mod iceberg;
+mod listing;
 mod lost_metadata;
 pub mod metrics;
 mod publisher;

@@ -13,7 +13,7 @@ use rows::TableId;
 use tokio::time::sleep;
 
 use crate::bucket::{FETCH_ATTEMPTS, Request};
-use crate::cut::{Cut, Group, Table};
+use crate::cut::{Cut, DataFile, Group, Table};
 use crate::head;
 use crate::iceberg::Snapshot;
 use crate::reader::Lake;
@@ -39,27 +39,36 @@ fn is_intact(key: &str, contents: &[u8]) -> bool {
 }
 
 impl Snapshot {
-    pub(crate) fn keys(&self) -> [&str; 2] {
-        [&self.manifest_list_key, &self.metadata_key]
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &str> {
+        self.files.iter().flat_map(|files| [&*files.manifest_list, &*files.metadata])
+    }
+}
+
+impl DataFile {
+    /// Of its Puffin file, if we read a copy of the vector.
+    pub(crate) fn metadata_key(&self) -> Option<&str> {
+        Some(&self.deleted.as_ref()?.apart.as_ref()?.extent.key)
     }
 }
 
 impl Group {
-    pub(crate) fn manifest_keys(&self) -> impl Iterator<Item = &str> {
-        self.delete_manifest.iter().chain([&self.data_manifest]).map(|manifest| &*manifest.key)
+    pub(crate) fn metadata_keys(&self) -> impl Iterator<Item = &str> {
+        let manifests = self.delete_manifest.iter().chain(&self.data_manifest);
+        manifests.map(|it| &*it.key).chain(self.files.iter().filter_map(DataFile::metadata_key))
     }
 }
 
 impl Table {
     pub(crate) fn metadata_keys(&self) -> impl Iterator<Item = &str> {
-        self.groups.iter().flat_map(Group::manifest_keys).chain(self.snapshot.keys())
+        self.groups.iter().flat_map(Group::metadata_keys).chain(self.snapshot.keys())
     }
 }
 
 impl Cut {
-    /// Each file of a table that is not held back, with its table.
+    /// Each file of a table that is exported and not held back, with its table.
     pub fn metadata(&self) -> impl Iterator<Item = (TableId, &str)> {
-        let own = self.current_tables().flat_map(|(id, it)| it.metadata_keys().map(|it| (*id, it)));
+        let own = self.current_tables().filter(|(_, table)| table.is_exported());
+        let own = own.flat_map(|(id, it)| it.metadata_keys().map(|it| (*id, it)));
         let families = self.families.iter().filter(|(_, family)| family.whole_at.is_none());
         own.chain(families.flat_map(|(id, it)| it.snapshot.keys().map(|key| (*id, key))))
     }
@@ -76,6 +85,14 @@ impl Cut {
 impl Lake {
     /// All files to which the catalog may lead another engine while this cut is the newest.
     pub async fn served_metadata(&self, cut: &Cut) -> Result<HashSet<String>> {
+        let mut keys = self.metadata_of(cut).await?;
+        if let Some(lag) = &cut.export_lag {
+            keys.extend(self.metadata_of(&*self.cut(&lag.served).await?).await?);
+        }
+        Ok(keys)
+    }
+
+    async fn metadata_of(&self, cut: &Cut) -> Result<HashSet<String>> {
         let is_served = |id: &TableId| cut.cursor.failure(*id).is_none();
         let tables = cut.tables.iter().filter(|(id, _)| is_served(id));
         let own = tables.flat_map(|(_, table)| table.metadata_keys());
@@ -88,7 +105,7 @@ impl Lake {
                 let then = self.cut(&entry.extent).await?;
                 let members = family.members.iter().filter_map(|id| then.tables.get(id));
                 let groups = members.flat_map(|member| &member.groups);
-                keys.extend(groups.flat_map(Group::manifest_keys).map(str::to_owned));
+                keys.extend(groups.flat_map(Group::metadata_keys).map(str::to_owned));
             }
             keys.extend(family.snapshot.keys().map(str::to_owned));
         }

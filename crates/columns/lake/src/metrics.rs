@@ -16,6 +16,7 @@ pub struct Metrics {
     pub bytes_written: IntCounterVec,
     pub live_files: IntGauge,
     pub deleted_rows: IntGauge,
+    pub export_age_seconds: IntGauge,
     pub held_back_tables: IntGaugeVec,
     pub rewritten_tables: IntCounter,
     pub mismatches: IntCounter,
@@ -39,7 +40,11 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     files_written: by_kind("files_written_total", "Objects uploaded"),
     bytes_written: by_kind("bytes_written_total", "Bytes uploaded"),
     live_files: gauge("live_files", "Data files in the newest cut"),
-    deleted_rows: gauge("deleted_rows", "Rows masked by the newest cut's deletion vectors"),
+    deleted_rows: gauge("deleted_rows", "Rows in the newest cut's files that have ended"),
+    export_age_seconds: gauge(
+        "export_age_seconds",
+        "How much older than the newest cut the Iceberg tables are",
+    ),
     held_back_tables: register(IntGaugeVec::new(
         options("held_back_tables", "Tables that the newest cut has at an earlier position"),
         &["why"],
@@ -63,7 +68,7 @@ pub struct Counts {
     counters: Vec<u64>,
     /// Files and bytes, by kind.
     written: BTreeMap<String, (u64, u64)>,
-    gauges: [i64; 2],
+    gauges: [i64; 3],
 }
 
 impl Metrics {
@@ -97,7 +102,7 @@ impl Metrics {
         Counts {
             counters: self.counters().map(IntCounter::get).into(),
             written: kinds.map(written).collect(),
-            gauges: [self.live_files.get(), self.deleted_rows.get()],
+            gauges: [self.live_files.get(), self.deleted_rows.get(), self.export_age_seconds.get()],
         }
     }
 
@@ -113,6 +118,7 @@ impl Metrics {
         }
         self.live_files.set(counts.gauges[0]);
         self.deleted_rows.set(counts.gauges[1]);
+        self.export_age_seconds.set(counts.gauges[2]);
     }
 }
 

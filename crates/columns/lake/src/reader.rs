@@ -266,6 +266,14 @@ impl Lake {
     }
 
     pub(crate) async fn deleted_rows(&self, file: &DataFile) -> Result<Arc<RoaringBitmap>> {
+        let vector = self.vector(file).await?;
+        Ok(match &file.ended {
+            Some(ended) => Arc::new(&*vector | &ended.rows),
+            None => vector,
+        })
+    }
+
+    pub(crate) async fn vector(&self, file: &DataFile) -> Result<Arc<RoaringBitmap>> {
         let Some(vector) = &file.deleted else { return Ok(Arc::default()) };
         self.parse(&vector.blob, |blob| Ok((puffin::read_vector(&blob)?, blob.len()))).await
     }

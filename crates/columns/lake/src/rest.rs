@@ -1,4 +1,4 @@
-//! The read-only part of Iceberg's REST catalog, over the newest cut.
+//! The read-only part of Iceberg's REST catalog, over the newest cut that has been exported.
 //!
 //! A warehouse is a database and a namespace is a schema. The catalog hands out no credentials for
 //! the bucket: whoever holds its token has only names and locations.
@@ -33,8 +33,11 @@ const TABLE: &str = "/v1/{prefix}/namespaces/{namespace}/tables/{table}";
 
 const DEFAULT_WAREHOUSE: &str = "postgres";
 
-/// Marks a table that is older than the others, with their position.
+/// Marks a table that is older than the newest cut, with that cut's position.
 const HELD_BACK: &str = "tidemark.held-back-from";
+
+/// A time by which all that a snapshot has was committed.
+const AS_OF: &str = "tidemark.as-of";
 
 /// Python's dates begin here, and pyiceberg could not list a table's history if that began earlier.
 const YEAR_ONE_MS: i64 = -62_135_596_800_000;
@@ -46,6 +49,7 @@ const LACKS_A_PART: &str = "it is still being written, and its last snapshot may
     transaction that other tables show; try again";
 const MISREAD: &str = "an older version wrote it in a form that other engines misread; it is being \
     written anew, and `tidemark checkpoint` waits for that";
+const NOT_EXPORTED: &str = "its snapshot is still being written; try again";
 const MISFIT: &str = "its partitions or heirs cannot be one Iceberg table; read each of them";
 
 struct Catalog {
@@ -126,7 +130,7 @@ struct ConfigQuery {
 async fn config(State(catalog): Shared, Query(query): Query<ConfigQuery>) -> Answer {
     let name = query.warehouse.filter(|name| !name.is_empty());
     let name = name.as_deref().unwrap_or(DEFAULT_WAREHOUSE);
-    let cut = catalog.newest_cut().await?;
+    let cut = catalog.served_cut().await?;
     let database = cut.catalog.database(name).ok_or_else(|| no_such_warehouse(&cut, name))?;
     let gets = [NAMESPACES, NAMESPACE, TABLES, TABLE].map(|route| format!("GET {route}"));
     let heads = [NAMESPACE, TABLE].map(|route| format!("HEAD {route}"));
@@ -145,7 +149,7 @@ async fn namespaces(
     Path(prefix): Path<String>,
     Query(query): Query<NamespacesQuery>,
 ) -> Answer {
-    let cut = catalog.newest_cut().await?;
+    let cut = catalog.served_cut().await?;
     let is_top = query.parent.is_none_or(|parent| parent.is_empty());
     let names = database(&cut, &prefix)?.schemas.values().map(|schema| &schema.name);
     let is_listed =
@@ -155,12 +159,12 @@ async fn namespaces(
 }
 
 async fn namespace(State(catalog): Shared, Path((prefix, name)): Path<(String, String)>) -> Answer {
-    database_with_schema(&*catalog.newest_cut().await?, &prefix, &name)?;
+    database_with_schema(&*catalog.served_cut().await?, &prefix, &name)?;
     Ok(Json(json!({"namespace": [name], "properties": {}})))
 }
 
 async fn tables(State(catalog): Shared, Path((prefix, schema)): Path<(String, String)>) -> Answer {
-    let cut = catalog.newest_cut().await?;
+    let cut = catalog.served_cut().await?;
     let all = database_with_schema(&cut, &prefix, &schema)?.tables.values();
     let has_rows = |table: &rows::Table| {
         let is_published = cut.snapshot(table).is_some() || cut.families.contains_key(&table.id);
@@ -176,7 +180,7 @@ async fn table(
     Path((prefix, schema, name)): Path<(String, String, String)>,
     headers: HeaderMap,
 ) -> Answer {
-    let cut = catalog.newest_cut().await?;
+    let (newest, cut) = catalog.newest_and_served().await?;
     let database = database(&cut, &prefix)?;
     let found = database.table(&schema, &name);
     // Whether or not the schema exists. Only after this error does Java's client take a name such as
@@ -220,27 +224,37 @@ async fn table(
     if members.iter().filter_map(|it| source.tables.get(&it.id)).any(|it| it.is_misread()) {
         return Err(unavailable(anyhow!("{schema}.{name}: {MISREAD}")));
     }
-    (catalog.hold)(source.position);
+    let files = snapshot.files.as_ref();
+    let files = files.ok_or_else(|| unavailable(anyhow!("{schema}.{name}: {NOT_EXPORTED}")))?;
+    // The newest cut keeps the one that is served in its place.
+    (catalog.hold)(if source.stamp == cut.stamp { newest.position } else { source.position });
     let position = source.snapshot_position(found.id).unwrap_or_default();
+    let mut as_of = source.stamp;
     if is_held_back {
         // The name was looked up at the newest cut, and the rows are those of an earlier one.
         let then = catalog.lake.cut_at_or_before(position).await.map_err(unavailable)?;
         if then.position != position || identity(&then, found.id) != identity(&cut, found.id) {
             return Err(unavailable(anyhow!("{schema}.{name}: {REDEFINED}")));
         }
+        as_of = then.stamp;
         if members.iter().any(|member| cut.lacks_what_is_shown(member.id, position)) {
             return Err(unavailable(anyhow!("{schema}.{name}: {LACKS_A_PART}")));
         }
     }
-    let mut metadata = snapshot.metadata(&groups, &catalog.warehouse, position);
-    if is_held_back {
-        metadata["snapshots"][0]["summary"][HELD_BACK] = cut.position.to_string().into();
-        metadata["properties"][HELD_BACK] = cut.position.to_string().into();
+    let mut metadata =
+        snapshot.metadata(&files.manifest_list, &groups, &catalog.warehouse, position);
+    let mut mark = |name: &str, value: String| {
+        metadata["snapshots"][0]["summary"][name] = value.clone().into();
+        metadata["properties"][name] = value.into();
+    };
+    if is_held_back || newest.export_lag.is_some() {
+        mark(HELD_BACK, newest.position.to_string());
+        mark(AS_OF, humantime::format_rfc3339_millis(as_of.time()).to_string());
     }
     if is_pyiceberg {
         metadata["snapshot-log"][0]["timestamp-ms"] = YEAR_ONE_MS.into();
     }
-    let location = catalog.warehouse.url(&snapshot.metadata_key);
+    let location = catalog.warehouse.url(&files.metadata);
     Ok(Json(json!({"metadata-location": location, "metadata": metadata, "config": {}})))
 }
 
@@ -263,11 +277,20 @@ fn identity(cut: &Cut, id: TableId) -> Option<impl PartialEq> {
 }
 
 impl Catalog {
+    async fn served_cut(&self) -> Result<Arc<Cut>, Refusal> {
+        Ok(self.newest_and_served().await?.1)
+    }
+
     /// Asks the store, so that whoever has waited for a checkpoint finds its cut here.
-    async fn newest_cut(&self) -> Result<Arc<Cut>, Refusal> {
+    async fn newest_and_served(&self) -> Result<(Arc<Cut>, Arc<Cut>), Refusal> {
         let find = async {
             let position = self.lake.refresh().await?.unwrap_or_default();
-            self.lake.cut_at_or_before(position).await
+            let newest = self.lake.cut_at_or_before(position).await?;
+            let served = match &newest.export_lag {
+                Some(lag) => self.lake.cut(&lag.served).await?,
+                None => newest.clone(),
+            };
+            Ok((newest, served))
         };
         find.await.map_err(unavailable)
     }

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 /// Of pages of history, listings and file indexes, with the catalog inside them. In format 2 each
 /// use of a type has it in full. Format 3 lacks the fields that are marked [`types::added::since`] 4,
-/// format 4 those marked 6, format 6 those marked 7, and format 7 those marked 8. There was no format 5 of these.
+/// format 4 those marked 6, and so on. There was no format 5 of these.
 const FORMAT: u16 = 8;
 const OLDEST_FORMAT: u16 = 2;
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use base::Lsn;
 use feed::{Diff, FeedClient, Known, ReadAt, Request};
-use lake::{Cut, Deposed, Lake, Lane, Publisher, StripeImage, Warehouse, Written};
+use lake::{Cut, Deposed, Lake, Lane, LostMetadata, Publisher, StripeImage, Warehouse, Written};
 use node::ClusterConfig;
 use pageclient::Holder;
 use rows::{Changes, Cursor, Lag, Patience, TableId};
@@ -59,6 +59,8 @@ pub struct Cuts {
     cursor: Cursor,
     /// Since the newest cut, oldest first.
     written: Vec<Written>,
+    /// The losses that the last export knew of.
+    exported_without: LostMetadata,
     holder: Holder,
     /// Retention goes by the cuts' positions, and slow tables are read from earlier ones.
     _hold: Option<pageclient::Hold>,
@@ -94,7 +96,7 @@ impl Cuts {
         publisher.limit_uploads(Shares::of(&around.config).buffer_bytes);
         let mut cuts = Cuts::new(around, publisher.newest(), &suspects);
         loop {
-            cuts.until_due(publisher.newest()).await;
+            cuts.until_due(&mut publisher).await;
             let Err(error) = cuts.cut(&mut publisher).await else {
                 pause = RETRY_PAUSE_MIN;
                 continue;
@@ -124,6 +126,7 @@ impl Cuts {
             ties: Ties::new(around.inbox.clone(), newest.position),
             holder: Holder::start(&around.config),
             written: Vec::new(),
+            exported_without: LostMetadata::default(),
             _hold: None,
             around,
             feed,
@@ -133,7 +136,8 @@ impl Cuts {
         cuts
     }
 
-    async fn until_due(&mut self, newest: &Cut) {
+    async fn until_due(&mut self, publisher: &mut Publisher) {
+        let newest = &*publisher.newest().clone();
         let mut outdated = newest.outdated_tables();
         outdated.retain(|table| !newest.is_held_back(*table));
         loop {
@@ -141,6 +145,7 @@ impl Cuts {
                 (self.around.orders.borrow().clone(), self.around.offer.borrow().clone());
             self.around.report.send_modify(|report| report.offer = Some(offer.serial));
             self.jobs.review();
+            self.tend_export(publisher, &orders);
             self.around.retries = self.around.retries.max(orders.retries);
             let published = self.around.report.borrow().published;
             let is_retry_awaited = published.is_some_and(|cut| cut.retries < orders.retries);
@@ -155,6 +160,7 @@ impl Cuts {
             };
             let has_outdated = outdated.iter().any(|table| self.jobs.may_start(*table));
             let has_tables = has_outdated
+                || publisher.has_new_export()
                 || self.jobs.is_any_done()
                 || self.cursor.behind().iter().any(is_worth_trying);
             // One that fails is tried now and then, in case the cause was not in the log.
@@ -179,6 +185,24 @@ impl Cuts {
                 return self.around.hold.at(Step::Start).await;
             }
             sleep(TICK).await;
+        }
+    }
+
+    fn tend_export(&mut self, publisher: &mut Publisher, orders: &Orders) {
+        if let Err(error) = publisher.review_export() {
+            tracing::warn!("cannot write Iceberg's files yet: {error:#}");
+        }
+        let (newest, now) = (publisher.newest(), Instant::now());
+        let is_awaited = orders.wanted.min(newest.complete_through) > newest.exported_through()
+            && orders.wanted <= newest.position
+            || !orders.lost_metadata.is_subset(&self.exported_without);
+        if publisher.export_cost().is_some_and(|it| self.pace.is_export_due(now, it, is_awaited)) {
+            self.exported_without = orders.lost_metadata.clone();
+            publisher.do_without(orders.lost_metadata.clone());
+            let hold = self.around.hold.clone();
+            publisher
+                .begin_export(&self.around.threads, async move { hold.at(Step::Export).await });
+            self.pace.note_export(now);
         }
     }
 
@@ -217,6 +241,11 @@ impl Cuts {
         let mut images = BTreeMap::<_, Vec<StripeImage>>::new();
         offer.images.iter().for_each(|it| images.entry(it.table).or_default().push(it.clone()));
         let bases = BTreeMap::from_iter(self.written.iter().map(|it| (it.id, it.table.clone())));
+        let ending = |table| match self.cursor.behind().contains_key(&table) {
+            true => usize::MAX,
+            false => changes.get(&table).into_iter().flatten().map(|it| it.ended.len()).sum(),
+        };
+        draft.defer_export_if_dear(&bases, ending);
         let mut tables: BTreeSet<_> = draft.untidy_tables();
         tables.extend(changes.keys().chain(&reset).chain(images.keys()).chain(bases.keys()));
         // A tied table stays with its round even if its rows have come out the same.
@@ -259,6 +288,9 @@ impl Cuts {
         self.pace.note_cut(started, uploaded.objects);
         publisher.publish(uploaded).await?;
         self.written.clear();
+        if publisher.newest().export_age().is_zero() {
+            self.pace.note_export(started);
+        }
         self.around.hold.at(Step::Published).await;
         self.announce(publisher.newest(), Some(started.elapsed()));
         Ok(())
@@ -326,8 +358,15 @@ impl Cuts {
         let &Cut { stamp, position, complete_through, .. } = cut;
         self.around.report.send_modify(|report| {
             let (settled_through, retries) = (settled_through(cut), self.around.retries);
-            let published =
-                Published { stamp, position, complete_through, settled_through, retries, took };
+            let published = Published {
+                stamp,
+                position,
+                complete_through,
+                exported_through: cut.exported_through(),
+                settled_through,
+                retries,
+                took,
+            };
             report.published = Some(published).filter(|_| position > Lsn::ZERO);
             report.held_back = Arc::new(cut.cursor.behind().keys().copied().collect());
             (report.slow, report.failing, report.problem) = (slow, failing, None);
@@ -338,7 +377,7 @@ impl Cuts {
 /// See [`Published::settled_through`].
 fn settled_through(cut: &Cut) -> Lsn {
     let slow = cut.cursor.behind().values().filter(|lag| lag.failure.is_none());
-    slow.map(|lag| lag.position.unwrap_or_default()).fold(cut.complete_through, Lsn::min)
+    slow.map(|lag| lag.position.unwrap_or_default()).fold(cut.exported_through(), Lsn::min)
 }
 
 fn hold_back_suspects(cursor: &mut Cursor, suspects: &BTreeMap<TableId, Duration>) {

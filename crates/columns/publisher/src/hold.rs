@@ -22,6 +22,8 @@ pub enum Step {
     Uploaded,
     /// The head does, and the transcoder has told nobody.
     Published,
+    /// A published cut is about to be exported beside later ones. Only that waits.
+    Export,
     /// A stripe's image is in the bucket, and nothing refers to it.
     ImageUploaded,
     /// Images are in a manifest, and are about to enter a cut.
@@ -64,6 +66,7 @@ impl Hold {
             Step::Drafted => "drafted",
             Step::Uploaded => "uploaded",
             Step::Published => "published",
+            Step::Export => "export",
             Step::ImageUploaded => "image-uploaded",
             Step::ImageEntering => "image-entering",
             Step::GarbageFound => "garbage-found",

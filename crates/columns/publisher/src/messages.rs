@@ -93,7 +93,9 @@ pub struct Published {
     pub stamp: Stamp,
     pub position: Lsn,
     pub complete_through: Lsn,
-    /// The same, but that it goes back while a table that had failed is tried again.
+    /// The same for what other engines read.
+    pub exported_through: Lsn,
+    /// The same again, but that it goes back while a table that had failed is tried again.
     pub settled_through: Lsn,
     /// [`Orders::retries`] when it was begun.
     pub retries: u64,

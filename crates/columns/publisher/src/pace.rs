@@ -1,7 +1,6 @@
-//! When the next cut is due.
+//! When the next cut is due, and the next export beside the cuts.
 //!
-//! A cut costs a few files for each table that changed, and one for each data file that lost a row. So
-//! cuts are spaced by the files that they write, and a backlog makes the next one larger, never sooner.
+//! Both are spaced by the objects that they write, so a backlog makes the next one larger, never sooner.
 
 use std::time::Duration;
 
@@ -19,19 +18,35 @@ const LOG_BYTES_URGENT: u64 = 128 << 20;
 /// A table cannot be read until a cut has replaced its lost file. This is for one that fails to.
 const MENDING_INTERVAL: Duration = Duration::from_secs(3);
 
+/// With the default interval, 20 a second.
+const VECTORS_PER_INTERVAL: u32 = 200;
+
 pub struct Pace {
     interval: Duration,
     /// When the last cut began, and how many objects it wrote.
     last: Option<(Instant, u32)>,
+    /// When the last export began, or a cut that needed none.
+    last_export: Option<Instant>,
 }
 
 impl Pace {
     pub fn new(interval: Duration) -> Pace {
-        Pace { interval, last: None }
+        Pace { interval, last: None, last_export: None }
     }
 
     pub fn note_cut(&mut self, started: Instant, objects: u32) {
         self.last = Some((started, objects));
+    }
+
+    pub fn note_export(&mut self, started: Instant) {
+        self.last_export = Some(started);
+    }
+
+    pub fn is_export_due(&self, now: Instant, vectors: usize, is_awaited: bool) -> bool {
+        let rest =
+            self.interval * (vectors as u32).max(VECTORS_PER_INTERVAL) / VECTORS_PER_INTERVAL;
+        let rest = if is_awaited { rest.min(MENDING_INTERVAL) } else { rest };
+        self.last_export.is_none_or(|started| now >= started + rest)
     }
 
     pub fn has_long_rested(&self, now: Instant) -> bool {

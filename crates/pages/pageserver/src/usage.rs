@@ -138,7 +138,7 @@ fn kind_by_name(key: &str) -> Kind {
     let name = key.rsplit('/').next().unwrap_or(key);
     match name.rsplit('.').next() {
         Some("parquet") => Kind::Parquet,
-        Some("puffin") => Kind::DeletionVectors,
+        Some("puffin" | "vectors") => Kind::DeletionVectors,
         Some("skeleton") => Kind::Skeletons,
         _ if key.starts_with(crate::archive::DIRECTORY) => Kind::Log,
         _ if name.starts_with(LayerKind::Changes.name()) => Kind::Changes,

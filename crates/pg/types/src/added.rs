@@ -32,3 +32,14 @@ pub fn since<'de, const FIRST: u16, T: Deserialize<'de> + Default, D: Deserializ
 ) -> Result<T, D::Error> {
     if FORMAT.get() < FIRST { Ok(T::default()) } else { T::deserialize(deserializer) }
 }
+
+/// For `deserialize_with`. A record of a format before `FIRST` always has a value.
+pub fn optional_since<'de, const FIRST: u16, T: Deserialize<'de>, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    if FORMAT.get() < FIRST {
+        T::deserialize(deserializer).map(Some)
+    } else {
+        Option::deserialize(deserializer)
+    }
+}

@@ -19,6 +19,7 @@ mod older_lake;
 mod outside;
 mod pruning;
 mod published;
+mod scattered;
 mod skeletons;
 
 /// Multiplies the length of the random tests. `make test-exactness` raises it.

@@ -14,7 +14,7 @@ use rows::{Column, HeapAddress};
 use super::chunk::{ChunkDecoder, ChunkPlace, Chunks};
 use super::layout::Layout;
 use super::{ChunkBytes, FileIndex};
-use crate::cut::DataFile;
+use crate::cut::{DataFile, EndedRows};
 use crate::extent::{Blob, Extent};
 use crate::reader::Lake;
 use crate::statistics::Statistics;
@@ -25,6 +25,7 @@ pub struct FileReader {
     index: Arc<FileIndex>,
     chunks: Chunks,
     deleted: Arc<RoaringBitmap>,
+    ended: Option<Arc<EndedRows>>,
 }
 
 /// Some rows: an array for each wanted column, of which there may be none.
@@ -36,7 +37,7 @@ pub struct Values {
 impl Lake {
     /// Waits for the store only if the file's index or its deletion vector is not in the cache.
     pub async fn open_file(self: &Arc<Self>, file: &DataFile) -> Result<FileReader> {
-        let (index, deleted) = tokio::try_join!(self.index_of(file), self.deleted_rows(file))?;
+        let (index, deleted) = tokio::try_join!(self.index_of(file), self.vector(file))?;
         let mut chunks = index.chunks.clone();
         if chunks.is_empty() {
             let parse = |footer: Bytes| {
@@ -51,12 +52,12 @@ impl Lake {
             chunks = Chunks::clone(&*self.parse(&footer, parse).await?);
         }
         let (lake, contents) = (self.clone(), file.contents.clone());
-        Ok(FileReader { lake, contents, index, chunks, deleted })
+        Ok(FileReader { lake, contents, index, chunks, deleted, ended: file.ended.clone() })
     }
 
     /// For a reader of all its columns, to whom one request is quicker than one for each row group.
     pub(crate) async fn open_whole_file(self: &Arc<Self>, file: &DataFile) -> Result<FileReader> {
-        tokio::try_join!(self.cache.fetch(&file.contents), self.deleted_rows(file))?;
+        tokio::try_join!(self.cache.fetch(&file.contents), self.vector(file))?;
         self.open_file(file).await
     }
 }
@@ -148,7 +149,7 @@ impl FileReader {
         let mut live = BooleanBufferBuilder::new(rows.len());
         live.append_n(rows.len(), true);
         let mut clear = |row: u32| live.set_bit((row - *start) as usize, false);
-        self.deleted.range(rows.clone()).for_each(&mut clear);
+        self.dead().flat_map(|it| it.range(rows.clone())).for_each(&mut clear);
         for addresses in ended {
             self.index.addresses.find(rows.clone(), addresses.as_ref(), &mut clear);
         }
@@ -160,7 +161,7 @@ impl FileReader {
         let (own, wanted) = (self.rows_of(row_group), self.index.addresses.rows_of(stripe));
         let rows =
             self.index.addresses.of_rows(wanted.start.max(own.start)..wanted.end.min(own.end));
-        let live = rows.filter(|(row, _)| !self.deleted.contains(*row));
+        let live = rows.filter(|(row, _)| !self.dead().any(|it| it.contains(*row)));
         live.map(|(row, address)| (row - own.start, address.to_bits())).collect()
     }
 
@@ -192,6 +193,10 @@ impl FileReader {
         };
         let shapes = columns.iter().map(|own| self.chunks[row_group][*own].shape);
         Ok(shapes.zip(all).map(|(shape, bytes)| ChunkBytes { shape, bytes }).collect())
+    }
+
+    fn dead(&self) -> impl Iterator<Item = &RoaringBitmap> {
+        self.ended.iter().map(|ended| &ended.rows).chain([&*self.deleted])
     }
 
     fn rows_of(&self, row_group: usize) -> Range<u32> {

@@ -160,7 +160,7 @@ impl ManifestWriter<'_> {
 
     fn vector_entry(&self, file: &DataFile) -> Option<Entry> {
         let vector = file.deleted.as_ref()?;
-        let (puffin, range) = (&vector.blob.extent, &vector.blob.range);
+        let (puffin, range) = (&vector.puffin().extent, &vector.puffin().range);
         let description = FileDescription {
             content: Content::Deletes as i32,
             file_path: self.warehouse.url(&puffin.key),

@@ -12,7 +12,7 @@ use node::config::StoreConfig;
 
 pub use manifests::{Content, Manifest, ManifestWriter};
 pub use schema::{ColumnFields, Field, Schema, Type};
-pub use snapshot::Snapshot;
+pub use snapshot::{Snapshot, SnapshotFiles};
 
 /// The bucket as other engines name it.
 #[derive(Clone, Debug)]

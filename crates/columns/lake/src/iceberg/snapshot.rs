@@ -27,13 +27,45 @@ pub struct Snapshot {
     pub schema: Schema,
     pub first_row_id: u64,
     pub next_row_id: u64,
-    pub manifest_list_key: String,
-    pub metadata_key: String,
+    /// `None` until it is exported.
+    #[serde(deserialize_with = "types::added::optional_since::<8, _, _>")]
+    pub files: Option<SnapshotFiles>,
+}
+
+/// Keys.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SnapshotFiles {
+    pub manifest_list: String,
+    pub metadata: String,
 }
 
 impl Snapshot {
+    pub fn after(
+        previous: Option<&Snapshot>,
+        directory: String,
+        schema: Schema,
+        next_row_id: u64,
+        stamp: Stamp,
+    ) -> Snapshot {
+        Snapshot {
+            table_uuid: previous.map_or_else(|| uuid::Uuid::new_v4().as_u128(), |it| it.table_uuid),
+            first_row_id: previous.map_or(0, |previous| previous.next_row_id),
+            files: None,
+            stamp,
+            next_row_id,
+            directory,
+            schema,
+        }
+    }
+
     /// The table's metadata file. `cut` is the position of any cut that has this snapshot.
-    pub fn metadata(&self, groups: &[&Group], warehouse: &Warehouse, cut: Lsn) -> Value {
+    pub fn metadata(
+        &self,
+        manifest_list: &str,
+        groups: &[&Group],
+        warehouse: &Warehouse,
+        cut: Lsn,
+    ) -> Value {
         let id = self.stamp.0;
         let files = || groups.iter().flat_map(|group| group.files.iter());
         let total = |of: fn(&DataFile) -> u64| files().map(of).sum::<u64>().to_string();
@@ -60,7 +92,7 @@ impl Snapshot {
                 "sequence-number": id,
                 "timestamp-ms": id,
                 "schema-id": self.schema.id,
-                "manifest-list": warehouse.url(&self.manifest_list_key),
+                "manifest-list": warehouse.url(manifest_list),
                 "first-row-id": self.first_row_id,
                 "added-rows": self.next_row_id - self.first_row_id,
                 "summary": {

@@ -9,9 +9,10 @@ use base::Lsn;
 use rows::{Catalog, Cursor, TableId, TableKind};
 
 use super::Output;
-use super::table::{directory, write_snapshot};
+use super::iceberg::write_snapshot;
+use super::table::directory;
 use crate::cut::{Cut, Family, Table};
-use crate::iceberg::Schema;
+use crate::iceberg::{Schema, Snapshot};
 
 /// What a cut in the making has, for its families to be written from.
 pub struct Families<'a> {
@@ -91,12 +92,14 @@ async fn write(
     else {
         return Ok(None);
     };
-    let is_unchanged =
-        |id| tables.get(id).map(|it| it.stamp()) == base.tables.get(id).map(|it| it.stamp());
+    let state = |table: &Arc<Table>| (table.stamp(), table.snapshot.files.clone());
+    let is_unchanged = |id| tables.get(id).map(state) == base.tables.get(id).map(state);
+    let is_exported = members.iter().all(|member| member.is_exported());
     let is_same = |before: &&Family| {
         before.members == ids
             && before.snapshot.schema.fields == schema.fields
             && before.is_whole_in(base)
+            && before.snapshot.files.is_some() == is_exported
             && ids.iter().all(is_unchanged)
             && !output.is_any_lost(before.snapshot.keys())
     };
@@ -106,7 +109,10 @@ async fn write(
     let row_ids = members.iter().map(|member| member.snapshot.next_row_id).sum();
     let row_ids = previous.map_or(row_ids, |previous| previous.next_row_id.max(row_ids));
     let groups: Vec<_> = members.iter().flat_map(|member| &member.groups).collect();
-    let directory = directory(parent.id);
-    let snapshot = write_snapshot(directory, previous, schema, row_ids, &groups, output).await?;
+    let mut snapshot =
+        Snapshot::after(previous, directory(parent.id), schema, row_ids, output.stamp);
+    if is_exported {
+        write_snapshot(&mut snapshot, &groups, output.position, output).await?;
+    }
     Ok(Some(Family { members: ids, snapshot, whole_at: None }))
 }

@@ -14,7 +14,7 @@ use crate::data_file::FileIndex;
 use crate::metrics::METRICS;
 use crate::reader::Lake;
 
-const LOOKUPS_AT_ONCE: usize = 64;
+const LOOKUPS_AT_ONCE: usize = 256;
 
 /// The lake and the pages disagree, which only a defect can cause.
 #[derive(Debug, thiserror::Error)]
@@ -36,8 +36,8 @@ pub struct OlderFiles {
 
 #[derive(Default)]
 pub struct Remains {
-    /// The whole new deletion vector.
-    pub deleted: RoaringBitmap,
+    /// The rows that it has lost since the last cut.
+    pub lost: RoaringBitmap,
     /// If there is none, the file leaves the table.
     pub live: Arc<[LiveInStripe]>,
 }
@@ -91,19 +91,6 @@ impl OlderFiles {
         self.require_found(ended.len(), found)
     }
 
-    /// Has each vector that [shares a file](DataFile::has_shared_vector) written again.
-    pub async fn renew_shared_vectors(&mut self, lake: &Lake) -> Result<()> {
-        let files = self.all().filter(|file| file.has_shared_vector() && !self.has_lost_rows(file));
-        let read = |file: DataFile| async move {
-            let deleted = RoaringBitmap::clone(&*lake.deleted_rows(&file).await?);
-            anyhow::Ok((file.contents.key, Remains { deleted, live: file.live }))
-        };
-        let reads = futures::stream::iter(Vec::from_iter(files.cloned())).map(read);
-        let renewed: Vec<_> = reads.buffer_unordered(LOOKUPS_AT_ONCE).try_collect().await?;
-        self.remains.extend(renewed);
-        Ok(())
-    }
-
     /// Whether a live row of these files, which may be new ones, has overflowed in the column.
     pub async fn has_live_overflow(
         &self,
@@ -116,15 +103,16 @@ impl OlderFiles {
             |file: &DataFile| file.statistics.column(column).map_or(0, |it| it.overflowed);
         files.retain(|it| overflowed(it) > 0 && remains(it).is_none_or(|it| !it.live.is_empty()));
         let deleted_rows = |file: &DataFile| {
-            remains(file).map_or(file.rows() - file.live_rows(), |it| it.deleted.len())
+            file.rows() - file.live_rows() + remains(file).map_or(0, |it| it.lost.len())
         };
         if files.iter().any(|file| overflowed(file) > deleted_rows(file)) {
             return Ok(true);
         }
         for file in files.into_iter().rev() {
-            let before = lake.deleted_rows(file).await?;
-            let deleted = remains(file).map_or(&*before, |it| &it.deleted);
-            if !lake.open_file(file).await?.overflowed_rows(column).await?.is_subset(deleted) {
+            let mut rows = lake.open_file(file).await?.overflowed_rows(column).await?;
+            rows -= &*lake.deleted_rows(file).await?;
+            remains(file).into_iter().for_each(|it| rows -= &it.lost);
+            if !rows.is_empty() {
                 return Ok(true);
             }
         }
@@ -187,12 +175,13 @@ impl OlderFiles {
 
     /// Gives those of the rows that were live.
     fn delete_rows(&mut self, file: &Opened, mut rows: RoaringBitmap) -> RoaringBitmap {
-        let before = self.remains.get(&file.key).map_or(&*file.deleted, |it| &it.deleted);
-        rows -= before;
+        let before = self.remains.get(&file.key).map(|it| it.lost.clone()).unwrap_or_default();
+        rows -= &*file.deleted;
+        rows -= &before;
         if !rows.is_empty() {
-            let deleted = before | &rows;
-            let live = file.index.live_by_stripe(&deleted, file.position);
-            self.remains.insert(file.key.clone(), Remains { deleted, live });
+            let lost = before | &rows;
+            let live = file.index.live_by_stripe(&(&*file.deleted | &lost), file.position);
+            self.remains.insert(file.key.clone(), Remains { lost, live });
         }
         rows
     }

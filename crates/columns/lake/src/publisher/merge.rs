@@ -53,7 +53,7 @@ impl Merging {
             left.inspect(|left| self.bytes_left = *left).is_some()
         };
         let chosen: Vec<_> = due.into_iter().filter(fits).take(FILES_MAX).cloned().collect();
-        let gains = chosen.len() > 1 || chosen.iter().any(|file| file.deleted.is_some());
+        let gains = chosen.len() > 1 || chosen.iter().any(|file| file.live_rows() < file.rows());
         if gains { chosen } else { Vec::new() }
     }
 }

@@ -2,10 +2,13 @@
 //!
 //! Each table is written by itself, by a [`TableWriter`]. A cut takes those that are done.
 
+mod export;
 mod family;
 mod files;
+mod iceberg;
 mod images;
 mod merge;
+mod output;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -21,18 +24,19 @@ use rows::{Catalog, Changes, Cursor, TableId};
 use crate::bucket::{InFlight, Lost, Uploads};
 use crate::cut::{Cut, DataFile, Family, Shown, Stamp, Table, Unfinished};
 use crate::cut_object;
-use crate::extent::Extent;
 use crate::head::{CUTS_PER_PAGE, Deposed, Entry, Head, StoredHead};
 use crate::iceberg::Warehouse;
-use crate::lost_metadata::{LostMetadata, checked_extension};
+use crate::lost_metadata::LostMetadata;
 use crate::metrics::METRICS;
 use crate::reader::Lake;
 use crate::scales::{Evidence, Scales};
 use crate::sealed::seal;
+use export::{Export, Running};
 use family::Families;
 pub use files::Mismatch;
 pub use images::{StripeImage, image_name};
 use merge::Merging;
+use output::Output;
 use table::TableDraft;
 pub use table::directory as table_directory;
 
@@ -45,6 +49,9 @@ pub struct Publisher {
     /// For each [`Lane`].
     lanes: [InFlight; 3],
     lost_metadata: LostMetadata,
+    exporting: Option<Running>,
+    /// The last one that is done, for as long as cuts name it or are about to.
+    export: Option<Export>,
 }
 
 /// Each has its own room for uploads, so that small tables never wait behind large ones, or many.
@@ -101,7 +108,16 @@ impl Publisher {
             }
         };
         let (lanes, lost_metadata) = (lanes(u64::MAX), LostMetadata::default());
-        Ok(Publisher { lake, warehouse, head, newest, lanes, lost_metadata })
+        Ok(Publisher {
+            lake,
+            warehouse,
+            head,
+            newest,
+            lanes,
+            lost_metadata,
+            exporting: None,
+            export: None,
+        })
     }
 
     /// Bounds what each lane has on its way to the bucket.
@@ -123,7 +139,16 @@ impl Publisher {
         ensure!(position >= self.newest.position, "a cut at {position} would not be the newest");
         let (stamp, merging) = (self.newest.stamp.successor(), Merging::new());
         let scales = Scales::new(&catalog, &self.newest.tables);
-        Ok(Draft { publisher: self, position, stamp, catalog, scales, merging, shown: None })
+        Ok(Draft {
+            publisher: self,
+            position,
+            stamp,
+            catalog,
+            scales,
+            merging,
+            shown: None,
+            defers_export: false,
+        })
     }
 
     /// The one write that makes a cut visible. It waits for as long as the store does not answer.
@@ -134,8 +159,29 @@ impl Publisher {
         METRICS.cuts.inc();
         METRICS.live_files.set(cut.files().count() as i64);
         METRICS.deleted_rows.set(cut.files().map(|it| (it.rows() - it.live_rows()) as i64).sum());
+        METRICS.export_age_seconds.set(cut.export_age().as_secs() as i64);
+        if cut.export_lag.is_none() {
+            (self.exporting, self.export) = (None, None);
+        }
         (self.head, self.newest) = (found, cut);
         Ok(())
+    }
+
+    fn output(&self, position: Lsn, stamp: Stamp, lane: InFlight) -> Output {
+        Output {
+            lake: self.lake.clone(),
+            warehouse: self.warehouse.clone(),
+            lost_metadata: self.lost_metadata.clone(),
+            position,
+            stamp,
+            attempt: rand::random(),
+            keys: 0,
+            entered_files: 0,
+            oldest_image: Lsn::MAX,
+            uploads: Uploads::within(lane, self.lake.store.clone()),
+            defers_export: false,
+            packs_vectors: false,
+        }
     }
 }
 
@@ -148,6 +194,7 @@ pub struct Draft<'a> {
     scales: Scales,
     merging: Merging,
     shown: Option<Shown>,
+    defers_export: bool,
 }
 
 /// Brings one table to the position of a draft. It may outlast the draft, and be for a later cut.
@@ -159,6 +206,8 @@ pub struct TableWriter {
     /// For the scales of columns, by their numbers.
     evidence: BTreeMap<i16, Evidence>,
     draft: Option<TableDraft>,
+    /// Of the objects that it brings, among which may be an export's.
+    oldest_stamp: Stamp,
     output: Output,
 }
 
@@ -197,6 +246,9 @@ impl Draft<'_> {
         ids.extend(tables.iter().filter(is_rescaled).map(|(id, _)| id));
         let lacking = self.publisher.newest.tables_that_lack(&self.publisher.lost_metadata);
         ids.extend(lacking.into_iter().filter(|id| both(id).is_some()));
+        if !self.defers_export || self.publisher.has_new_export() {
+            ids.extend(tables.keys().filter(|id| both(id).is_some_and(|it| !it.1.is_exported())));
+        }
         ids
     }
 
@@ -210,11 +262,24 @@ impl Draft<'_> {
     ) -> Result<TableWriter> {
         let table =
             self.catalog.table(id).with_context(|| format!("{id} is not in the catalog"))?;
+        let export = self.publisher.export.as_ref();
+        let adopted = export.and_then(|it| Some((it.adopted_by(id, base.as_ref()?)?, it.stamp)));
+        let (base, oldest_stamp) =
+            adopted.map_or((base, self.stamp), |it| (Some(it.0), it.1.min(self.stamp)));
         let small_files =
             self.merging.choose(base.iter().flat_map(|base| base.files()), &table.columns);
         let (table, output) = (table.clone(), self.output(lane));
         let evidence = self.scales.evidence(id, base.as_deref());
-        Ok(TableWriter { table, base, images, small_files, evidence, draft: None, output })
+        Ok(TableWriter {
+            table,
+            base,
+            images,
+            small_files,
+            evidence,
+            draft: None,
+            oldest_stamp,
+            output,
+        })
     }
 
     /// Without this, other engines are refused every table that the cut holds back.
@@ -223,18 +288,10 @@ impl Draft<'_> {
     }
 
     fn output(&self, lane: Lane) -> Output {
-        let Publisher { lake, warehouse, lanes, lost_metadata, .. } = self.publisher;
+        let lane = self.publisher.lanes[lane as usize].clone();
         Output {
-            lake: lake.clone(),
-            warehouse: warehouse.clone(),
-            lost_metadata: lost_metadata.clone(),
-            position: self.position,
-            stamp: self.stamp,
-            attempt: rand::random(),
-            keys: 0,
-            entered_files: 0,
-            oldest_image: Lsn::MAX,
-            uploads: Uploads::within(lanes[lane as usize].clone(), lake.store.clone()),
+            defers_export: self.defers_export,
+            ..self.publisher.output(self.position, self.stamp, lane)
         }
     }
 
@@ -315,6 +372,10 @@ impl Draft<'_> {
         let is_any_behind = writer.is_any_behind || tables.iter().any(is_rescaled);
         let reached = if is_any_behind { Lsn::ZERO } else { slowest.unwrap_or(position) };
         let complete_through = reached.max(base.complete_through);
+        let is_owed = |(id, table): (&TableId, &Arc<Table>)| {
+            !table.is_exported() && cursor.failure(*id).is_none()
+        };
+        let export_lag = publisher.export_lag().filter(|_| tables.iter().any(is_owed));
         let (untidy, parts) = Default::default();
         let cut = Cut {
             origin: Origin { fingerprint: cursor.fingerprint, ..next.origin },
@@ -328,6 +389,7 @@ impl Draft<'_> {
             untidy,
             unfinished,
             shown,
+            export_lag,
             parts,
         };
         let object = cut_object::write(cut, base, &touched);
@@ -358,7 +420,7 @@ impl TableWriter {
     /// What the cuts that are published before it is done must say of it.
     pub fn unfinished(&self) -> Unfinished {
         let oldest_image = self.images.iter().map(|it| it.position).fold(Lsn::MAX, Lsn::min);
-        Unfinished { stamp: self.output.stamp, oldest_image }
+        Unfinished { stamp: self.oldest_stamp, oldest_image }
     }
 
     /// Comes first. After a reset all the table's rows follow, and otherwise its changes since `base`.
@@ -388,58 +450,5 @@ impl TableWriter {
     pub async fn finish(mut self) -> Result<Written> {
         let table = self.draft.context("it has not begun")?.finish(&mut self.output).await?;
         Ok(Written { id: self.table.id, table, output: self.output })
-    }
-}
-
-/// Where the objects of one table go, or a cut's own.
-struct Output {
-    lake: Arc<Lake>,
-    warehouse: Warehouse,
-    lost_metadata: LostMetadata,
-    position: Lsn,
-    stamp: Stamp,
-    /// Keeps this attempt's objects apart from those of any other with the same stamp.
-    attempt: u64,
-    keys: u32,
-    /// Of images, which others have uploaded.
-    entered_files: u32,
-    oldest_image: Lsn,
-    uploads: Uploads,
-}
-
-impl Output {
-    fn new_key(&mut self, directory: &str, extension: &str) -> String {
-        self.keys += 1;
-        let (stamp, attempt, number) = (self.stamp.0, self.attempt, self.keys);
-        format!("{directory}/{stamp:016x}-{attempt:016x}-{number}.{extension}")
-    }
-
-    async fn upload_metadata(
-        &mut self,
-        table_directory: &str,
-        extension: &str,
-        bytes: Vec<u8>,
-    ) -> String {
-        let extension = checked_extension(&bytes, extension);
-        let key = self.new_key(&format!("{table_directory}/metadata"), &extension);
-        self.uploads.start(&key, bytes.into()).await;
-        key
-    }
-
-    fn is_any_lost<'k>(&self, keys: impl IntoIterator<Item = &'k str>) -> bool {
-        keys.into_iter().any(|key| self.lost_metadata.contains(key))
-    }
-
-    /// For what the publisher will read again.
-    async fn upload_and_keep(
-        &mut self,
-        directory: &str,
-        extension: &str,
-        bytes: Vec<u8>,
-    ) -> Extent {
-        let extent = Extent::whole(self.new_key(directory, extension), &bytes);
-        self.lake.cache.insert(&extent, &bytes);
-        self.uploads.start(&extent.key, bytes.into()).await;
-        extent
     }
 }

@@ -1,4 +1,4 @@
-//! One table's part of a cut: born rows become data files, and ended rows deletion vectors.
+//! One table's part of a cut: born rows become data files, and older files lose their ended rows.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,11 +9,10 @@ use pageclient::STRIPE_BLOCKS;
 use rows::{Batch, Changes, Column, HeapAddress, TableId};
 
 use super::files::{OlderFiles, Remains};
-use super::{Output, StripeImage, images, merge};
-use crate::cut::{DataFile, DeletionVector, Group, Listing, Table};
+use super::{Output, StripeImage, iceberg, images, merge};
+use crate::cut::{DataFile, Group, Stamp, Table};
 use crate::data_file::{FileWriter, Forms};
-use crate::extent::Blob;
-use crate::iceberg::{Content, Manifest, ManifestWriter, Schema, Snapshot, puffin};
+use crate::iceberg::{Schema, Snapshot};
 use crate::metrics::METRICS;
 use crate::reader::Lake;
 use crate::scales::{Digits, Evidence};
@@ -208,12 +207,11 @@ impl TableDraft {
 
     pub async fn finish(mut self, output: &mut Output) -> Result<Arc<Table>> {
         self.delete_ended(&output.lake).await?;
-        self.older.renew_shared_vectors(&output.lake).await?;
         self.close_file(output).await?;
         let has_same_files = !self.is_reset && self.born.is_empty() && self.older.is_unchanged();
         let base = self.base.clone();
         if let Some(base) = base.as_ref().filter(|it| has_same_files && it.columns == self.columns)
-            && !output.is_any_lost(base.metadata_keys())
+            && (output.defers_export && !base.is_exported() || !output.lacks_export(base))
         {
             return Ok(base.clone());
         }
@@ -221,6 +219,7 @@ impl TableDraft {
         METRICS.rewritten_tables.inc_by((self.is_reset && base.is_some()).into());
         let before = base.as_ref().map(|base| &base.snapshot);
         let (mut kept, mut added) = (self.older.groups.clone(), self.older.take_moved());
+        kept.iter_mut().for_each(|group| output.forget_lost_manifests(group));
         added.append(&mut self.born);
         for file in &mut added {
             (file.added, file.first_row_id) = (output.stamp, self.next_row_id);
@@ -250,132 +249,62 @@ impl TableDraft {
         let mut groups = Vec::new();
         for (number, group) in (1..).zip(&kept) {
             let added = if number == kept.len() { filling } else { &[] };
-            groups.extend(self.write_group(Some(group), added, &schema, output).await?);
+            groups.extend(self.next_group(Some(group), added, output.stamp));
         }
         for added in rest.chunks(FILES_PER_GROUP) {
-            groups.extend(self.write_group(None, added, &schema, output).await?);
+            groups.extend(self.next_group(None, added, output.stamp));
         }
 
-        let (directory, row_ids, all) = (self.directory, self.next_row_id, Vec::from_iter(&groups));
-        let snapshot = write_snapshot(directory, before, schema, row_ids, &all, output).await?;
+        let snapshot =
+            Snapshot::after(before, self.directory, schema, self.next_row_id, output.stamp);
         let files = || groups.iter().flat_map(|group| group.files.iter());
         let digits = |(column, _)| Some((column, Digits::in_files(files(), column)?));
         let digits = forms.scales().filter_map(digits).collect();
         let rewritten = base.filter(|_| !self.is_reset).map_or(output.stamp, |it| it.rewritten);
-        Ok(Arc::new(Table { columns: self.columns, groups, snapshot, forms, digits, rewritten }))
+        let table = Table { columns: self.columns, groups, snapshot, forms, digits, rewritten };
+        Ok(Arc::new(match output.defers_export {
+            true => table,
+            false => iceberg::export(table, output.position, output).await?,
+        }))
     }
 
     /// The group as it is after this cut, unless none of its rows is left.
-    async fn write_group(
+    fn next_group(
         &mut self,
         before: Option<&Group>,
         added: &[DataFile],
-        schema: &Schema,
-        output: &mut Output,
-    ) -> Result<Option<Group>> {
+        stamp: Stamp,
+    ) -> Option<Group> {
         let old_files = before.map_or(&[][..], |group| &group.files);
         let all = || old_files.iter().chain(added);
         let has_lost_rows = all().any(|file| self.older.has_lost_rows(file));
-        let before = before.filter(|group| !output.is_any_lost(group.manifest_keys()));
-        if before.is_some() && !has_lost_rows && added.is_empty() {
-            return Ok(before.cloned());
+        if !has_lost_rows && added.is_empty() {
+            return before.cloned();
         }
-        let has_same_vectors = !has_lost_rows && added.iter().all(|file| file.deleted.is_none());
-        let files = self.write_vectors(all(), output).await;
-        let has_same_files = files.len() == old_files.len() && added.is_empty();
-        if files.is_empty() {
-            return Ok(None);
-        }
-
-        let data_manifest = match before.filter(|_| has_same_files) {
-            Some(before) => before.data_manifest.clone(),
-            None => self.write_manifest(Content::Data, &files, schema, output).await?,
-        };
-        let delete_manifest = if let Some(before) = before.filter(|_| has_same_vectors) {
-            before.delete_manifest.clone()
-        } else if files.iter().any(|file| file.deleted.is_some()) {
-            Some(self.write_manifest(Content::Deletes, &files, schema, output).await?)
-        } else {
-            None
-        };
-        let listing = Listing::Unwritten;
-        Ok(Some(Group { files: files.into(), listing, data_manifest, delete_manifest }))
-    }
-
-    /// The files that still have a live row, with their new deletion vectors.
-    async fn write_vectors(
-        &mut self,
-        files: impl Iterator<Item = &DataFile>,
-        output: &mut Output,
-    ) -> Vec<DataFile> {
-        let (directory, mut kept) = (format!("{}/data", self.directory), Vec::new());
-        for mut file in files.cloned() {
-            if let Some(Remains { mut deleted, live }) = self.older.take_remains(&file) {
-                if live.is_empty() {
-                    continue;
-                }
-                deleted.optimize();
-                let url = output.warehouse.url(&file.contents.key);
-                let (contents, range) = puffin::write_vector(&url, &deleted);
-                let extent = output.upload_and_keep(&directory, "puffin", contents).await;
-                let (blob, rows) = (Blob { extent, range }, deleted.len());
-                file.deleted = Some(DeletionVector { blob, rows, added: output.stamp });
-                file.live = live;
+        let mut files = Vec::from_iter(all().cloned());
+        for file in &mut files {
+            if let Some(Remains { lost, live }) = self.older.take_remains(file) {
+                file.lose(lost, live, stamp);
             }
-            kept.push(file);
         }
-        kept
-    }
+        files.retain(|file| !file.live.is_empty());
 
-    async fn write_manifest(
-        &mut self,
-        content: Content,
-        files: &[DataFile],
-        schema: &Schema,
-        output: &mut Output,
-    ) -> Result<Manifest> {
-        let (writer, forms) = (manifest_writer(schema, output), self.forms(None));
-        let (mut manifest, contents) = writer.manifest(content, files, &forms)?;
-        manifest.key = output.upload_metadata(&self.directory, "avro", contents).await;
-        Ok(manifest)
+        let has_same_vectors = !has_lost_rows && added.iter().all(|it| it.last_loss().is_none());
+        let has_same_files = files.len() == old_files.len() && added.is_empty();
+        (!files.is_empty()).then(|| Group {
+            data_manifest: before
+                .filter(|_| has_same_files)
+                .and_then(|it| it.data_manifest.clone()),
+            delete_manifest: before
+                .filter(|_| has_same_vectors)
+                .and_then(|it| it.delete_manifest.clone()),
+            ..Group::new(files)
+        })
     }
 }
 
 pub fn directory(table: TableId) -> String {
     format!("lake/tables/{}/{}", table.database, table.oid)
-}
-
-pub async fn write_snapshot(
-    directory: String,
-    previous: Option<&Snapshot>,
-    schema: Schema,
-    next_row_id: u64,
-    groups: &[&Group],
-    output: &mut Output,
-) -> Result<Snapshot> {
-    let mut snapshot = Snapshot {
-        table_uuid: previous.map_or_else(|| uuid::Uuid::new_v4().as_u128(), |it| it.table_uuid),
-        stamp: output.stamp,
-        first_row_id: previous.map_or(0, |previous| previous.next_row_id),
-        manifest_list_key: String::new(),
-        metadata_key: String::new(),
-        next_row_id,
-        directory,
-        schema,
-    };
-    let data = groups.iter().map(|group| &group.data_manifest);
-    let manifests = data.chain(groups.iter().flat_map(|group| &group.delete_manifest));
-    let list = manifest_writer(&snapshot.schema, output).list(snapshot.first_row_id, manifests)?;
-    snapshot.manifest_list_key =
-        output.upload_metadata(&snapshot.directory, "list.avro", list).await;
-    let metadata = snapshot.metadata(groups, &output.warehouse, output.position).to_string();
-    snapshot.metadata_key =
-        output.upload_metadata(&snapshot.directory, "metadata.json", metadata.into()).await;
-    Ok(snapshot)
-}
-
-fn manifest_writer<'a>(schema: &'a Schema, output: &'a Output) -> ManifestWriter<'a> {
-    ManifestWriter { warehouse: &output.warehouse, schema, stamp: output.stamp }
 }
 
 fn by_stripe(batch: &Batch) -> Vec<Batch> {

@@ -100,7 +100,7 @@ fn untidy(
     };
     let (loose_rows, dead_rows) = (live(&loose), imaged_rows.saturating_sub(live(&imaged)));
 
-    let deletions = imaged.iter().filter_map(|file| Some(file.deleted.as_ref()?.added));
+    let deletions = imaged.iter().filter_map(|file| file.last_loss());
     let since = deletions.chain(loose.iter().map(|file| file.added)).min().unwrap_or_default();
     // The image's own files may have lost a deletion vector. Earlier ones are about to be replaced.
     let staying = files.iter().filter(|file| Some(file.position) >= imaged_at);

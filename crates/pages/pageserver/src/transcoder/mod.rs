@@ -98,7 +98,8 @@ impl Transcoder {
         self.news().await
     }
 
-    /// Returns once the images in all shards' manifests have entered a cut, or never can.
+    /// Returns once the images in all shards' manifests have entered a cut, or never can, and other
+    /// engines have the rows of that cut.
     pub async fn enter_images(&self) -> Result<(), Refusal> {
         if self.shard.number != 0 {
             return Ok(());
@@ -111,6 +112,16 @@ impl Transcoder {
             self.order(|orders| orders.outdated = orders.outdated.max(Some(latest.offer.cut)));
             self.news().await?;
             latest = survey().await?;
+        }
+        let position = self.newest_cut();
+        self.order(|orders| orders.wanted = orders.wanted.max(position));
+        while self
+            .report
+            .borrow()
+            .published
+            .is_some_and(|it| it.exported_through < position.min(it.complete_through))
+        {
+            self.news().await?;
         }
         Ok(())
     }
