@@ -14,4 +14,7 @@
 **The kind.** Thousands of generated queries were compared with PostgreSQL, and no generated view. `generated_views_get_the_same_answers` now asks the grammar's
 queries through views. That grammar lacks these constructs, so each also has a line in `analytic/corners.sql`. The three scripts failed before the fix.
 
+**The fix did not reach stored clusters**, as its independent check found. A cut stores each view's SQL, and followers get only changes to it, so the old text lived on. A catalog from
+before format 8 is now asked for anew, and its own views are refused, which shows only at the very position of an old cut. `scripts/try-upgrade` does not cover this; it was checked once against `dedc42e`.
+
 Planning from the stored tree, with no SQL between, would end the kind. It would take a second binder, and was not tried.

@@ -7,6 +7,11 @@ use serde::{Deserialize, Deserializer};
 
 thread_local!(static FORMAT: Cell<u16> = const { Cell::new(u16::MAX) });
 
+/// That of the record that is being read.
+pub fn format() -> u16 {
+    FORMAT.get()
+}
+
 pub fn reading_format<T>(format: u16, read: impl FnOnce() -> T) -> T {
     struct Outer(u16);
     impl Drop for Outer {

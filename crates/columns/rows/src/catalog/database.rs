@@ -80,7 +80,7 @@ impl Reading {
         (database.oid, database.name, database.owner) = (row.oid, row.name.clone(), row.owner);
         database.grants = grants(&row.acl, None, Privilege::Connect);
         database.allows_connections = row.allows_connections;
-        database.connection_limit = row.connection_limit;
+        (database.connection_limit, database.is_up_to_date) = (row.connection_limit, true);
         database.definitions.default_collation = collation("default", &row.locales, true);
         self
     }

@@ -66,6 +66,9 @@ pub struct Database {
     pub builtins: Option<Arc<Builtins>>,
     #[serde(deserialize_with = "types::added::since::<4, _, _>")]
     pub connection_limit: Option<u32>,
+    /// False in a cut from before the last change to what is made of PostgreSQL's catalogs.
+    #[serde(deserialize_with = "types::added::since::<8, _, _>")]
+    pub is_up_to_date: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,11 +132,24 @@ pub enum TableKind {
 pub struct View {
     /// A query that gives its rows under any `search_path`, or else the construct in it that cannot
     /// be written as SQL.
+    #[serde(deserialize_with = "sql_unless_outdated")]
     pub sql: Result<String, String>,
     /// Whether the reader's privileges count for what it reads, rather than its owner's.
     pub is_security_invoker: bool,
     /// Whether the reader's own conditions must not see the rows that it hides.
     pub is_security_barrier: bool,
+}
+
+/// Before format 8, a view's SQL could mean something else than its query.
+fn sql_unless_outdated<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Result<String, String>, D::Error> {
+    let sql = Deserialize::deserialize(deserializer)?;
+    Ok(if types::added::format() < 8 {
+        Err("what an earlier release has stored".into())
+    } else {
+        sql
+    })
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,9 +192,9 @@ impl Catalog {
         self.databases.values().find(|database| database.name == name)
     }
 
-    /// False if it comes from a cut whose format lacks some fields.
+    /// False if it comes from a cut whose format lacks some fields, or has them wrong.
     pub fn is_whole(&self) -> bool {
-        self.databases.values().all(|it| it.builtins.is_some() || it.failure.is_some())
+        self.databases.values().all(|it| it.is_up_to_date)
     }
 
     pub fn table(&self, id: TableId) -> Option<&Arc<Table>> {

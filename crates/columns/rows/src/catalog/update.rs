@@ -88,6 +88,7 @@ impl DatabaseUpdate {
         (database.oid, database.name, database.owner) = (oid, self.name, self.owner);
         (database.grants, database.allows_connections) = (self.grants, self.allows_connections);
         (database.connection_limit, database.failure) = (self.connection_limit, self.failure);
+        database.is_up_to_date = true;
         database.schemas.apply(self.schemas);
         self.tables.0.into_iter().for_each(|(oid, table)| database.set_table(oid, table));
         database.definitions.apply(self.definitions);
