@@ -10,17 +10,24 @@ use crate::plan::{Collated, Direction, Op, Scalar, SortKey};
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Aggregator {
     Count,
-    CountDistinct,
     /// Of 32-bit integers held in 64 bits.
     Sum,
     Min,
     Max,
     Fold(AnyFold),
+
+    // The last rewrite makes the others of these.
+    CountDistinct,
+    /// Of a value, its key and constant fractions: an array of the values at and around the fractions.
+    Percentiles(Direction),
+    /// Of a value and its key.
+    Mode(Direction),
 }
 
 impl Aggregator {
     pub fn depends_on_order(self) -> bool {
         matches!(self, Aggregator::Fold(fold) if fold.depends_on_order)
+            || matches!(self, Aggregator::Percentiles(_) | Aggregator::Mode(_))
     }
 
     /// The one that makes its result for some rows from its results for parts of them.

@@ -337,33 +337,6 @@ impl Fold for Collect {
     }
 }
 
-/// An array of floats in ascending order: [`Collect`], without a key for each.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct SortedFloats(Vec<f64>);
-
-impl Fold for SortedFloats {
-    const NAME: &'static str = "sorted_floats";
-    const DEPENDS_ON_ORDER: bool = true;
-    const KEEPS_ROWS: bool = true;
-
-    fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()> {
-        let floats = call.argument::<form::Float8>(0);
-        each_row(states, groups, call, |state, row| floats.get(row).map(|it| state.0.push(it)))
-    }
-
-    fn merge(&mut self, later: Self) -> Result<()> {
-        self.0.extend(later.0);
-        Ok(())
-    }
-
-    fn finish(&self, _: &PgType) -> Result<Value> {
-        let mut floats = self.0.clone();
-        sort_until_stopped(&mut floats, |float| float_key(*float));
-        let values = floats.into_iter().map(Value::Float8).collect();
-        Ok(if self.0.is_empty() { Value::Null } else { Value::Array(Array::list(values)) })
-    }
-}
-
 /// Sums and sums of squared deviations of pairs of floats, by Youngs and Cramer's method.
 /// It finishes as an array of its fields.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -478,6 +451,5 @@ mod tests {
             catch_unwind(AssertUnwindSafe(|| work.run(finish))).is_err()
         }
         assert!(is_stopped(Collect([2, 1].map(|key| (vec![key], Value::Null)).into())));
-        assert!(is_stopped(SortedFloats(vec![2.0, 1.0])));
     }
 }

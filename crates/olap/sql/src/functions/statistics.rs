@@ -1,13 +1,14 @@
 //! Variances, regressions, percentiles and the mode.
 
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, BooleanArray};
 use types::{Array, Numeric, PgType, Result, Rounding, SqlState, Value};
 
 use super::aggregate::{Aggregator, Definition, Input, aggregate, generic};
-use super::folds::{Moments, SortedFloats};
-use super::{
-    Call, Declared, Kernel, Table, cast, decimal, interval, kernel, sortable, transcendental,
-};
-use crate::plan::{Comparison, Scalar};
+use super::folds::Moments;
+use super::{Call, Declared, Kernel, Table, cast, decimal, form, interval, kernel, transcendental};
+use crate::plan::{Collated, Comparison, Direction, Op, Scalar};
 
 /// These take `WITHIN GROUP`, whose expression is then their last argument.
 pub const ORDERED_SET: [&str; 3] = ["percentile_cont", "percentile_disc", "mode"];
@@ -132,26 +133,34 @@ pub fn register(table: &mut Table) {
                         input,
                         ty,
                         "percentile_cont",
-                        kernel!(|call| (fraction: Any, sorted: AnyArray) {
-                            each_fraction(fraction, &sorted, |part, all| interpolate(call, part, all))?
+                        kernel!(|call| (fraction: Any, count: Int8, kept: AnyArray) {
+                            Sorted::new(&fraction, count, kept).at(fraction, |part, all| interpolate(call, part, all))?
                         }),
                     )
                 }),
             );
         }
-        table.add(&["percentile_disc"], generic(&[fraction, Declared::Element], Declared::Element, |input, ty| {
-            percentile(input, ty, "percentile_disc", kernel!(|call| (fraction: Any, sorted: AnyArray) {
-                each_fraction(fraction, &sorted, |fraction, sorted| {
-                    Ok(sorted[((fraction * sorted.len() as f64).ceil() as usize).max(1) - 1].clone())
-                })?
-            }))
-        }));
+        table.add(
+            &["percentile_disc"],
+            generic(&[fraction, Declared::Element], Declared::Element, |input, ty| {
+                percentile(
+                    input,
+                    ty,
+                    "percentile_disc",
+                    kernel!(|call| (fraction: Any, count: Int8, kept: AnyArray) {
+                        Sorted::new(&fraction, count, kept).at(fraction, |fraction, sorted| {
+                            Ok(sorted.get(Places::of(fraction, sorted.count).discrete).clone())
+                        })?
+                    }),
+                )
+            }),
+        );
     }
     table.add(
         &["mode"],
         generic(&[Declared::Element], Declared::Element, |input, ty| {
-            let kernel = kernel!(|call| (sorted: AnyArray) mode(sorted.elements, call.result)?);
-            Ok(Scalar::call("mode", kernel, vec![sorted_values(input)?], ty.clone()))
+            let held = input.arguments[0].ty.clone();
+            cast::convert(ordered_set(input, Aggregator::Mode, None, held), ty)
         }),
     );
 }
@@ -222,51 +231,125 @@ fn variance(
     Ok(Some(if root { transcendental::square_root(&variance, scale)? } else { variance }))
 }
 
-fn sorted_values(input: &Input) -> Result<Scalar> {
-    let value = &input.arguments[input.arguments.len() - 1];
-    if value.ty == PgType::Float8 && !input.order[0].direction.descending {
-        return Ok(input.fold::<SortedFloats>(vec![value.clone()], cast::internal_array(&value.ty)));
-    }
-    Ok(input.skipping_nulls(value)?.collect(value.clone()))
+/// Nulls come last, where they take no value's place.
+fn ordered_set(
+    input: &Input,
+    aggregator: fn(Direction) -> Aggregator,
+    fraction: Option<Scalar>,
+    ty: PgType,
+) -> Scalar {
+    let (value, sort) = (&input.arguments[input.arguments.len() - 1], &input.order[0]);
+    // The result takes its collation from the value alone.
+    let key = sort.key.clone().collate(Collated::Default, false);
+    let own = [value.clone(), key].map(|it| input.masked(it));
+    let direction = Direction { nulls_first: false, ..sort.direction };
+    aggregator(direction).of(own.into_iter().chain(fraction).collect(), ty)
 }
 
 fn percentile(input: &Input, ty: &PgType, name: &'static str, kernel: Kernel) -> Result<Scalar> {
-    let fraction = input.arguments[0].clone();
+    let (fraction, value) = (input.arguments[0].clone(), &input.arguments[1]);
     let ty = if fraction.ty.element().is_some() { cast::array_of(ty)? } else { ty.clone() };
+    let array = cast::internal_array(&value.ty);
+    let comes_later = |op: &Op| matches!(op, Op::Column(_) | Op::Subquery(_));
+    let kept = match fraction.is_volatile() || fraction.has(comes_later) {
+        true => input.skipping_nulls(value)?.collect(value.clone()),
+        false => ordered_set(input, Aggregator::Percentiles, Some(fraction.clone()), array.clone()),
+    };
     // A fraction is checked even if there are no values.
-    let sorted = sorted_values(input)?;
-    let none = Scalar::constant(Value::Array(Array::default()), sorted.ty.clone());
-    Ok(Scalar::call(name, kernel, vec![fraction, sorted.or_else(none)], ty))
+    let kept = kept.or_else(Scalar::constant(Value::Array(Array::default()), array));
+    Ok(Scalar::call(name, kernel, vec![fraction, input.count(value.clone()), kept], ty))
 }
 
-fn each_fraction(
-    fraction: Value,
-    sorted: &Array,
-    pick: impl Fn(f64, &[Value]) -> Result<Value> + Copy,
-) -> Result<Value> {
-    match fraction {
-        Value::Float8(fraction) if (0.0..=1.0).contains(&fraction) => {
-            if sorted.elements.is_empty() {
-                Ok(Value::Null)
-            } else {
-                pick(fraction, &sorted.elements)
+/// Where a fraction falls among sorted values.
+struct Places {
+    discrete: usize,
+    continuous: f64,
+}
+
+impl Places {
+    fn of(fraction: f64, count: usize) -> Places {
+        let discrete = ((fraction * count as f64).ceil() as usize).saturating_sub(1);
+        Places { discrete, continuous: fraction * count.saturating_sub(1) as f64 }
+    }
+
+    /// All that a percentile may read for one fraction or an array of them, in order.
+    fn read(fractions: &Value, count: usize) -> Vec<usize> {
+        let mut all = match fractions {
+            Value::Array(array) => {
+                array.elements.iter().flat_map(|it| Places::read(it, count)).collect()
             }
-        }
-        Value::Float8(fraction) => Err(SqlState::OUT_OF_RANGE
-            .error(format!("percentile value {fraction} is not between 0 and 1"))),
-        Value::Array(Array { dimensions, elements }) if !sorted.elements.is_empty() => {
-            let elements =
-                elements.into_iter().map(|fraction| each_fraction(fraction, sorted, pick));
-            Ok(Value::Array(Array { dimensions, elements: elements.collect::<Result<_>>()? }))
-        }
-        _ => Ok(Value::Null),
+            Value::Float8(fraction) => {
+                let Places { discrete, continuous } = Places::of(*fraction, count);
+                vec![discrete, continuous.floor() as usize, continuous.ceil() as usize]
+            }
+            _ => vec![],
+        };
+        all.retain(|place| *place < count);
+        all.sort_unstable();
+        all.dedup();
+        all
     }
 }
 
-fn interpolate(call: &Call, fraction: f64, sorted: &[Value]) -> Result<Value> {
-    let place = fraction * (sorted.len() - 1) as f64;
+/// Whether a percentile of constant fractions may read the value with this number, from 1.
+pub fn is_at_fraction(fractions: Scalar, number: Scalar, count: Scalar) -> Scalar {
+    fn kernel(call: &Call) -> Result<ArrayRef> {
+        let [numbers, counts] = [1, 2].map(|at| call.argument::<form::Int8>(at));
+        let (mut count, mut places, mut marks) = (0, vec![], vec![false; call.rows]);
+        for (row, mark) in marks.iter_mut().enumerate() {
+            if count != counts.get(row)? {
+                count = counts.get(row)?;
+                places = Places::read(&call.argument::<form::Any>(0).get(row)?, count as usize);
+            }
+            *mark = places.binary_search(&(numbers.get(row)? as usize - 1)).is_ok();
+        }
+        Ok(Arc::new(BooleanArray::from(marks)))
+    }
+    Scalar::total("is_at_fraction", kernel, vec![fractions, number, count], PgType::Bool)
+}
+
+/// A group's values in order: all of them, or only those at `places`.
+struct Sorted {
+    count: usize,
+    places: Vec<usize>,
+    kept: Vec<Value>,
+}
+
+impl Sorted {
+    fn new(fractions: &Value, count: i64, kept: Array) -> Sorted {
+        let count = count as usize;
+        Sorted { count, places: Places::read(fractions, count), kept: kept.elements }
+    }
+
+    fn get(&self, place: usize) -> &Value {
+        let has_all = self.kept.len() == self.count;
+        &self.kept[if has_all { place } else { self.places.partition_point(|it| *it < place) }]
+    }
+
+    fn at(
+        &self,
+        fraction: Value,
+        pick: impl Fn(f64, &Sorted) -> Result<Value> + Copy,
+    ) -> Result<Value> {
+        match fraction {
+            Value::Float8(fraction) if !(0.0..=1.0).contains(&fraction) => {
+                Err(SqlState::OUT_OF_RANGE
+                    .error(format!("percentile value {fraction} is not between 0 and 1")))
+            }
+            Value::Float8(fraction) if self.count > 0 => pick(fraction, self),
+            Value::Array(Array { dimensions, elements }) if self.count > 0 => {
+                let elements = elements.into_iter().map(|fraction| self.at(fraction, pick));
+                Ok(Value::Array(Array { dimensions, elements: elements.collect::<Result<_>>()? }))
+            }
+            _ => Ok(Value::Null),
+        }
+    }
+}
+
+fn interpolate(call: &Call, fraction: f64, sorted: &Sorted) -> Result<Value> {
+    let place = Places::of(fraction, sorted.count).continuous;
     let part = place - place.floor();
-    Ok(match (&sorted[place.floor() as usize], &sorted[place.ceil() as usize]) {
+    Ok(match (sorted.get(place.floor() as usize), sorted.get(place.ceil() as usize)) {
         (Value::Float8(low), Value::Float8(high)) if part > 0.0 => {
             Value::Float8(low + part * (high - low))
         }
@@ -276,12 +359,4 @@ fn interpolate(call: &Call, fraction: f64, sorted: &[Value]) -> Result<Value> {
         }
         (low, _) => low.clone(),
     })
-}
-
-/// The first of the longest runs.
-fn mode(sorted: Vec<Value>, ty: &PgType) -> Result<Value> {
-    let keyed = sorted.into_iter().map(|value| Ok((sortable::sortable(&value, ty)?, value)));
-    let keyed = keyed.collect::<Result<Vec<_>>>()?;
-    let longest = keyed.chunk_by(|a, b| a.0 == b.0).rev().max_by_key(|run| run.len());
-    Ok(longest.map_or(Value::Null, |run| run[0].1.clone()))
 }

@@ -17,6 +17,7 @@ mod sharing;
 pub mod subquery;
 pub mod totals;
 mod volatile;
+mod whole_groups;
 mod window;
 
 use std::collections::HashMap;
