@@ -31,7 +31,7 @@ pub use encode::{Format, decode, encode};
 pub use error::from_datafusion;
 pub use functions::signature::{Signature, signatures};
 pub use introspection::Introspection;
-pub use physical::{Sieve, explained, planner};
+pub use physical::{EXACT_CONSUMER, Sieve, explained, planner};
 pub use query::{Description, Field, Plan, Query, Resolved};
 pub use session::{Backends, Session};
 pub use statement::{CopiedTable, Statement, parse, parse_as};

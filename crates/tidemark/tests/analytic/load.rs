@@ -149,3 +149,24 @@ async fn a_deep_page_is_sorted_in_batches() {
         assert_eq!(plan.contains("TopK"), has_heap, "{plan}");
     }
 }
+
+/// The rows that each of these must look back on take about all of the node's memory.
+#[tokio::test]
+async fn windows_distinct_counts_and_percentiles_spill() {
+    let cluster = Cluster::start_with(&["--query-memory", "256MB"]).await;
+    let rows = "(SELECT n, lpad(n::text, 160, '0') s FROM generate_series(1, 1500000) n)";
+    for (sql, expected) in [
+        (
+            "SELECT max(s)::int, min(t) FROM (SELECT s, sum(n) OVER () t FROM @ a) b",
+            "1500000|1125000750000",
+        ),
+        (
+            "SELECT min(s)::int FROM (SELECT s, ntile(3) OVER (ORDER BY -n) t FROM @ a) b WHERE t = 1",
+            "1000001",
+        ),
+        ("SELECT count(DISTINCT s) FROM @ a", "1500000"),
+        ("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY s)::int FROM @ a", "750000"),
+    ] {
+        assert_eq!(cluster.olap(&sql.replace('@', rows)).await, expected, "{sql}");
+    }
+}

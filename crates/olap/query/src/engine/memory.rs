@@ -1,4 +1,4 @@
-//! Tells sorts and aggregates when to spill.
+//! Tells joins, sorts, windows and aggregates when to spill.
 //!
 //! The bound on a query's memory is the allocator's, which counts what no operator declares. This
 //! only makes those that can spill do so well before they come to it.
@@ -23,11 +23,19 @@ pub struct QueryMemory {
     session: Arc<Holder>,
     declared: AtomicUsize,
     spillable: AtomicUsize,
+    /// Of operators that declare what they are about to need, and no more. They can spill too.
+    exact: AtomicUsize,
 }
 
 impl QueryMemory {
     pub fn new(session: Arc<Holder>) -> QueryMemory {
-        QueryMemory { session, declared: AtomicUsize::new(0), spillable: AtomicUsize::new(0) }
+        let (declared, spillable, exact) = Default::default();
+        QueryMemory { session, declared, spillable, exact }
+    }
+
+    fn kind_of(&self, reservation: &MemoryReservation) -> &AtomicUsize {
+        let is_exact = reservation.consumer().name() == sql::EXACT_CONSUMER;
+        if is_exact { &self.exact } else { &self.spillable }
     }
 }
 
@@ -40,7 +48,7 @@ impl MemoryPool for QueryMemory {
         self.declared.fetch_add(bytes, Relaxed);
         METRICS.memory_bytes.add(bytes as i64);
         if reservation.consumer().can_spill() {
-            self.spillable.fetch_add(bytes, Relaxed);
+            self.kind_of(reservation).fetch_add(bytes, Relaxed);
         }
     }
 
@@ -48,7 +56,7 @@ impl MemoryPool for QueryMemory {
         self.declared.fetch_sub(bytes, Relaxed);
         METRICS.memory_bytes.sub(bytes as i64);
         if reservation.consumer().can_spill() {
-            self.spillable.fetch_sub(bytes, Relaxed);
+            self.kind_of(reservation).fetch_sub(bytes, Relaxed);
         }
     }
 
@@ -56,8 +64,12 @@ impl MemoryPool for QueryMemory {
         // An operator that is refused and has nothing to spill fails, where the allocator might allow it.
         let can_spill =
             reservation.consumer().can_spill() && reservation.size() >= SPILLED_BYTES_MIN;
+        let after = |kind: &AtomicUsize| {
+            let is_own = std::ptr::eq(kind, self.kind_of(reservation));
+            kind.load(Relaxed).saturating_add(if is_own { bytes } else { 0 })
+        };
         // Batches that share their buffers each declare all of them, which may be far too much.
-        let held = self.spillable.load(Relaxed).saturating_add(bytes).min(self.session.bytes());
+        let held = after(&self.spillable).min(self.session.bytes()) + after(&self.exact);
         let needed = if can_spill { held.saturating_mul(FREE_FOR_EACH_SPILLABLE_BYTE) } else { 0 };
         let free = quota::free_bytes(needed);
         if free < needed {

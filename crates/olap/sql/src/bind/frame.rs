@@ -1,11 +1,10 @@
 //! The frames of windows.
 
-use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits as Units};
+use datafusion::logical_expr::WindowFrameUnits as Units;
 
 use super::*;
 use crate::functions::{cast, compare};
-use crate::plan::{Comparison, Direction, Edge, Exclusion, Frame, OwnFrame, SortKey};
+use crate::plan::{Comparison, Direction, Edge, Exclusion, Frame, SortKey};
 
 /// The bits of `WindowDef::frame_options`.
 pub mod option {
@@ -27,7 +26,7 @@ pub mod option {
 const ROWS_MAX: i64 = 1 << 48;
 
 impl Binder<'_> {
-    /// The frame, and if it is one of our own, the keys that it needs.
+    /// The frame, and the keys that it needs.
     pub(super) fn frame(
         &mut self,
         window: &pb::WindowDef,
@@ -46,7 +45,7 @@ impl Binder<'_> {
             }
         };
         let by_distance = units == Units::Range && has_offset;
-        let mut order = order.to_vec();
+        let (mut order, mut keys) = (order.to_vec(), vec![]);
         if by_distance {
             // A parameter takes an integer key's own type.
             for offset in [&window.start_offset, &window.end_offset].into_iter().flatten() {
@@ -60,8 +59,8 @@ impl Binder<'_> {
                 }
             }
             order[0].0 = measurable(repeatable(order[0].0.clone(), "a RANGE frame")?)?;
+            keys.push(place(&order)?);
         }
-        let mut keys = vec![place(&order)?];
         let sides = [
             (&window.start_offset, START_UNBOUNDED, START_PRECEDING, START_FOLLOWING),
             (&window.end_offset, END_UNBOUNDED, END_PRECEDING, END_FOLLOWING),
@@ -86,27 +85,7 @@ impl Binder<'_> {
             _ if has(EXCLUDE_TIES) => Exclusion::Ties,
             _ => Exclusion::Nothing,
         };
-        let is_backward = matches!(edges, [Edge::Steps(start), Edge::Steps(end)] if start > end);
-        // DataFusion tells peers by all the keys that it sorts by, the inherited ones too.
-        let has_more_keys =
-            units != Units::Rows && !order.is_empty() && !self.scope().order.is_empty();
-        if by_distance || is_backward || has_more_keys || exclusion != Exclusion::Nothing {
-            let frame =
-                OwnFrame { counts_rows: units == Units::Rows, edges, exclusion, keys: keys.len() };
-            return Ok((Frame::Own(frame), keys));
-        }
-        if order.is_empty() && units == Units::Range {
-            return Ok((Frame::Native(WindowFrame::new(None)), vec![]));
-        }
-        let bound = |edge: Edge, unbounded: fn(ScalarValue) -> WindowFrameBound| match edge {
-            Edge::Steps(0) => WindowFrameBound::CurrentRow,
-            Edge::Steps(steps @ ..0) => WindowFrameBound::Preceding(steps.unsigned_abs().into()),
-            Edge::Steps(steps) => WindowFrameBound::Following(steps.unsigned_abs().into()),
-            _ => unbounded(ScalarValue::UInt64(None)),
-        };
-        let start = bound(edges[0], WindowFrameBound::Preceding);
-        let end = bound(edges[1], WindowFrameBound::Following);
-        Ok((Frame::Native(WindowFrame::new_bounds(units, start, end)), vec![]))
+        Ok((Frame { counts_rows: units == Units::Rows, edges, exclusion, keys: keys.len() }, keys))
     }
 
     /// `None` while a statement is only described.

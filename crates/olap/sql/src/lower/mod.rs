@@ -1,7 +1,6 @@
 //! Our plans as DataFusion's. They are complete: its analyzer and logical optimizer never see them.
 
 mod accumulator;
-mod frame;
 mod join;
 mod own;
 mod scalar;
@@ -9,6 +8,7 @@ mod series;
 mod shared;
 mod sieves;
 mod totals;
+mod window;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -31,6 +31,7 @@ pub use accumulator::fold_function;
 pub use own::OwnPlanner;
 pub use series::Series;
 use sieves::Sifting;
+pub use window::window_call;
 
 use crate::Session;
 use crate::error::external;

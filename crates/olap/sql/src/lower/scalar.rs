@@ -8,21 +8,19 @@ use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::functions_aggregate::{count, min_max, sum};
-use datafusion::functions_window::{cume_dist, lead_lag, nth_value, ntile, rank, row_number};
-use datafusion::logical_expr::expr::{AggregateFunction, Case, WindowFunction as WindowExpr};
+use datafusion::logical_expr::expr::{AggregateFunction, Case};
 use datafusion::logical_expr::{
     AggregateUDF, ColumnarValue, Expr, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-    Signature, SortExpr, Volatility, WindowFunctionDefinition, binary_expr, lit,
+    Signature, SortExpr, Volatility, binary_expr, lit,
 };
 use types::{ColumnBuilder, Error, PgType};
 
 use super::Lowering;
-use super::frame::{Reading, framed};
 use crate::Session;
 use crate::error::external;
 use crate::functions::aggregate::Aggregator;
 use crate::functions::{Call, Traits, form};
-use crate::plan::{Callee, Comparison, Direction, Frame, Op, Scalar, WindowCall, WindowFunction};
+use crate::plan::{Callee, Comparison, Direction, Op, Scalar};
 
 /// A guard repeats its condition, so nested guards would double in size without a bound.
 const GUARD_PARTS_MAX: usize = 100;
@@ -54,9 +52,9 @@ impl Lowering {
                 Expr::Case(Case::new(None, branches, default))
             }
             Op::Aggregate(aggregator) => Expr::AggregateFunction(AggregateFunction::new_udf(
-                self.aggregator(*aggregator, args, &scalar.ty),
+                self.aggregator(*aggregator, args, &scalar.ty)?,
                 self.scalars(args)?,
-                *aggregator == Aggregator::CountDistinct,
+                false,
                 None,
                 vec![],
                 None,
@@ -66,7 +64,7 @@ impl Lowering {
         })
     }
 
-    fn scalars(&mut self, scalars: &[Scalar]) -> Result<Vec<Expr>> {
+    pub(super) fn scalars(&mut self, scalars: &[Scalar]) -> Result<Vec<Expr>> {
         scalars.iter().map(|scalar| self.scalar(scalar)).collect()
     }
 
@@ -146,14 +144,14 @@ impl Lowering {
         )
     }
 
-    fn aggregator(
+    pub(super) fn aggregator(
         &self,
         aggregator: Aggregator,
         args: &[Scalar],
         ty: &PgType,
-    ) -> Arc<AggregateUDF> {
-        match aggregator {
-            Aggregator::Count | Aggregator::CountDistinct => count::count_udaf(),
+    ) -> Result<Arc<AggregateUDF>> {
+        Ok(match aggregator {
+            Aggregator::Count => count::count_udaf(),
             Aggregator::Sum => sum::sum_udaf(),
             Aggregator::Min => min_max::min_udaf(),
             Aggregator::Max => min_max::max_udaf(),
@@ -161,46 +159,8 @@ impl Lowering {
                 let types = args.iter().map(|arg| arg.ty.clone()).collect();
                 Arc::new((fold.function)(types, ty.clone(), self.session.clone()))
             }
-        }
-    }
-
-    fn window(&mut self, call: &WindowCall, all: &[Scalar], ty: &PgType) -> Result<Expr> {
-        let (rest, order) = all.split_at(all.len() - call.order.len());
-        let (args, partition) = rest.split_at(rest.len() - call.partition_keys);
-        let function: WindowFunctionDefinition = match call.function {
-            function if let Frame::Own(frame) = call.frame => {
-                let own = &args[..args.len() - frame.keys];
-                let reading = match function {
-                    WindowFunction::Aggregate(aggregator) => {
-                        let types: Vec<_> = own.iter().map(|arg| arg.ty.arrow()).collect();
-                        Reading::aggregate(self.aggregator(aggregator, own, ty), &types)?
-                    }
-                    WindowFunction::LastValue => Reading::Last,
-                    _ => Reading::Nth,
-                };
-                Arc::new(framed(reading, frame, ty.arrow())).into()
-            }
-            WindowFunction::Aggregate(aggregator) => self.aggregator(aggregator, args, ty).into(),
-            WindowFunction::RowNumber => row_number::row_number_udwf().into(),
-            WindowFunction::Rank => rank::rank_udwf().into(),
-            WindowFunction::DenseRank => rank::dense_rank_udwf().into(),
-            WindowFunction::PercentRank => rank::percent_rank_udwf().into(),
-            WindowFunction::CumeDist => cume_dist::cume_dist_udwf().into(),
-            WindowFunction::Ntile => ntile::ntile_udwf().into(),
-            WindowFunction::Lag => lead_lag::lag_udwf().into(),
-            WindowFunction::Lead => lead_lag::lead_udwf().into(),
-            WindowFunction::NthValue => nth_value::nth_value_udwf().into(),
-            WindowFunction::LastValue => nth_value::last_value_udwf().into(),
-        };
-        let mut expr = WindowExpr::new(function, self.scalars(args)?);
-        expr.params.partition_by = self.scalars(partition)?;
-        let keys =
-            order.iter().zip(&call.order).map(|(key, direction)| self.sort_key(key, *direction));
-        expr.params.order_by = keys.collect::<Result<_>>()?;
-        if let Frame::Native(frame) = &call.frame {
-            expr.params.window_frame = frame.clone();
-        }
-        Ok(expr.into())
+            other => return internal_err!("{other:?} was left in a plan"),
+        })
     }
 }
 

@@ -10,6 +10,7 @@ mod opaque;
 mod recursion;
 mod requirements;
 mod sieve;
+mod spilling;
 
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ use datafusion::prelude::SessionConfig;
 pub use opaque::explained;
 pub use recursion::recursion_name;
 pub use sieve::Sieve;
+pub use spilling::{EXACT_CONSUMER, window};
 
 pub type Operator = Arc<dyn ExecutionPlan>;
 
@@ -45,6 +47,7 @@ pub fn planner(mut config: SessionConfig) -> SessionStateBuilder {
         Arc::new(FromTheLeaves("Requirements", requirements::meet)),
         Arc::new(EnsureCooperative::new()),
         Arc::new(SanityCheckPlan::new()),
+        Arc::new(FromTheLeaves("Spilling", spilling::take_over)),
     ])
 }
 

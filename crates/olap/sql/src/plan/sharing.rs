@@ -4,7 +4,9 @@
 use std::collections::HashSet;
 
 use super::estimate::{Source, with_sources};
-use super::{Column, Id, Named, Node, Rel, Scalar, estimate_rows, filters, prune, totals};
+use super::{
+    Column, Id, Named, Node, Rel, Scalar, estimate_rows, filters, prune, totals, whole_groups,
+};
 use crate::Session;
 
 #[derive(Clone, Debug)]
@@ -42,8 +44,10 @@ pub fn optimize(mut rel: Rel, session: &Session) -> Optimized {
         shared.push((id, prune::keep(plan, &wanted)));
     }
     shared.reverse();
-    let all = shared.iter_mut().map(|(_, plan)| plan).chain([&mut rel]);
-    all.for_each(|plan| totals::push(plan, session));
+    for plan in shared.iter_mut().map(|(_, plan)| plan).chain([&mut rel]) {
+        totals::push(plan, session);
+        whole_groups::rewrite(plan);
+    }
     Optimized { rel, shared }
 }
 

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use datafusion::logical_expr::WindowFrame;
 use types::PgType;
 
 use super::{Direction, Op, Scalar, SortKey};
@@ -40,20 +39,23 @@ pub enum WindowFunction {
     LastValue,
 }
 
-#[derive(Clone, Debug, PartialEq)]
-pub enum Frame {
-    Native(WindowFrame),
-    Own(OwnFrame),
-}
-
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct OwnFrame {
+pub struct Frame {
     /// Otherwise its steps are groups of peers.
     pub counts_rows: bool,
     pub edges: [Edge; 2],
     pub exclusion: Exclusion,
-    /// How many keys it has. Each is bytes that sort in the window's order, the first the row's own.
+    /// How many keys its `RANGE` offsets need. Each is bytes that sort in the window's order, the first the row's own.
     pub keys: usize,
+}
+
+impl Frame {
+    pub const WHOLE: Frame = Frame {
+        counts_rows: true,
+        edges: [Edge::Unbounded; 2],
+        exclusion: Exclusion::Nothing,
+        keys: 0,
+    };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -89,9 +91,9 @@ impl Over {
         use WindowFunction::*;
         let frame = if matches!(function, Aggregate(_) | NthValue | LastValue) {
             args.extend(self.frame_keys.iter().cloned());
-            self.frame.clone()
+            self.frame
         } else {
-            Frame::Native(WindowFrame::new(None))
+            Frame::WHOLE
         };
         let counts_peers = matches!(function, Rank | DenseRank | PercentRank | CumeDist);
         let inherited = if counts_peers { &[] } else { &self.inherited[..] };
@@ -108,8 +110,7 @@ impl Over {
     }
 
     pub fn whole(partition: Vec<Scalar>, order: Vec<SortKey>) -> Over {
-        let frame = Frame::Native(WindowFrame::new(None));
-        Over { partition, order, inherited: vec![], frame, frame_keys: vec![] }
+        Over { partition, order, inherited: vec![], frame: Frame::WHOLE, frame_keys: vec![] }
     }
 
     pub fn row_number(partition: Vec<Scalar>, order: Vec<SortKey>) -> Scalar {

@@ -10,6 +10,7 @@ use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::common::{Constraint, Constraints};
 use datafusion::datasource::MemTable;
 use datafusion::execution::SessionState;
+use datafusion::execution::disk_manager::DiskManagerBuilder;
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::physical_plan::{ExecutionPlan, collect};
@@ -23,6 +24,8 @@ use types::{
     Collation, ColumnBuilder, Definitions, EnumType, Error, NamedType, PgType, Result, Value, Zone,
 };
 
+use crate::files::Files;
+
 /// A table of more rows is cut into batches and partitions, so that merging them is tested too.
 /// A smaller one keeps its order, on which the last digits of sums of floats depend.
 const BATCH_ROWS: usize = 100;
@@ -30,6 +33,7 @@ const PARTITIONS: usize = 3;
 
 const SMALL_BATCH_ROWS: usize = 4;
 const CRAMPED_BYTES: usize = 300;
+const CRAMPED_BYTES_MAX: usize = 8000;
 
 pub struct Engine {
     pub session: Arc<Session>,
@@ -41,7 +45,8 @@ pub struct Engine {
     spills: AtomicUsize,
 }
 
-/// Makes whatever can spill do so once, as soon as it holds a few batches.
+/// Makes whatever can spill do so once, as soon as it holds a few batches. Our own operators
+/// do so again whenever they hold many.
 #[derive(Debug, Default)]
 struct Cramped {
     refused: Mutex<HashSet<usize>>,
@@ -58,7 +63,9 @@ impl MemoryPool for Cramped {
 
     fn try_grow(&self, held: &MemoryReservation, bytes: usize) -> datafusion::common::Result<()> {
         let is_full = held.consumer().can_spill() && held.size() > CRAMPED_BYTES && bytes > 0;
-        match is_full && self.refused.lock().unwrap().insert(held.consumer().id()) {
+        let is_overfull =
+            held.consumer().name() == sql::EXACT_CONSUMER && held.size() > CRAMPED_BYTES_MAX;
+        match is_overfull || is_full && self.refused.lock().unwrap().insert(held.consumer().id()) {
             true => datafusion::common::resources_err!("{} must spill", held.consumer().name()),
             false => Ok(()),
         }
@@ -97,15 +104,18 @@ impl Engine {
     }
 
     /// It treats small tables as a node does large ones: it splits them and, if it is cramped,
-    /// splits joins too, and spills.
+    /// spills. It then splits joins too, but for two threads, which share a held side of any size.
     pub fn with_threads(threads: usize, is_cramped: bool) -> Engine {
         let mut config = SessionConfig::new().with_target_partitions(threads);
         let mut runtime = RuntimeEnvBuilder::new();
         if is_cramped {
             config = config.with_batch_size(4 * SMALL_BATCH_ROWS);
-            config.options_mut().optimizer.hash_join_single_partition_threshold = 0;
-            config.options_mut().optimizer.hash_join_single_partition_threshold_rows = 0;
+            let shared_max = if threads == 2 { usize::MAX } else { 0 };
+            config.options_mut().optimizer.hash_join_single_partition_threshold = shared_max;
+            config.options_mut().optimizer.hash_join_single_partition_threshold_rows = shared_max;
             runtime = runtime.with_memory_pool(Arc::new(Cramped::default()));
+            let disk = DiskManagerBuilder::default().with_temp_file_factory(Arc::new(Files));
+            runtime = runtime.with_disk_manager_builder(disk);
         }
         let planner = sql::planner(config).with_runtime_env(runtime.build_arc().unwrap());
         Engine::with(planner.build(), SMALL_BATCH_ROWS)

@@ -1,8 +1,10 @@
 //! This crate against stock PostgreSQL, with the same tables in both.
 
 mod engine;
+mod files;
 mod functions;
 mod pipelines;
+mod spilling;
 mod wire;
 
 use node::genesis::{self, InitOptions};
