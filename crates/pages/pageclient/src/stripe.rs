@@ -3,7 +3,7 @@
 //! Stored data depends on both, so neither can change without a new storage format.
 
 use std::fmt;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use pgformat::relation::{BlockNumber, PageId, RelFork};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,12 @@ impl Stripe {
 
     pub fn first_block(self) -> BlockNumber {
         self.number.saturating_mul(STRIPE_BLOCKS)
+    }
+
+    /// All that it can have.
+    pub fn pages(self) -> RangeInclusive<PageId> {
+        let page = |offset| self.relation.page(self.first_block().saturating_add(offset));
+        page(0)..=page(STRIPE_BLOCKS - 1)
     }
 
     /// The stripe's blocks, when its fork has `fork_blocks` in all.

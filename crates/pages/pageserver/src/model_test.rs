@@ -205,7 +205,8 @@ impl World {
     fn merge_by_key(&mut self, replica: usize, bits: u32) -> usize {
         let steps = merging::plan(&self.view(replica), self.policy);
         for (_, step) in (0..).zip(&steps).filter(|(bit, _)| bits.rotate_right(*bit) & 1 == 1) {
-            let merged = merging::write(&self.disk, &self.view(replica), step).unwrap();
+            let merged =
+                merging::write(&self.disk, &self.view(replica), step, &Default::default()).unwrap();
             self.replicas[replica].catalog.add(admit(&self.disk, merged));
         }
         steps.len()

@@ -1,7 +1,8 @@
-//! Reads a cold page's changes by range: the index of each layer, and then the page's blocks.
+//! Reads changes by range, for a cold page or a merge: the index of each layer, and then some blocks.
 //!
 //! This only saves bytes. If anything fails, the read fetches the layer whole, and that finds out why.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -24,6 +25,8 @@ const WHOLE_BYTES_MAX: u64 = 2 << 20;
 /// What a slice counts as. A layer is fetched whole once its slices have cost as much.
 const SLICE_COST_BYTES: u64 = 64 << 10;
 
+/// A slice is held in memory.
+const SLICE_BYTES_MAX: u64 = 8 << 20;
 const SLICES_BYTES_MAX: u64 = 16 << 20;
 const INDEXES_BYTES_MAX: u64 = 32 << 20;
 /// The caches make fewer and larger shards for fewer items, and an item must fit one.
@@ -38,7 +41,8 @@ pub struct Slices {
 
 struct Sliced {
     index: Index,
-    slices: AtomicU64,
+    /// How many have been fetched by it, after the first.
+    pages: AtomicU64,
 }
 
 #[derive(Clone)]
@@ -85,18 +89,31 @@ pub async fn fetch_for_page(
         return cache::fetch_for_read(shard, layers).await;
     }
     let fetch = |layer: Arc<Layer>| async move {
-        match fetch_slice(shard, &layer, page).await {
-            Some(()) => Ok(Vec::new()),
-            None => cache::fetch_for_read(shard, &[layer]).await,
+        let slices = &shard.disk.slices;
+        let earlier = slices
+            .indexes
+            .get(&layer.id)
+            .map_or(0, |it| 1 + it.pages.fetch_add(1, Ordering::Relaxed));
+        if (earlier + 1) * SLICE_COST_BYTES < layer.bytes
+            && let Some(slice) = fetch_slice(shard, &layer, page..=page).await
+        {
+            slices.pages.insert((layer.id, page), slice);
+            return Ok(Vec::new());
         }
+        cache::fetch_for_read(shard, &[layer]).await
     };
     let changes = try_join_all(changes.into_iter().map(fetch));
     let (changes, images) = tokio::try_join!(changes, cache::fetch_for_read(shard, &images))?;
     Ok([changes.concat(), images].concat())
 }
 
-async fn fetch_slice(shard: &Shard, layer: &Arc<Layer>, page: PageId) -> Option<()> {
-    let published = shard.layers().published(layer).filter(|_| layer.bytes > SLICE_COST_BYTES)?;
+/// A reader that is right for these pages alone.
+pub async fn fetch_slice(
+    shard: &Shard,
+    layer: &Arc<Layer>,
+    pages: RangeInclusive<PageId>,
+) -> Option<Arc<LayerReader>> {
+    let published = shard.layers().published(layer)?;
     let (slices, path) = (&shard.disk.slices, shard.bucket.layer_path(&published));
     let _room = slices.fetches.acquire().await;
     let get = |range| shard.bucket.get_range(&path, range);
@@ -105,16 +122,15 @@ async fn fetch_slice(shard: &Shard, layer: &Arc<Layer>, page: PageId) -> Option<
         let tail = get(guess..layer.bytes).await?;
         let rest = get(Index::start(&tail)?..guess).await?;
         let index = Index::from_tail(layer, [rest, tail].concat())?;
-        Some(Arc::new(Sliced { index, slices: AtomicU64::new(0) }))
+        Some(Arc::new(Sliced { index, pages: AtomicU64::new(0) }))
     };
     let sliced =
         slices.indexes.get_or_insert_async(&layer.id, async { fetch_index.await.ok_or(()) });
     let sliced = sliced.await.ok()?;
-    if sliced.slices.fetch_add(1, Ordering::Relaxed) * SLICE_COST_BYTES > layer.bytes {
+    let range = sliced.index.range_of(&pages);
+    if range.end.saturating_sub(range.start) > SLICE_BYTES_MAX {
         return None;
     }
-    let bytes = get(sliced.index.range_of(page)).await?;
-    slices.pages.insert((layer.id, page), sliced.index.slice(layer, page, bytes.to_vec())?.into());
     METRICS.slices.inc();
-    Some(())
+    sliced.index.slice(layer, &pages, get(range).await?.to_vec()).map(Arc::new)
 }

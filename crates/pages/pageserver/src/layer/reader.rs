@@ -6,7 +6,6 @@ use std::ops::{ControlFlow, RangeInclusive};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use pageclient::STRIPE_BLOCKS;
 use pgformat::relation::{PageId, RelFork};
 
 use super::*;
@@ -161,8 +160,7 @@ impl Cursor {
         stripe: Stripe,
         visit: impl FnMut(Entry) -> Result<(), E>,
     ) -> Result<(), E> {
-        let page = |offset| stripe.relation.page(stripe.first_block().saturating_add(offset));
-        self.entries_in(page(0)..=page(STRIPE_BLOCKS - 1), visit)
+        self.entries_in(stripe.pages(), visit)
     }
 
     fn entries_in<E: From<Damage>>(

@@ -1,4 +1,4 @@
-//! One page's part of a layer, from ranges of its object. Every byte is checked as a file's would be.
+//! Some pages' part of a layer, from ranges of its object. Every byte is checked as a file's would be.
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -39,17 +39,22 @@ impl Index {
     }
 
     /// The bytes that [`Index::slice`] needs.
-    pub fn range_of(&self, page: PageId) -> Range<u64> {
-        let blocks = &self.blocks[self.blocks_with(&(page..=page))];
+    pub fn range_of(&self, pages: &RangeInclusive<PageId>) -> Range<u64> {
+        let blocks = &self.blocks[self.blocks_with(pages)];
         blocks.first().zip(blocks.last()).map_or(0..0, |(first, last)| first.1.offset..last.1.end())
     }
 
-    /// A reader that is right for this page alone. `None` if the bytes are damaged.
-    pub fn slice(&self, layer: &Arc<Layer>, page: PageId, bytes: Vec<u8>) -> Option<LayerReader> {
-        let blocks = self.blocks[self.blocks_with(&(page..=page))].to_vec();
+    /// A reader that is right for these pages alone. `None` if the bytes are damaged.
+    pub fn slice(
+        &self,
+        layer: &Arc<Layer>,
+        pages: &RangeInclusive<PageId>,
+        bytes: Vec<u8>,
+    ) -> Option<LayerReader> {
+        let blocks = self.blocks[self.blocks_with(pages)].to_vec();
         let reader = LayerReader {
             layer: layer.clone(),
-            contents: Contents::Slice(self.range_of(page).start, bytes),
+            contents: Contents::Slice(self.range_of(pages).start, bytes),
             index: Index { layer: self.layer, blocks, notes: Vec::new() },
         };
         reader.index.blocks.iter().all(|(_, extent)| reader.read(*extent).is_ok()).then_some(reader)

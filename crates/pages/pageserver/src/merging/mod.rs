@@ -9,6 +9,8 @@ mod write;
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use futures::future::join_all;
+use pageclient::protocol::Refusal;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
@@ -21,9 +23,11 @@ use crate::layer_map::Catalog;
 use crate::manifest::Manifest;
 use crate::memory::until_room;
 use crate::metrics::METRICS;
-use crate::read::Reader;
+use crate::read::{ReadError, Reader};
 use crate::repair;
 use crate::shard::Shard;
+use crate::slices::fetch_slice;
+use write::Fetched;
 
 const POLICY: Policy = Policy {
     width: 8,
@@ -97,17 +101,8 @@ async fn merge(shard: &Arc<Shard>) {
         if room == 0 || crate::eviction::has_backlog(shard) {
             return;
         }
-        let write = move |shard: &Shard, reader: &mut Reader| {
-            let layer = Arc::new(write(&shard.disk, reader.view, &step)?);
-            shard.add_layer(layer.clone())?;
-            Ok(layer.bytes)
-        };
-        let write = async {
-            until_room(2 * POLICY.width * POLICY.heavy_bytes as usize).await?;
-            shard.read(write).await
-        };
         // An input that is lost must not keep other stripes from being merged.
-        match write.await {
+        match take(shard, step).await {
             Ok(bytes) => {
                 METRICS.merged_bytes.inc_by(bytes);
                 room = room.saturating_sub(bytes);
@@ -115,4 +110,29 @@ async fn merge(shard: &Arc<Shard>) {
             Err(why) => tracing::warn!("cannot merge layers by key: {why}"),
         }
     }
+}
+
+/// Gives the new layer's bytes. Inputs that are not here are read by range, so that they evict nothing.
+async fn take(shard: &Arc<Shard>, step: Step) -> Result<u64, Refusal> {
+    until_room(2 * POLICY.width * POLICY.heavy_bytes as usize).await?;
+    let Some((first, last)) = step.stripes.first().zip(step.stripes.last()) else { return Ok(0) };
+    let (pages, step) = (*first.pages().start()..=*last.pages().end(), Arc::new(step));
+    let write_with = |fetched: Fetched| {
+        let step = step.clone();
+        move |shard: &Shard, reader: &mut Reader| {
+            let layer = Arc::new(write(&shard.disk, reader.view, &step, &fetched)?);
+            shard.add_layer(layer.clone())?;
+            Ok(layer.bytes)
+        }
+    };
+    let from_disk = write_with(Fetched::default());
+    let absent = match shard.blocking(|shard| shard.read_local(from_disk)).await {
+        Ok(bytes) => return Ok(bytes),
+        Err(ReadError::Absent(layers)) => layers,
+        Err(_) => Vec::new(),
+    };
+    let slices =
+        join_all(absent.iter().map(|layer| fetch_slice(shard, layer, pages.clone()))).await;
+    let fetched = absent.iter().zip(slices).filter_map(|(layer, slice)| Some((layer.id, slice?)));
+    shard.read(write_with(fetched.collect())).await
 }

@@ -11,7 +11,9 @@ use rustc_hash::FxHashMap;
 
 use super::Step;
 use crate::disk::Disk;
-use crate::layer::{Cursor, Entry, Layer, LayerKind, LayerWriter, Merge, Span, StripeShare};
+use crate::layer::{
+    Cursor, Entry, Layer, LayerId, LayerKind, LayerReader, LayerWriter, Merge, Span, StripeShare,
+};
 use crate::layer_map::StripeLayers;
 use crate::read::{self, ReadError, View};
 
@@ -44,8 +46,11 @@ impl<'a> Source<'a> {
     }
 }
 
+/// Stand for inputs that are not on the disk. Each has all the pages of a step.
+pub type Fetched = FxHashMap<LayerId, Arc<LayerReader>>;
+
 /// The view's layers must reach the step's end.
-pub fn write(disk: &Disk, view: &View, step: &Step) -> Result<Layer, ReadError> {
+pub fn write(disk: &Disk, view: &View, step: &Step, fetched: &Fetched) -> Result<Layer, ReadError> {
     let Step { stretch, start, end, .. } = *step;
     if view.layers.position() < end {
         return Err(anyhow::anyhow!("no layers here have the changes up to {end}").into());
@@ -56,7 +61,8 @@ pub fn write(disk: &Disk, view: &View, step: &Step) -> Result<Layer, ReadError> 
     let rewrites = inputs.clone().map(|it| it.kind.rewrites()).max().unwrap_or(0) + 1;
     let ended_by = inputs.map(|it| it.span.ended_by).min().unwrap_or_else(SystemTime::now);
     let kind = LayerKind::Merged(Merge { stretch, rewrites });
-    let mut layer = copy(disk, &sources, end)?.finish(kind, Span { start, end, ended_by })?;
+    let mut layer =
+        copy(disk, fetched, &sources, end)?.finish(kind, Span { start, end, ended_by })?;
 
     // After a restore, a share may have no entry left. It must be covered too, or it would stay due.
     let is_listed = |stripe| layer.stripes.binary_search_by_key(&stripe, |it| it.stripe).is_ok();
@@ -100,16 +106,23 @@ pub fn write_again(
         Some(source)
     };
     let sources = Vec::from_iter(lost.stripes.iter().filter_map(source));
-    let is_same = copy(disk, &sources, end)?.finish_if_same(lost)?;
+    let is_same = copy(disk, &Fetched::default(), &sources, end)?.finish_if_same(lost)?;
     if is_same {
         disk.admit_copy(lost);
     }
     Ok(is_same)
 }
 
-fn copy(disk: &Disk, sources: &[Source], end: Lsn) -> Result<LayerWriter, ReadError> {
+fn copy(
+    disk: &Disk,
+    fetched: &Fetched,
+    sources: &[Source],
+    end: Lsn,
+) -> Result<LayerWriter, ReadError> {
     let inputs = sources.iter().flat_map(|source| source.layers.iter().copied());
-    let mut cursors = FxHashMap::default();
+    let inputs = inputs.filter(|layer| !fetched.contains_key(&layer.id));
+    let mut cursors =
+        FxHashMap::from_iter(fetched.iter().map(|(id, it)| (*id, Cursor::new(it.clone()))));
     for layer in inputs.clone() {
         if let Slot::Vacant(slot) = cursors.entry(layer.id) {
             slot.insert(Cursor::new(read::open(

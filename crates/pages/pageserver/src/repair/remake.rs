@@ -142,7 +142,7 @@ pub async fn stand_in(shard: &Arc<Shard>, lost: &Layer) -> Result<Arc<Layer>, Re
                     end: span.end,
                     stripes: stripes.clone(),
                 };
-                merging::write(&shard.disk, reader.view, &step)?.into()
+                merging::write(&shard.disk, reader.view, &step, &Default::default())?.into()
             }
             _ => own_changes(shard, &reader.view.layers, span)?,
         };
