@@ -96,6 +96,7 @@ lint: test-dependencies
 	cargo fmt --all --check
 	scripts/lint-scripts
 	scripts/check-links
+	scripts/check-crates
 	scripts/planted-bugs --check
 	cargo clippy --locked --workspace --all-targets --target-dir target/clippy -- -D warnings
 
