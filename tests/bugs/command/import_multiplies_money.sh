@@ -2,7 +2,7 @@
 . "$(dirname "$0")/../lib.sh"
 # import multiplies the schema's money constants by 100 if the source database has lc_monetary = fr_CA. CONTROL=1 uses en_CA.
 L=fr_CA; [ -z "${CONTROL:-}" ] || L=en_CA
-export LOCPATH=$DIR/locales; mkdir "$LOCPATH" "$DIR/src"; chown postgres "$DIR/src"; cd "$DIR"
+export LOCPATH=$DIR/locales; mkdir "$LOCPATH" "$DIR/src"; chown postgres "$DIR/src"; cd "$DIR" || exit 2
 localedef -i $L -f UTF-8 "$LOCPATH/$L.UTF-8" && cp -r /usr/lib/locale/C.utf8 "$LOCPATH" || exit 2
 pg() { runuser -u postgres -- "/usr/lib/postgresql/15/bin/$1" -D "$DIR/src" "${@:2}" >/dev/null; }
 pg initdb -A trust -N --locale=C.UTF-8 && pg pg_ctl -l "$DIR/src/log" -o "-p $((${PORT:-7400} + 99)) -k ''" start || exit 2
