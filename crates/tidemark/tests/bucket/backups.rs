@@ -125,7 +125,7 @@ async fn a_backup_destroys_nothing_and_copies_no_damage() {
     cluster.down().await;
     let before = files(&backup);
     copy_dir(&older, &bucket(&cluster)).await;
-    assert_fails(back_up(&other).await, "the bucket lacks the log");
+    assert_fails(back_up(&backup).await, "the bucket lacks the log");
     let back_up = async |to: &Path| {
         cluster.try_tidemark(&["backup", "--bucket-only", to.to_str().unwrap()]).await
     };
