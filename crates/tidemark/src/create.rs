@@ -57,7 +57,7 @@ pub async fn create(
 
 /// Only reads. For a directory that has no `cluster.toml`.
 pub fn check_vacancy(dir: &ClusterDir) -> Result<()> {
-    node::postgres::Postgres::find()?.require_beyond_reach(dir.root())?;
+    node::postgres::require_beyond_reach(dir.root())?;
     let has_files = |path: &Path| path.read_dir().is_ok_and(|mut entries| entries.next().is_some());
     ensure!(
         dir.creating().is_dir()

@@ -34,7 +34,7 @@ pub struct InitOptions {
 /// Runs initdb in a temporary directory. It blocks for about a second.
 pub fn create(superuser: &str, password: &str, options: &InitOptions) -> Result<Genesis> {
     let postgres = options.version.map_or_else(Postgres::find, Postgres::with_version)?;
-    postgres.require_beyond_reach(&std::env::temp_dir().canonicalize()?)?;
+    crate::postgres::require_beyond_reach(&std::env::temp_dir().canonicalize()?)?;
     let private = Permissions::from_mode(0o700);
     let scratch = tempfile::Builder::new()
         .prefix("tidemark-genesis-")

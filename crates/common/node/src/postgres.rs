@@ -45,14 +45,7 @@ impl Postgres {
             "PostgreSQL {version} is not in {}; install postgresql-{version} or set {BIN_DIR_VARIABLE}",
             bin_dir.display()
         );
-        let unprivileged = || {
-            let user = ["postgres", "nobody"]
-                .into_iter()
-                .find_map(|name| User::from_name(name).ok().flatten());
-            user.context("PostgreSQL cannot run as root, and there is no user postgres or nobody")
-        };
-        let stand_in = Uid::effective().is_root().then(unprivileged).transpose()?;
-        Ok(Postgres { built_for, bin_dir, stand_in })
+        Ok(Postgres { built_for, bin_dir, stand_in: stand_in()? })
     }
 
     pub fn version(&self) -> Version {
@@ -97,18 +90,6 @@ impl Postgres {
         command
     }
 
-    /// Fails if the user that runs server programs could turn root's work in `path` to other files.
-    pub fn require_beyond_reach(&self, path: &Path) -> Result<()> {
-        let Some(user) = &self.stand_in else { return Ok(()) };
-        let is_theirs = |dir: &&Path| dir.metadata().is_ok_and(|it| it.uid() == user.uid.as_raw());
-        let Some(theirs) = path.ancestors().find(is_theirs) else { return Ok(()) };
-        anyhow::bail!(
-            "root cannot work safely in {}, which belongs to {}; choose another directory, or run as that user",
-            theirs.display(),
-            user.name
-        )
-    }
-
     /// Makes `path`, and all below it, the property of the user that runs server programs. That user
     /// must be unable to write in it until then. Afterwards, use [`open_within`].
     pub fn hand_over(&self, path: &Path) -> Result<()> {
@@ -121,6 +102,28 @@ impl Postgres {
         std::os::unix::fs::lchown(path, Some(user.uid.as_raw()), Some(user.gid.as_raw()))
             .with_context(|| format!("cannot give {} to the user {}", path.display(), user.name))
     }
+}
+
+fn stand_in() -> Result<Option<User>> {
+    let unprivileged = || {
+        let user = ["postgres", "nobody"]
+            .into_iter()
+            .find_map(|name| User::from_name(name).ok().flatten());
+        user.context("PostgreSQL cannot run as root, and there is no user postgres or nobody")
+    };
+    Uid::effective().is_root().then(unprivileged).transpose()
+}
+
+/// Fails if the user that runs server programs could turn root's work in `path` to other files.
+pub fn require_beyond_reach(path: &Path) -> Result<()> {
+    let Some(user) = stand_in()? else { return Ok(()) };
+    let is_theirs = |dir: &&Path| dir.metadata().is_ok_and(|it| it.uid() == user.uid.as_raw());
+    let Some(theirs) = path.ancestors().find(is_theirs) else { return Ok(()) };
+    anyhow::bail!(
+        "root cannot work safely in {}, which belongs to {}; choose another directory, or run as that user",
+        theirs.display(),
+        user.name
+    )
 }
 
 /// Opens a file or a directory in `data`, which PostgreSQL's user can write to, and whose parent it cannot.

@@ -42,7 +42,7 @@ pub async fn run(dir: &ClusterDir, step: Step) -> Result<()> {
 fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
     let layout = Layout::read(file)?;
     let options = layout.options()?;
-    node::postgres::Postgres::find()?.require_beyond_reach(dir.root())?;
+    node::postgres::require_beyond_reach(dir.root())?;
     ensure_dir(dir.root(), PASSABLE)?;
     let (mut cluster, before) = match dir.load_if_created()? {
         Some(mut cluster) => {
