@@ -1,7 +1,7 @@
 # Two versions of PostgreSQL
 
 **Decided.** One `tidemark` runs 15 and 18. A cluster's version is fixed when it is made ([106](106-the-version-is-in-the-clusters-id.md)).
-15 stays the default until 18 passes everything. [The manual](../docs/postgresql-versions.md) has what 18 refuses.
+15 stayed the default [until 18 passed](109-18-becomes-the-default.md). [The manual](../docs/postgresql-versions.md) has what 18 refuses.
 
 Running only 18 would have been less code, and would have stranded every existing cluster. The cost of both is small:
 
@@ -12,7 +12,7 @@ Running only 18 would have been less code, and would have stranded every existin
 
 Redo needed one new record, which prunes and freezes. 18.7 logs no image for a hash bucket's unchanged page, which would have stopped ingest; that was found by reading.
 
-## What passes on 18
+## What passed on 18 at first
 
 One run each, with `TIDEMARK_POSTGRES=18` and conda-forge's 18.6, on a machine under heavy load. A test was run again only after a fix, or to learn why it failed.
 
@@ -35,12 +35,4 @@ Of 3,000 generated queries none was answered differently, but 539 were refused, 
 The edge values differ only where 18.6 has a bug in `right`. Of the scripts' statements, eight are refused (ICU, new syntax), and one has aggregates with no `ORDER BY`
 in another order. Stock 18 never ends two, which put a `LIMIT` over an endless recursion. They were cancelled by hand, so `differential` and `sql` hang on 18.
 
-## What is left
-
-1. **Not run on 18:** the check of the promises, `bucket`, `images`, `large_log`, `command`, `sql`'s scripts, PostgreSQL's regression suite, a `deploy`, and any measurement of speed.
-   `importing` makes its source with the cluster's version, which is refused.
-2. **No build but conda-forge's 18.6 was run.** 18.7's changes were only read, and the PostgreSQL project's packages are untried.
-3. Infinite intervals, which would also lift the refusal of nested ones. Virtual generated columns. The built-in provider. ICU from PostgreSQL's own installation.
-4. New syntax on the analytic endpoint. It also still answers `SHOW lc_collate`, which 16 removed.
-5. `import` from 16 and later: the options of grants, and the new locales.
-6. Make the tests above independent of the version, and then change the default.
+[109](109-18-becomes-the-default.md) has the cause of each, and what is left.

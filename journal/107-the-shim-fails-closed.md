@@ -18,3 +18,5 @@ raises its error on the spot. On 18 it makes the read fail. PostgreSQL then leav
 with the same SQLSTATE as on 15.
 
 **Login triggers are refused.** A pooled session does not log in to the backend that serves it, so a trigger that audits or denies logins would miss some.
+
+At first no test cancelled such a read, and [it could not be](bug-B99-a-read-that-could-not-be-cancelled.md).
