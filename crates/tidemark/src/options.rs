@@ -37,9 +37,7 @@ pub struct UpOptions {
     /// Return once the cluster answers, and leave it running
     #[arg(long)]
     pub detach: bool,
-    // 18 gains years of support; its speed is not measured. It is not the default until it passes every suite.
-    // Choose it to try it out. See journal/105.
-    /// The major version of PostgreSQL, 15 or 18, which is fixed when the cluster is made [default: 15]
+    /// The major version of PostgreSQL, 15 or 18, which is fixed when the cluster is made [default: the newest that the build found]
     #[arg(long, value_name = "VERSION")]
     postgres: Option<Version>,
     /// Use the ports BASE to BASE+99 [default: 7400]
