@@ -10,7 +10,7 @@ use node::Role;
 use pageclient::PageClient;
 use serde::Serialize;
 
-use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir};
+use crate::cluster_dir::ClusterDir;
 use crate::{interruption, output, progress, start_logging, status};
 
 #[derive(Args)]
@@ -37,16 +37,13 @@ pub struct BenchOptions {
 pub async fn bench(dir: &ClusterDir, options: BenchOptions) -> Result<()> {
     start_logging("error");
     crate::role::raise_file_limit()?;
-    let mut scratch = None;
     let target = match options.oltp {
         Some(url) => {
             Target { olap_url: options.olap.unwrap_or(url.clone()), oltp_url: url, cluster: None }
         }
         None => {
             let config = dir.load()?;
-            ensure_dir(&dir.scratch(), PASSABLE)?;
-            let scratch_dir =
-                scratch.insert(tempfile::tempdir_in(dir.scratch())?).path().to_owned();
+            let (program, root) = (std::env::current_exe()?, dir.root().to_owned());
             let url_of = |role| {
                 let member = config
                     .with_role(role)
@@ -62,7 +59,7 @@ pub async fn bench(dir: &ClusterDir, options: BenchOptions) -> Result<()> {
             Target {
                 oltp_url: url_of(Role::Gateway)?,
                 olap_url: url_of(Role::Query)?,
-                cluster: Some(LocalCluster { config, scratch_dir, homes }),
+                cluster: Some(LocalCluster { config, program, dir: root, homes }),
             }
         }
     };

@@ -34,6 +34,9 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
     anyhow::ensure!(configured == role, "{name} is a {configured}, not a {role}");
     tracing::info!("{name} starts, version {}", env!("CARGO_PKG_VERSION"));
     node::cores::follow_claims(&config)?;
+    if matches!(role, Role::Primary | Role::Pageserver | Role::Query) {
+        node::disk::write_behind(config.dir.clone())?;
+    }
     if role == Role::Store {
         return serve(role, config).await;
     }

@@ -11,12 +11,13 @@ use std::fs;
 use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
-use crate::processes::Processes;
+use crate::processes::{Process, Processes};
 use crate::{Member, NodeConfig, Role, tls};
 
 /// With fewer, there are none to spare for the commit path, and little to gain.
@@ -33,7 +34,7 @@ const BACKGROUND_ROLES: [Role; 3] = [Role::Pageserver, Role::Query, Role::Store]
 #[derive(Debug, PartialEq)]
 pub struct Division {
     all: Vec<usize>,
-    /// For pageservers, query nodes and the local store.
+    /// For pageservers, query nodes, the local store, and what safekeepers do besides committing.
     pub background: Vec<usize>,
     /// Each for one of the gateway's workers, and its backends.
     pub transactions: Vec<usize>,
@@ -95,15 +96,28 @@ impl Division {
     }
 
     fn place_this_node(&self, role: Role, is_claimed: bool) {
-        let or_all = |share| set_of(if is_claimed { share } else { &self.all });
-        if BACKGROUND_ROLES.contains(&role) {
-            for process in Processes::scan().family_of(std::process::id()) {
-                place(process.pid, |_| true, &or_all(&self.background));
-            }
-        } else {
-            place(std::process::id(), |name| COMMIT_THREADS.contains(&name), &or_all(&self.commit));
+        let or_all = |share: &[usize]| set_of(if is_claimed { share } else { &self.all });
+        let (own, commits) = (std::process::id(), |name: &str| COMMIT_THREADS.contains(&name));
+        let shared = or_all(&[&self.background[..], &self.transactions].concat());
+        place(own, commits, &or_all(&self.commit));
+        for Process { pid, .. } in Processes::scan().family_of(own) {
+            let share = match role {
+                // A backend that has joined its worker stays there.
+                Role::Primary if pid != own && allowed_for(pid).len() > 1 => shared,
+                Role::Primary | Role::Gateway => continue,
+                _ if self.background.is_empty() => shared,
+                _ => or_all(&self.background),
+            };
+            place(pid, |name| !commits(name), &share);
         }
     }
+}
+
+static ARE_DIVIDED: AtomicBool = AtomicBool::new(false);
+
+/// Whether transactions keep this machine busy, so that other work should keep out of their way.
+pub fn are_divided() -> bool {
+    ARE_DIVIDED.load(Ordering::Relaxed)
 }
 
 /// Keeps this node to its share whenever the division is claimed.
@@ -114,6 +128,7 @@ pub fn follow_claims(config: &NodeConfig) -> anyhow::Result<()> {
         loop {
             std::thread::sleep(LOOK_EVERY);
             let is_claimed = division.is_claimed();
+            ARE_DIVIDED.store(is_claimed, Ordering::Relaxed);
             // Twice, since a thread that was born meanwhile has its parent's old cores.
             if seen != [is_claimed; 2] {
                 division.place_this_node(role, is_claimed);
@@ -137,12 +152,21 @@ fn place(process: u32, is_wanted: impl Fn(&str) -> bool, cores: &CpuSet) {
 
 /// Those that the calling thread may run on.
 pub fn allowed() -> Vec<usize> {
-    let allowed = sched_getaffinity(Pid::from_raw(0)).unwrap_or_default();
+    allowed_for(0)
+}
+
+pub fn allowed_for(thread: u32) -> Vec<usize> {
+    let allowed = sched_getaffinity(Pid::from_raw(thread as i32)).unwrap_or_default();
     (0..CpuSet::count()).filter(|core| allowed.is_set(*core) == Ok(true)).collect()
 }
 
 pub fn bind_this_thread(cores: &[usize]) {
     sched_setaffinity(Pid::from_raw(0), &set_of(cores)).ok();
+}
+
+/// All threads of this process, but for those of one name.
+pub fn bind_threads_except(name: &str, cores: &[usize]) {
+    place(std::process::id(), |it| it != name, &set_of(cores));
 }
 
 fn set_of(cores: &[usize]) -> CpuSet {

@@ -1,28 +1,94 @@
-//! Making a large file durable on a disk that a safekeeper may be using too.
+//! Writing large files to a disk that a safekeeper may be using too. See journal 120.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime};
 
 use nix::libc;
+use parking_lot::FairMutex;
+
+use crate::cores;
 
 /// What a disk writes in about a millisecond.
 const PIECE_BYTES: usize = 512 << 10;
+/// While transactions keep the machine busy, a node rests so many times as long as each piece took.
+const REST_FACTOR: u32 = 4;
+/// A piece that took less had nothing to write. One that took longer was held up by something else.
+const PIECE_TIME_MIN: Duration = Duration::from_micros(50);
+const PIECE_TIME_MAX: Duration = Duration::from_millis(5);
+
+/// The kernel is left to write files that are smaller than this together.
+const UNWRITTEN_BYTES_MAX: u64 = 128 << 20;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Listing a directory of many files gets at most this part of the time.
+const LISTING_SHARE: u32 = 100;
 
 /// As `sync_all`, but a piece at a time. A commit then queues behind one piece, and not the whole file.
-#[expect(unsafe_code)]
 pub fn sync_in_pieces(file: &File) -> io::Result<()> {
+    write_in_pieces(file)?;
+    file.sync_all()
+}
+
+#[expect(unsafe_code)]
+fn write_in_pieces(file: &File) -> io::Result<()> {
+    static TURN: FairMutex<()> = FairMutex::new(());
     let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
     let piece = PIECE_BYTES as i64;
-    for offset in (piece..file.metadata()?.len() as i64).step_by(PIECE_BYTES) {
+    for end in (piece..=file.metadata()?.len() as i64).step_by(PIECE_BYTES) {
+        let turn = cores::are_divided().then(|| TURN.lock());
+        let began = Instant::now();
         // SAFETY: it takes no pointer, and touches no memory of ours.
-        if unsafe { libc::sync_file_range(file.as_raw_fd(), offset - piece, piece, flags) } != 0 {
+        if unsafe { libc::sync_file_range(file.as_raw_fd(), end - piece, piece, flags) } != 0 {
             // A failed write is reported only once, so the last sync would not tell of it.
             let error = io::Error::last_os_error();
             if error.kind() != io::ErrorKind::Unsupported {
                 return Err(error);
             }
         }
+        if turn.is_some() && began.elapsed() > PIECE_TIME_MIN {
+            sleep(began.elapsed().min(PIECE_TIME_MAX) * REST_FACTOR);
+        }
     }
-    file.sync_all()
+    Ok(())
+}
+
+/// For a directory of caches, which nobody syncs. The kernel would let gigabytes gather, and then write
+/// them as fast as the disk can, ahead of every commit. Nothing relies on this, so its errors are ignored.
+pub fn write_behind(dir: PathBuf) -> io::Result<()> {
+    let keep_writing = move || {
+        let (mut written_at, mut pause) = (SystemTime::now(), LOOK_EVERY);
+        loop {
+            sleep(pause);
+            let (now, mut files) = (SystemTime::now(), Vec::new());
+            list_changed(&dir, written_at, &mut files);
+            pause =
+                LOOK_EVERY.max(now.elapsed().unwrap_or_default().min(LOOK_EVERY) * LISTING_SHARE);
+            if files.iter().map(|(_, bytes)| bytes).sum::<u64>() > UNWRITTEN_BYTES_MAX {
+                written_at = now;
+                // The directory may be another user's, who could have exchanged the file.
+                let mut options = File::options();
+                options.read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK);
+                for (path, _) in files {
+                    options.open(path).and_then(|file| write_in_pieces(&file)).ok();
+                }
+            }
+        }
+    };
+    std::thread::Builder::new().name("write-behind".into()).spawn(keep_writing).map(drop)
+}
+
+fn list_changed(dir: &Path, since: SystemTime, files: &mut Vec<(PathBuf, u64)>) {
+    for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
+        let Ok(found) = entry.metadata() else { continue };
+        if found.is_dir() {
+            list_changed(&entry.path(), since, files);
+        } else if found.len() >= PIECE_BYTES as u64 && found.modified().is_ok_and(|it| it >= since)
+        {
+            files.push((entry.path(), found.len()));
+        }
+    }
 }

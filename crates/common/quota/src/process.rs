@@ -145,12 +145,13 @@ impl Limit {
 /// Gives back what a deep recursion has left resident of this thread's stack, if one has.
 /// The caller must be within the first megabyte of a stack of `stack_bytes`.
 pub fn release_stack(stack_bytes: usize) {
-    /// More than a call of the C library needs, and than most work does.
-    const KEPT_BYTES: usize = 128 << 10;
     let Some(limit) = LIMIT.get() else { return };
+    // More than a call of the C library needs. Where memory allows, it is also more than polling an
+    // ordinary query does, which would otherwise fault all its pages in again each time.
+    let kept_bytes = (limit.bytes / 4096).clamp(128 << 10, stack_bytes / 4);
     let here = std::ptr::from_ref(&limit).addr();
-    let end = (here - KEPT_BYTES) / limit.page_bytes * limit.page_bytes;
-    let length = stack_bytes - (2 << 20);
+    let end = (here - kept_bytes) / limit.page_bytes * limit.page_bytes;
+    let length = stack_bytes - kept_bytes - (2 << 20);
     let at = std::ptr::without_provenance_mut::<libc::c_void>;
     let mut is_resident = [0u8; 16];
     let probed_bytes = is_resident.len() * limit.page_bytes;

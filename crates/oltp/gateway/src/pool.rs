@@ -19,6 +19,8 @@ use crate::turns::{Turn, Turns};
 /// A session that has had its turn and no backend for this long is ended.
 const WAIT_MAX: Duration = Duration::from_secs(60);
 const IDLE_MAX: Duration = Duration::from_secs(10);
+/// On a busy machine, the next stall needs as many as the last did, and opening them would prolong it.
+const BUSY_IDLE_MAX: Duration = Duration::from_secs(300);
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// While no backend can be opened, how often at most to look for one that has come free.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
@@ -35,8 +37,8 @@ pub struct Pool {
     groups: Mutex<FxHashMap<Identity, Arc<Mutex<Group>>>>,
 }
 
-/// The sessions of one role in one database. It never has more backends than sessions, so it has
-/// none once they have gone, and the database can then be dropped or copied.
+/// The sessions of one role in one database. When one ends, no more backends are left than sessions. So
+/// there are none once all have gone, and the database can then be dropped or copied.
 #[derive(Default)]
 struct Group {
     sessions: usize,
@@ -60,6 +62,7 @@ pub struct Seat {
     identity: Identity,
     group: Arc<Mutex<Group>>,
     is_visiting: bool,
+    has_moved: bool,
 }
 
 impl Pool {
@@ -79,7 +82,7 @@ impl Pool {
         let mut groups = self.groups.lock();
         let group = groups.entry(identity.clone()).or_default().clone();
         group.lock().sessions += 1;
-        Seat { pool: self.clone(), identity, group, is_visiting: false }
+        Seat { pool: self.clone(), identity, group, is_visiting: false, has_moved: false }
     }
 
     /// Gives this backend up if it is idle here, so that it can be ended without harm to any session.
@@ -99,11 +102,12 @@ impl Pool {
         loop {
             sleep(TIDY_EVERY).await;
             self.definitions.lock().forget_unused();
+            let idle_max = if node::cores::are_divided() { BUSY_IDLE_MAX } else { IDLE_MAX };
             self.groups.lock().retain(|_, group| {
                 let mut group = group.lock();
                 group.idle.retain_mut(|(_, backend)| backend.is_silent());
                 group.original.take_if(|backend| !backend.is_silent());
-                let old = group.idle.iter().filter(|(since, _)| since.elapsed() > IDLE_MAX).count();
+                let old = group.idle.iter().filter(|(since, _)| since.elapsed() > idle_max).count();
                 // Opening one takes as long as fifty short requests, and would be needed in a burst.
                 let spare = if self.runner.is_brisk() { self.turns.visits_max() } else { 1 };
                 let kept = (group.idle.len() - old).max(spare);
@@ -159,12 +163,9 @@ impl Seat {
             }
             group.sessions += 1;
         }
-        *self = Seat {
-            pool: other.clone(),
-            identity: self.identity.clone(),
-            group,
-            is_visiting: false,
-        };
+        self.has_moved = true;
+        let (pool, identity) = (other.clone(), self.identity.clone());
+        *self = Seat { pool, identity, group, is_visiting: false, has_moved: false };
         true
     }
 
@@ -317,6 +318,10 @@ impl Drop for Seat {
         let mut group = self.group.lock();
         group.sessions -= 1;
         group.visiting -= usize::from(self.is_visiting);
+        // Sessions come back with the next burst, which must not wait for new backends.
+        if self.has_moved && group.sessions > 0 {
+            return;
+        }
         let absent = group.sessions - group.visiting;
         group.shrink_to(absent);
         if group.sessions == 0 {

@@ -11,6 +11,7 @@
 #include <time.h>
 
 #include "libpq/libpq-be.h"
+#include "miscadmin.h"
 
 /* The choice is made again whenever the backend has used this much CPU time. */
 #define REVIEW_NS (10 * 1000 * 1000)
@@ -42,7 +43,8 @@ static void review(int signal pg_attribute_unused())
 
     requests = 0;
     reviewed_ns = now;
-    if (is_brisk != is_placed)
+    /* The postmaster's cores change as the machine's are divided and freed. */
+    if (is_brisk != is_placed && sched_getaffinity(PostmasterPid, sizeof(all_cores), &all_cores) == 0)
         sched_setaffinity(0, sizeof(cpu_set_t), is_brisk ? &one_core : &all_cores);
     is_placed = is_brisk;
     errno = error;

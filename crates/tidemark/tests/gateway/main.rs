@@ -2,6 +2,7 @@
 
 mod admission;
 mod conversations;
+mod cores;
 mod epochs;
 mod following;
 mod generated;

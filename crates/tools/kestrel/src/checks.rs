@@ -14,12 +14,13 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_postgres::Client;
 use tokio_util::sync::CancellationToken;
 
+use crate::Run;
 use crate::analysts::{QUERIES, Query};
 use crate::endpoint::{Endpoint, Rows, rows, value};
+use crate::row_store::RowStore;
 use crate::schema::{Loaded, REVISIONS};
 use crate::tally::{Kind, Tally};
 use crate::writers::Booking;
-use crate::{LocalCluster, Run};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
@@ -167,23 +168,6 @@ impl Samples {
             ),
             Err(error) => tally.error(error.context("asking the row store")),
         }
-    }
-}
-
-pub struct RowStore {
-    pub cluster: LocalCluster,
-    /// Whose role asks.
-    pub job: Endpoint,
-}
-
-impl RowStore {
-    async fn answer(&self, sample: &Sample) -> Result<Rows> {
-        let LocalCluster { config, scratch_dir, .. } = &self.cluster;
-        let server = primary::rows_at(config, scratch_dir, sample.position).await?;
-        let endpoint = Endpoint::new("row store", server.url(), config.tls.clone())?;
-        let answer = rows(&endpoint.with_role_of(&self.job).connect().await?, &sample.sql).await;
-        server.stop().await;
-        Ok(answer?)
     }
 }
 

@@ -6,6 +6,7 @@ mod checks;
 mod endpoint;
 mod login;
 mod report;
+mod row_store;
 mod schedule;
 mod schema;
 mod search;
@@ -25,9 +26,10 @@ use rand::rngs::SmallRng;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use checks::{RowStore, Samples};
+use checks::Samples;
 use endpoint::{Endpoint, open_many};
 pub use report::Report;
+use row_store::RowStore;
 pub use schedule::Schedule;
 pub use search::{Search, search};
 use tally::Tally;
@@ -85,7 +87,9 @@ pub struct Target {
 #[derive(Clone)]
 pub struct LocalCluster {
     pub config: ClusterConfig,
-    pub scratch_dir: PathBuf,
+    /// The `tidemark` command, and its `--dir`.
+    pub program: PathBuf,
+    pub dir: PathBuf,
     /// The paths by which `node::processes` knows each role's processes.
     pub homes: Vec<(Role, Vec<PathBuf>)>,
 }

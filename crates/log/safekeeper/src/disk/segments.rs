@@ -17,6 +17,8 @@ use super::files::{NamedFile, sync_directory};
 
 /// Trimming comes in bursts, as the archive grows.
 const SPARES_MAX: usize = 16;
+/// On a busy machine they are larger, and deleting a segment or zeroing another would hold up commits.
+const BUSY_SPARES_MAX: usize = 96;
 
 /// Zeros are synced in pieces, so that no commit queues behind a whole segment of them.
 const ZERO_PIECE_BYTES: u64 = 256 << 10;
@@ -107,8 +109,9 @@ impl Segments {
     /// Their records cannot come back to life: each page's header has its old address.
     pub fn retire_before(&self, position: Lsn) -> Result<()> {
         let retired = list(&self.wal)?.into_iter().filter(|it| *it + SEGMENT_BYTES <= position);
+        let wanted = if node::cores::are_divided() { BUSY_SPARES_MAX } else { SPARES_MAX };
         for (spares, segment) in (list(&self.spares)?.len()..).zip(retired) {
-            if spares < SPARES_MAX {
+            if spares < wanted {
                 rename(&self.path(segment), &self.spares.join(segment_name(segment)))?;
             } else {
                 remove(&self.path(segment))?;

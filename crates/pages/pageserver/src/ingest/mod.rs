@@ -36,6 +36,10 @@ pub use writers::Writers;
 const CHUNKS_QUEUED_MAX: usize = 4;
 const FOLD_BATCHES_QUEUED_MAX: usize = 4096;
 
+/// Each read of the log wakes three threads. On a busy machine it is not worth that for each group of commits.
+const SMALL_CHUNK_BYTES: usize = 256 << 10;
+const BUSY_READ_PAUSE: Duration = Duration::from_millis(3);
+
 /// Besides the one that is being filled.
 const FULL_TABLES_MAX: usize = 2;
 
@@ -101,7 +105,11 @@ impl Ingest {
                     self.shard
                         .health
                         .update(|status| status.commit = status.commit.max(Some(chunk.commit)));
+                    let is_small = chunk.bytes.len() < SMALL_CHUNK_BYTES;
                     self.feed(chunk).await;
+                    if is_small && node::cores::are_divided() {
+                        sleep(BUSY_READ_PAUSE).await;
+                    }
                 }
                 Err(trimmed) if has_last_copy => match self.insist_on_archive(trimmed.wanted).await
                 {
