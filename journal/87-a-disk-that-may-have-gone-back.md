@@ -75,5 +75,4 @@ says when the bucket must be read. That answer holds until any incarnation chang
 - A machine that goes back with its memory is found only by witnesses, as before.
 - `down`, `restore` and `up` still take positions from status pages, and so do the leases on rights (`primary/leases.rs`) and trimming (`pageserver/remote/trim.rs`).
 - The fault harness and the promise check have no fault that reboots a machine. Removing `safekeeper::imprint_path` of a stopped safekeeper is one.
-- An election no longer waits some seconds for a gateway or query node that is silent. `a_slow_witness_is_waited_for_after_most_safekeepers_have_restarted` went with that wait, and **has no replacement as strict**.
-  The wait guarded only cases that are outside the promise: most disks going back, or a machine with its memory.
+- An election among sure members does not wait for a gateway or query node that is silent. [Journal 121](121-a-slow-witness-is-waited-for-again.md) brought that wait back for members in doubt.

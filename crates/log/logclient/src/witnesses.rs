@@ -106,7 +106,9 @@ impl<'a> Hearing<'a> {
         let keep_checking = async {
             loop {
                 if let Some(Obstacle::Unchecked(inquiry)) = self.obstacle() {
-                    if tokio::join!(self.read_bucket(), self.knows_listed_roster()).1 {
+                    // The only one that has seen more may be slow just now.
+                    let hear_all = join_all(witnesses().map(ask));
+                    if tokio::join!(self.read_bucket(), self.knows_listed_roster(), hear_all).1 {
                         self.with_candidate(|candidate| candidate.note_checked(inquiry));
                     } else {
                         sleep(INTERVAL).await;

@@ -392,6 +392,24 @@ async fn is_the_only_witness(witness: &str) {
 }
 
 #[tokio::test]
+async fn a_slow_witness_is_waited_for_after_most_safekeepers_have_rebooted() {
+    let cluster = Cluster::start_with(&["--primaries", "1"]).await;
+    for name in ["primary-1", "safekeeper-1", "safekeeper-2"] {
+        cluster.stop_node(name).await;
+    }
+    reboot(&cluster, &SAFEKEEPERS[..2]);
+    cluster.pause("gateway-1").await;
+    let terms = || cluster.log("primary-1").matches("won term").count();
+    let before = terms();
+    cluster.start_node("primary-1").await;
+    let began = std::time::Instant::now();
+    start_nodes(&cluster, &SAFEKEEPERS[..2]).await;
+    wait_until("a term is won without it", async || terms() > before).await;
+    assert!(began.elapsed() > Duration::from_secs(4));
+    cluster.resume("gateway-1").await;
+}
+
+#[tokio::test]
 async fn a_gateway_knows_of_a_commit_before_its_client_does() {
     let cluster = Cluster::start_with(&["--own-backends", "0", "--query-nodes", "0"]).await;
     cluster.psql("CREATE TABLE t (n int)").await;
