@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray};
-use datafusion::arrow::datatypes::{DataType, Decimal128Type};
+use datafusion::arrow::array::{ArrayRef, AsArray, PrimitiveArray};
+use datafusion::arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Decimal128Type, Int16Type, Int32Type, Int64Type,
+};
 use types::named::Kind;
 use types::time::*;
 use types::{ArrayType, DECIMAL_NAN, Error, Numeric, PgType, Result, SqlState, Value, text};
@@ -97,6 +99,19 @@ pub fn reform(value: Scalar, ty: &PgType) -> Scalar {
         }
         _ => Scalar::total("reform", kernel!(|call| (n: Numeric) n), vec![value], ty.clone()),
     }
+}
+
+fn wider<Narrow, Wide>(call: &Call) -> Result<ArrayRef>
+where
+    Narrow: ArrowPrimitiveType<Native: Into<Wide::Native>>,
+    Wide: ArrowPrimitiveType,
+{
+    let values: Vec<Wide::Native> = match &call.arguments[0].as_primitive::<Narrow>().values()[..] {
+        [constant] => vec![(*constant).into(); call.rows],
+        all => all.iter().map(|value| (*value).into()).collect(),
+    };
+    let wide = PrimitiveArray::<Wide>::new(values.into(), call.nulls());
+    Ok(std::sync::Arc::new(wide.with_data_type(call.result.arrow())))
 }
 
 fn rescale(call: &Call) -> Result<ArrayRef> {
@@ -233,16 +248,15 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
     let kernel: Kernel = match (&value.ty, to) {
         (Opaque(_), _) | (_, Opaque(_) | Record(_)) => return Err(unsupported(&value.ty, to)),
         (Enum(_), Oid) if is_implicit(&value.ty, to) => return Ok(value.relabel(Oid)),
-        (Int2, Int4) => return widen(value, kernel!(|call| (n: Int2) i32::from(n)), Int4),
-        (Int2, Int8) => return widen(value, kernel!(|call| (n: Int2) i64::from(n)), Int8),
-        (Int4, Int8) => return widen(value, kernel!(|call| (n: Int4) i64::from(n)), Int8),
+        (Int2, Int4) => return widen(value, wider::<Int16Type, Int32Type>, Int4),
+        (Int2, Int8) => return widen(value, wider::<Int16Type, Int64Type>, Int8),
+        (Int4, Int8) => return widen(value, wider::<Int32Type, Int64Type>, Int8),
         (Int2 | Int4 | Int8, Numeric(_)) => {
             let ty = match value.value() {
                 Some(Value::Int4(n)) => decimal::type_of(&i64::from(*n).into()),
                 _ => decimal::shaped([5, 10, 19][number_rank(&value.ty).unwrap_or(2)], 0),
             };
-            let kernel = kernel!(|call| (n: Int8) types::Numeric::from(n));
-            return widen(convert(value, &Int8)?, kernel, ty);
+            return widen(convert(value, &Int8)?, wider::<Int64Type, Decimal128Type>, ty);
         }
         (Int2 | Int4, Float4 | Float8) => return via(value, Int8),
         (Int8, Float4) => return total(value, kernel!(|call| (n: Int8) n as f32)),

@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray};
+use datafusion::arrow::array::{ArrayRef, AsArray, Decimal128Array};
 use datafusion::arrow::datatypes::Decimal128Type;
 use datafusion::logical_expr::AggregateUDF;
 use serde::de::DeserializeOwned;
@@ -23,6 +23,8 @@ pub trait Fold:
     const NAME: &'static str;
     const DEPENDS_ON_ORDER: bool = false;
     const KEEPS_ROWS: bool = false;
+    /// Whether folding its results for parts of the rows gives its result for all.
+    const FOLDS_RESULTS: bool = false;
 
     /// Adds row `n` of the arguments to `states[groups[n]]`.
     fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()>;
@@ -34,6 +36,12 @@ pub trait Fold:
     }
 
     fn finish(&self, ty: &PgType) -> Result<Value>;
+
+    fn finish_all(states: &[Self], ty: &PgType) -> Result<ArrayRef> {
+        let mut column = types::ColumnBuilder::new(ty, states.len());
+        states.iter().try_for_each(|state| column.push(&state.finish(ty)?))?;
+        Ok(column.finish())
+    }
 }
 
 /// A [`Fold`] with its type erased.
@@ -223,12 +231,34 @@ impl DecimalSum {
     pub const INPUT_DIGITS_MAX: u8 = 26;
 }
 
+/// Two such cannot overflow, and neither is NaN.
+#[inline]
+fn is_short(units: i128) -> bool {
+    matches!(units >> 120, -1 | 0)
+}
+
 impl Fold for DecimalSum {
     const NAME: &'static str = "sum_decimal";
+    const FOLDS_RESULTS: bool = true;
 
     fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()> {
         let units = call.arguments[0].as_primitive::<Decimal128Type>().values();
-        each_row(states, groups, call, |state, row| state.merge(Self(Some(units[row]))))
+        each_row(states, groups, call, |state, row| match &mut state.0 {
+            Some(sum) if is_short(*sum) & is_short(units[row]) => {
+                *sum += units[row];
+                Ok(())
+            }
+            _ => state.merge(Self(Some(units[row]))),
+        })
+    }
+
+    fn finish_all(states: &[Self], ty: &PgType) -> Result<ArrayRef> {
+        let is_too_long = |sum: i128| sum != DECIMAL_NAN && sum.unsigned_abs() >= 10u128.pow(38);
+        if states.iter().any(|state| state.0.is_some_and(is_too_long)) {
+            return Err(Error::unsupported("a sum this long"));
+        }
+        let sums = Decimal128Array::from_iter(states.iter().map(|state| state.0));
+        Ok(Arc::new(sums.with_data_type(ty.arrow())))
     }
 
     #[inline]

@@ -12,7 +12,7 @@ use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature, Volatility,
 };
-use types::{ColumnBuilder, Error, PgType};
+use types::{Error, PgType};
 
 use crate::Session;
 use crate::error::external;
@@ -71,7 +71,8 @@ impl<F: Fold> AggregateUDFImpl for FoldFunction<F> {
     }
 
     fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
-        Ok(vec![Field::new(format!("{}[state]", args.name), DataType::LargeBinary, true).into()])
+        let ty = if F::FOLDS_RESULTS { self.context.result.arrow() } else { DataType::LargeBinary };
+        Ok(vec![Field::new(format!("{}[state]", args.name), ty, true).into()])
     }
 
     fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
@@ -108,14 +109,12 @@ impl<F: Fold> Groups<F> {
     }
 
     fn results(&self, states: &[F]) -> Result<ArrayRef> {
-        let mut column = ColumnBuilder::new(&self.context.result, states.len());
-        for state in states {
-            state
-                .finish(&self.context.result)
-                .and_then(|value| column.push(&value))
-                .map_err(external)?;
-        }
-        Ok(column.finish())
+        F::finish_all(states, &self.context.result).map_err(external)
+    }
+
+    /// As they go from the first phase to the second.
+    fn in_transit(&self, states: &[F]) -> Result<ArrayRef> {
+        if F::FOLDS_RESULTS { self.results(states) } else { encode(states) }
     }
 
     fn take(&mut self, emit_to: EmitTo) -> Vec<F> {
@@ -162,6 +161,9 @@ impl<F: Fold> GroupsAccumulator for Groups<F> {
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], total: usize) -> Result<()> {
+        if F::FOLDS_RESULTS {
+            return self.update_batch(states, groups, None, total);
+        }
         self.states.resize_with(total, F::default);
         for (bytes, group) in states[0].as_binary::<i64>().iter().zip(groups) {
             let Some(bytes) = bytes else { continue };
@@ -178,7 +180,8 @@ impl<F: Fold> GroupsAccumulator for Groups<F> {
     }
 
     fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
-        Ok(vec![encode(&self.take(emit_to))?])
+        let states = self.take(emit_to);
+        Ok(vec![self.in_transit(&states)?])
     }
 
     fn convert_to_state(
@@ -253,7 +256,7 @@ impl<F: Fold> Accumulator for Single<F> {
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        Ok(vec![ScalarValue::try_from_array(&encode(&self.groups.states)?, 0)?])
+        Ok(vec![ScalarValue::try_from_array(&self.groups.in_transit(&self.groups.states)?, 0)?])
     }
 
     fn size(&self) -> usize {

@@ -4,6 +4,7 @@
 //! constants, uniqueness and statistics, and many of those beliefs are false. So only the rules
 //! that are named here run, and none of them lets a belief decide an answer.
 
+mod grouping;
 pub mod join;
 mod limits;
 mod opaque;
@@ -45,6 +46,7 @@ pub fn planner(mut config: SessionConfig) -> SessionStateBuilder {
         Arc::new(FromTheLeaves("Recursion", recursion::complete)),
         Arc::new(FromTheLeaves("Limits", limits::stop_early)),
         Arc::new(FromTheLeaves("Requirements", requirements::meet)),
+        Arc::new(FromTheLeaves("Grouping", grouping::replace)),
         Arc::new(EnsureCooperative::new()),
         Arc::new(SanityCheckPlan::new()),
         Arc::new(FromTheLeaves("Spilling", spilling::take_over)),

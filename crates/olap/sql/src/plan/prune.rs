@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use super::{Id, Named, Node, Rel, Scalar};
+use super::{Id, Named, Node, Op, Rel, Scalar};
 
 /// `rel` with at least the `wanted` columns, in their order.
 pub fn keep(rel: Rel, wanted: &HashSet<Id>) -> Rel {
@@ -56,12 +56,25 @@ pub fn keep(rel: Rel, wanted: &HashSet<Id>) -> Rel {
         let (used, unused): (Vec<_>, Vec<_>) =
             input.columns().into_iter().partition(|column| needed.contains(&column.id));
         if copies_rows && !used.is_empty() && !unused.is_empty() {
-            input.project(used.iter().map(Named::kept).collect())
+            merged(input.project(used.iter().map(Named::kept).collect()))
         } else {
             input
         }
     };
-    node.over(inputs.into_iter().map(narrow).collect::<Vec<_>>())
+    merged(node.over(inputs.into_iter().map(narrow).collect::<Vec<_>>()))
+}
+
+/// A projection does not need one beneath it that only renames. Each operator takes time to plan.
+fn merged(mut rel: Rel) -> Rel {
+    if let (Node::Project(outputs), [Rel { node: Node::Project(below), inputs }]) =
+        (&mut rel.node, &mut rel.inputs[..])
+        && below.iter().all(|it| matches!(it.value.op, Op::Column(_)))
+    {
+        let renaming = Named::substitution(below);
+        outputs.iter_mut().for_each(|output| output.value.substitute(&renaming));
+        rel.inputs = std::mem::take(inputs);
+    }
+    rel
 }
 
 fn select<'a, T>(items: &'a [T], kept: &'a [bool]) -> impl Iterator<Item = &'a T> {

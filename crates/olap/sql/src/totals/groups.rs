@@ -57,14 +57,7 @@ impl Groups {
         numbers.clear();
         let is_done = match keys {
             _ if keys[0].len() < ROWS_MIN => false,
-            [key] if key.data_type().is_integer() => {
-                let key = &**key;
-                key.null_count() == 0
-                    && downcast_integer_array!(
-                        key => self.by_integers(key.values(), keys, numbers)?,
-                        _ => false
-                    )
-            }
+            [key] if self.by_integer_key(&**key, keys, numbers)? => true,
             _ if self.batches_to_skip > 0 => {
                 self.batches_to_skip -= 1;
                 false
@@ -72,6 +65,19 @@ impl Groups {
             _ => self.by_repeats(keys, numbers)?,
         };
         if is_done { Ok(()) } else { self.table.intern(keys, numbers) }
+    }
+
+    fn by_integer_key(
+        &mut self,
+        key: &dyn Array,
+        keys: &[ArrayRef],
+        numbers: &mut Vec<usize>,
+    ) -> Result<bool> {
+        Ok(key.null_count() == 0
+            && downcast_integer_array!(
+                key => self.by_integers(key.values(), keys, numbers)?,
+                _ => false
+            ))
     }
 
     fn by_integers<T: ArrowNativeType + Ord + Into<i128>>(
@@ -128,15 +134,15 @@ impl Groups {
         let (columns, rows) = (columns.iter().flatten(), keys[0].len());
         let mut hashes = vec![0; rows];
         columns.clone().for_each(|column| column.mix_into(&mut hashes));
-        let mut slots = vec![UNKNOWN; 1 << SLOT_BITS];
+        let mut slots = vec![0; 1 << SLOT_BITS];
         let first_in_slot = |(hash, row): (&u64, u32)| {
             let slot = &mut slots[(hash >> (u64::BITS - SLOT_BITS)) as usize];
-            if *slot == UNKNOWN {
-                *slot = row;
-            }
+            // Equal keys are often neighbours, so a new one takes the slot.
+            let is_repeat = hashes[*slot as usize] == *hash;
+            *slot = if is_repeat { *slot } else { row };
             *slot
         };
-        // For each row, the first that has the same bits, or else itself.
+        // For each row, an earlier one that has the same bits, or else itself.
         let mut firsts = Vec::from_iter(hashes.iter().zip(0..).map(first_in_slot));
         columns.for_each(|column| column.check(&mut firsts));
 

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, Scalar as Constant};
+use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray, Scalar as Constant};
 use datafusion::arrow::compute;
+use memchr::memmem::Finder;
 use types::{Error, PgType, Result, Value};
 
 use super::escape_character;
@@ -50,6 +51,19 @@ fn like_constant(call: &Call) -> Result<ArrayRef> {
     let [texts, pattern] = [0, 1].map(|at| &call.arguments[at]);
     if texts.len() != call.rows || pattern.is_empty() {
         return kernel!(|call| (text: Text, pattern: Text) matches(text, pattern)?)(call);
+    }
+    let inside =
+        pattern.as_string_view().value(0).strip_prefix('%').and_then(|it| it.strip_suffix('%'));
+    if let Some(words) = inside.filter(|it| it.contains('%') && !it.contains('_')) {
+        let words = Vec::from_iter(words.split('%').map(Finder::new));
+        let has_them_in_turn = |text: &str| {
+            quota::checkpoint();
+            let after = |at, word: &Finder| {
+                Some(at + word.find(&text.as_bytes()[at..])? + word.needle().len())
+            };
+            words.iter().try_fold(0, after).is_some()
+        };
+        return Ok(Arc::new(BooleanArray::from_unary(texts.as_string_view(), has_them_in_turn)));
     }
     Ok(Arc::new(
         compute::like(texts, &Constant::new(pattern.slice(0, 1))).map_err(Error::internal)?,

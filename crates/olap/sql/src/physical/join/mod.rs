@@ -111,7 +111,7 @@ impl JoinExec {
     }
 }
 
-fn evaluate(keys: &[Expression], batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
+pub(super) fn evaluate(keys: &[Expression], batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
     keys.iter().map(|key| key.evaluate(batch)?.into_array(batch.num_rows())).collect()
 }
 
