@@ -70,7 +70,11 @@ pub fn order(rel: Rel, above: Vec<Scalar>, session: &Session) -> Rel {
     let mut waiting = vec![];
     for Attachment { kind, right, mut on } in attachments {
         let mut own = filters::take_for(&right, &mut on);
-        own.extend(filters::take_for(&right, &mut spread_constants(&conditions, &on)));
+        // A condition that reads the right side may hold of a row that has lost its match.
+        let columns = right.columns();
+        let of_left =
+            Vec::from_iter(conditions.iter().filter(|it| !it.reads_any(&columns)).cloned());
+        own.extend(filters::take_for(&right, &mut spread_constants(&of_left, &on)));
         waiting.push(Attachment { kind, right: Part::new(filters::push(right, own, session)), on });
     }
     let mut parts = vec![];

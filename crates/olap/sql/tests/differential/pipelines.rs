@@ -181,11 +181,18 @@ impl Draw {
                 let [first, second] = [0; 2].map(|_| self.join());
                 let [left, right] = [0; 2].map(|_| self.filtered());
                 let key = self.one(&["s.a", "o.b", "o.c", "coalesce(o.b, 1)"]);
-                let more = self.one(&["", "", "AND p.b = s.b", "AND p.c <> o.c"]);
+                let more = self.one(&[
+                    "",
+                    "AND p.b = s.b",
+                    "AND p.c <> o.c",
+                    "AND p.b = coalesce(p.c, s.a)",
+                ]);
                 let test = self.one(&[
                     "true",
                     "o.b > 0",
                     "p.c IS NULL",
+                    "coalesce(p.c, s.a) = 1",
+                    "s.a = 1",
                     "s.b = p.b OR o.c = 1",
                     "NOT (o.b = 1 AND s.a = 1)",
                     "EXISTS (SELECT FROM few WHERE b = o.b)",

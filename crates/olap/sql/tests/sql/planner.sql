@@ -57,3 +57,4 @@ SELECT DISTINCT channel || id FROM web ORDER BY 1 LIMIT 2147483647
 -- Conditions protect later ones in a join without an equality too.
 select a.id, b.id from t a join t b on case when a.g = 0 then b.id > 28 else b.id > 50 / a.g end
 select a.id, b.id from t a left join t b on a.g <> 0 and b.id > 50 / a.g
+select * from (values (5), (6)) l(a) left join (values (1, 1)) r(x, y) on coalesce(r.x, l.a) = r.y where coalesce(r.x, l.a) = 5
