@@ -283,8 +283,12 @@ impl Verification<'_> {
 
     /// On the first query node that answers.
     async fn analytic(&self, database: &str) -> Result<Client> {
-        let options =
-            format!("{SESSION} -c tidemark.read_at={} -c tidemark.max_wait=5min", self.position);
+        // A serializable session could not read at every position.
+        let level = r"-c default_transaction_isolation=read\ committed";
+        let options = format!(
+            "{SESSION} {level} -c tidemark.read_at={} -c tidemark.max_wait=5min",
+            self.position
+        );
         let mut failure = anyhow!("the cluster has no query node");
         for node in self.cluster.with_role(Role::Query) {
             let url = self.cluster.postgres.url(&node.address);

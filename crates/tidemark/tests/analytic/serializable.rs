@@ -63,6 +63,8 @@ async fn one_writer_at_a_time(cluster: Cluster) {
     answer(&manager, CLOSE).await;
     let spoiled = log_end(&manager).await;
     assert_no_report_yet(&reader).await;
+    cluster.psql("ALTER DATABASE postgres SET default_transaction_isolation = serializable").await;
+    cluster.tidemark(&["verify"]).await;
     let (waited, _) = tokio::join!(report(&reader, "latest"), answer(&teller, "COMMIT"));
     assert_eq!(waited.unwrap(), "1|100");
     assert_eq!(report(&reader, spoiled).await.unwrap_err(), "40001");
