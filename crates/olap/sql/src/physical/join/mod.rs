@@ -3,6 +3,7 @@
 //! The streamed side starts only when the table is whole, so its scans find the join's [`Sieve`]s
 //! filled. Without keys, all held rows are in one chain, which makes it a nested loop.
 
+mod gather;
 pub(super) mod keys;
 mod probe;
 mod table;
@@ -192,7 +193,17 @@ impl ExecutionPlan for JoinExec {
         let table = self.table(&context).ok_or_else(twice)?;
         let (join, streamed) = (self.join.clone(), self.streamed.clone());
         let start = async move {
-            let table = table.await.map_err(DataFusionError::Shared)?;
+            let table = match table.await {
+                // As with an empty held side: if one side has no rows, the other's error does not count.
+                Err(error) if matches!(join.lone_held, Lone::Never | Lone::Matched) => {
+                    let fail = move |batch: Result<RecordBatch>| match batch?.num_rows() {
+                        0 => Ok(None),
+                        _ => Err(DataFusionError::Shared(error.clone())),
+                    };
+                    return Ok(streamed.execute(partition, context)?.map(fail).boxed());
+                }
+                table => table.map_err(DataFusionError::Shared)?,
+            };
             if table.rows.num_rows() == 0
                 && matches!(join.lone_streamed, Lone::Never | Lone::Matched)
             {

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
-use datafusion::arrow::compute::concat_batches;
 use datafusion::common::{Result, resources_err};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -45,7 +44,7 @@ impl Table {
     ) -> Result<Table> {
         let memory = MemoryConsumer::new("a join's held rows").register(context.memory_pool());
         let batches: Vec<_> = input.execute(0, context)?.try_collect().await?;
-        let rows = concat_batches(&input.schema(), &batches)?;
+        let rows = super::gather::in_one_batch(&input.schema(), &batches)?;
         let lengths = Vec::from_iter(batches.into_iter().map(|batch| batch.num_rows()));
         let count = rows.num_rows();
         if count >= u32::MAX as usize {
