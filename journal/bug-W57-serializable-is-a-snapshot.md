@@ -25,6 +25,7 @@ is read if it is safe, and otherwise gets 40001 with the next that is.
   the primary could see A without B, and ours B without A. So a candidate is taken only while no serializable commit is under way.
 - A writer can import the snapshot of one that then ends, and so be older than PostgreSQL's count says. The shim keeps the exporter's `xmin`.
 - `ShmemInitStruct` finds PostgreSQL's list only by its exact size, which is 88 bytes in 15 and depends on the settings in 18. Looking in the index instead crashed: the exported header is a copy without it.
+- `tidemark verify` names positions, and inherited a stored default of this level. Found by independent testing. It now sets its own.
 
 **Cost.** Nothing where nobody writes at that level. A lone serializable writer logs two small records for each commit, and takes `SerializableXactHashLock` three times more.
 Among writers that overlap, only the candidates are judged, so a position that a client picks there may be refused though it is safe. A log from before this has no marks, and all of it counts as safe.

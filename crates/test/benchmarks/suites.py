@@ -117,6 +117,12 @@ class Suite:
             found = self.duck().execute(f"SELECT query_nr::text, query FROM {self.name}_queries()").fetchall()
         return [it for it in found if not self.options.only or it[0] in self.options.only.split(",")]
 
+    def of_row_store(self, sql: str) -> Rows:
+        """The last word where DuckDB differs, as it does when its floats rank two equal ratios apart."""
+        with self.connect("oltp_url") as rows:
+            rows.execute("ANALYZE; SET statement_timeout = '10min'")
+            return rows.execute(sql).fetchall()
+
     def measure(self) -> tuple[Results, list[str]]:
         """Also gives the queries that failed or gave another answer."""
         nodes = json.loads(self.tidemark("status", "--json"))["nodes"]
@@ -149,7 +155,8 @@ class Suite:
                 bad.append(name)
                 continue
             results[name] = runs
-            bad += [name] * any(not agree(answer, answers[-1]) for answer in answers[:: len(engines)])
+            if not all(agree(it, answers[-1]) or it == self.of_row_store(sql) for it in answers[:: len(engines)]):
+                bad.append(name)
             shown = [*map(repeated, runs.values()), runs["Tidemark"][0]]
             print(name, *(f"{it.wall * 1e3:.0f}/{it.cpu * 1e3:.0f}" for it in shown), sep="\t", flush=True)
         return results, bad
@@ -221,7 +228,7 @@ def main() -> None:
         lines += summary(suite.home.name, results)
         bad += [f"{suite.name} {name}" for name in wrong]
     print(*lines, sep="\n")
-    sys.exit(f"Failed, or not DuckDB's answer: {', '.join(bad)}" if bad else 0)
+    sys.exit(f"Failed, or a wrong answer: {', '.join(bad)}" if bad else 0)
 
 
 if __name__ == "__main__":
