@@ -390,6 +390,24 @@ fn change_bytes(page: PageId, slot: usize, lsn: Lsn) -> Vec<u8> {
     Splitter::default().split(&record).unwrap().next().unwrap().bytes.to_vec()
 }
 
+#[test]
+fn a_stripe_has_few_shares_in_the_manifest_however_many_rounds_touch_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut world = World::new(dir.path(), Policy { heavy_bytes: 1 << 20, ..POLICIES[0] });
+    for round in 0..64 {
+        for block in [0, STRIPE_BLOCKS] {
+            world.take(Step::Write(forks()[0].page(block), round % SLOTS));
+        }
+        for step in [Step::Flush(0), Step::MergeByKey(0, u32::MAX), Step::Publish(0, u64::MAX)] {
+            world.take(step);
+        }
+        let shares = world.manifest.layers.iter().flat_map(|it| &it.layer.stripes);
+        let shares = shares.filter(|share| !share.is_stub()).count();
+        assert!(shares <= 2 * 16, "{shares} shares after {round} rounds");
+    }
+    world.check(0);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 64, failure_persistence: None, ..ProptestConfig::default() })]
 

@@ -121,7 +121,13 @@ async fn take(shard: &Arc<Shard>, step: Step) -> Result<u64, Refusal> {
         let step = step.clone();
         move |shard: &Shard, reader: &mut Reader| {
             let layer = Arc::new(write(&shard.disk, reader.view, &step, &fetched)?);
-            shard.add_layer(layer.clone())?;
+            // Another replica may have put back a manifest that retains more than this has kept.
+            let generation = reader.view.layers.catalog.manifest.generation;
+            shard.change_layers([layer.clone()], |catalog| {
+                if catalog.manifest.generation == generation {
+                    catalog.add(layer.clone());
+                }
+            })?;
             Ok(layer.bytes)
         }
     };

@@ -343,7 +343,7 @@ pub async fn leave_stand_ins(shard: &Arc<Shard>, lost: &[Published]) -> Result<(
         check_fit(&latest.manifest, &shard.config.cluster)?;
         check_not_swept(shard, &latest).await?;
         let mut stand_ins = StandIns::after(&latest);
-        for lost in lost.iter().filter(|it| it.layer.kind == LayerKind::Changes) {
+        for lost in lost.iter().filter(|it| it.layer.kind.has_changes()) {
             if latest.manifest.names(lost)
                 && !repair::confirm(shard, lost).await
                 && let Ok(layer) = repair::stand_in(shard, &lost.layer).await
