@@ -94,8 +94,7 @@ impl<'a> Image<'a> {
 
     /// `None` if the block is known to be zeros.
     pub fn part_with(self, block: BlockNumber) -> Option<&'a Arc<Layer>> {
-        let has_it = |share: &StripeShare| (share.blocks_start..share.blocks_end).contains(&block);
-        self.parts.iter().find(|(_, share)| has_it(share)).map(|(layer, _)| layer)
+        self.parts.iter().find(|(_, share)| share.may_have(block)).map(|(layer, _)| layer)
     }
 
     pub fn layers(self) -> impl Iterator<Item = &'a Arc<Layer>> {

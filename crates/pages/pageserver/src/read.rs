@@ -135,7 +135,11 @@ impl<'a> Reader<'a> {
         let image = layers.image(origin.since, at);
         let first = image.map_or(origin.since, |image| image.position() + 1);
         let part = image.and_then(|image| image.part_with(page.block));
-        let needed = || part.into_iter().chain(layers.changes(origin.since, at).map(|it| &it.0));
+        let changes = || {
+            let shares = layers.changes(origin.since, at);
+            shares.filter(|(_, share)| share.may_have(page.block)).map(|(layer, _)| layer)
+        };
+        let needed = || part.into_iter().chain(changes());
 
         // Layers that two replicas made may overlap, so each is read only below the one before.
         let mut newest = wanted;
@@ -145,7 +149,7 @@ impl<'a> Reader<'a> {
                 newest.lsn = table.start;
             }
         }
-        for (layer, _) in layers.changes(origin.since, at).rev() {
+        for layer in changes().rev() {
             if layer.span.start < newest.lsn && first <= newest.lsn && !self.chain.is_whole {
                 self.gather_from(layer, newest, first, needed())?;
                 newest.lsn = layer.span.start;

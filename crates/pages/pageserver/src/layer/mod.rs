@@ -164,7 +164,7 @@ pub struct StripeShare {
     pub stripe: Stripe,
     /// Before compression.
     pub bytes: u64,
-    /// In an image, where this part of the stripe begins.
+    /// In an image, where this part of the stripe begins. Otherwise the first block that has an entry.
     pub blocks_start: BlockNumber,
     /// One past the last block that has an entry.
     pub blocks_end: BlockNumber,
@@ -173,6 +173,10 @@ pub struct StripeShare {
 }
 
 impl StripeShare {
+    pub fn may_have(&self, block: BlockNumber) -> bool {
+        (self.blocks_start..self.blocks_end).contains(&block)
+    }
+
     /// In a round's layer, one stub stands for all of a relation's shares that have been merged. It has
     /// their last stripe and their newest position. No page is read by it.
     pub fn is_stub(&self) -> bool {
