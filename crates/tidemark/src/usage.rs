@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use node::ClusterConfig;
-use pageserver::usage::{Bytes, Kind};
+use pageserver::usage::{Bytes, Kind, Usage};
 use pgformat::relation::{Fork, RelFile, RelFork};
 use serde::Serialize;
 
@@ -18,20 +18,34 @@ const DATABASES: &str = "SELECT oid, datname, datallowconn AND datconnlimit <> -
 
 const RELATIONS: &str = "
     SELECT pg_relation_filenode(oid), oid < 16384, relkind::text,
-           pg_relation_size(oid), pg_relation_size(oid, 'vm')
+           pg_relation_size(oid), pg_relation_size(oid, 'vm'),
+           format('%I.%s.%I', current_database(), relnamespace::regnamespace, relname)
     FROM pg_class WHERE pg_relation_filenode(oid) IS NOT NULL AND relpersistence = 'p'";
+
+const UNIMAGED_SHOWN_MAX: usize = 5;
 
 #[derive(Serialize)]
 struct Report {
     bucket: BTreeMap<Kind, Bytes>,
     /// Its tables are under [`Kind::Parquet`].
     postgres: BTreeMap<Kind, u64>,
+    /// The most bytes first.
+    unimaged: Vec<Unimaged>,
+}
+
+/// A relation's changes that are older than the retention, and in no image.
+#[derive(Serialize)]
+struct Unimaged {
+    relation: String,
+    change_bytes: u64,
+    postgres_bytes: u64,
 }
 
 /// What PostgreSQL says of its files.
 #[derive(Default)]
 struct Files {
     kinds: HashMap<RelFile, Kind>,
+    names_and_sizes: HashMap<RelFile, (String, u64)>,
     /// Databases that take no connections, and so cannot be asked.
     closed: Vec<u32>,
     bytes: BTreeMap<Kind, u64>,
@@ -41,8 +55,19 @@ pub async fn usage(dir: &ClusterDir, json: bool) -> Result<()> {
     start_logging("error");
     let cluster = dir.load()?;
     let files = Files::list(&cluster).await.context("cannot ask PostgreSQL for its relations")?;
-    let bucket = pageserver::usage::measure(&cluster, |fork| files.kind_of(fork)).await?;
-    let report = Report { bucket, postgres: files.bytes };
+    let Usage { kinds, unimaged } =
+        pageserver::usage::measure(&cluster, |fork| files.kind_of(fork)).await?;
+    let name = |(file, change_bytes)| {
+        let (relation, postgres_bytes) = files.names_and_sizes.get(&file)?.clone();
+        (change_bytes > 0 && postgres_bytes > 0).then_some(Unimaged {
+            relation,
+            change_bytes,
+            postgres_bytes,
+        })
+    };
+    let mut unimaged = Vec::from_iter(unimaged.into_iter().filter_map(name));
+    unimaged.sort_by_key(|it| std::cmp::Reverse(it.change_bytes));
+    let report = Report { bucket: kinds, postgres: files.bytes, unimaged };
     if json { output(serde_json::to_string(&report)?) } else { output(report.table()) }
 }
 
@@ -66,7 +91,10 @@ impl Files {
                     (_, "t") => Kind::Toast,
                     _ => Kind::Indexes,
                 };
-                files.kinds.insert(RelFile { database: oid, number: relation.get(0) }, kind);
+                let file = RelFile { database: oid, number: relation.get(0) };
+                let size = relation.get::<_, Option<i64>>(3).unwrap_or(0) as u64;
+                files.kinds.insert(file, kind);
+                files.names_and_sizes.insert(file, (relation.get(5), size));
                 files.add(
                     if kind == Kind::TablePages { Kind::Parquet } else { kind },
                     relation.get(3),
@@ -117,6 +145,14 @@ impl Report {
             100.0 * newest / postgres,
             100.0 * (newest + history) / postgres
         ));
+        for it in self.unimaged.iter().take(UNIMAGED_SHOWN_MAX) {
+            lines.push(format!(
+                "{} has {} of changes beyond the retention that are not imaged, {:.1}% of its size.",
+                it.relation,
+                ByteSize(it.change_bytes),
+                100.0 * it.change_bytes as f64 / it.postgres_bytes as f64
+            ));
+        }
         lines.join("\n")
     }
 }

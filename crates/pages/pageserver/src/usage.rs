@@ -7,10 +7,11 @@ use anyhow::Result;
 use base::Lsn;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
+use itertools::Itertools;
 use lake::{CacheLimits, Lake};
 use node::ClusterConfig;
 use object_store::ObjectMeta;
-use pgformat::relation::RelFork;
+use pgformat::relation::{RelFile, RelFork};
 
 use crate::health::Health;
 use crate::layer::{Layer, LayerKind, MERGED_PREFIX};
@@ -44,6 +45,12 @@ pub struct Bytes {
     pub history: u64,
 }
 
+pub struct Usage {
+    pub kinds: BTreeMap<Kind, Bytes>,
+    /// Changes from before the oldest position that no image has, in bytes before compression.
+    pub unimaged: HashMap<RelFile, u64>,
+}
+
 #[derive(Default)]
 struct Tally {
     /// The objects that have not been counted yet, with their sizes.
@@ -68,7 +75,7 @@ impl Tally {
 pub async fn measure(
     cluster: &ClusterConfig,
     kind_of: impl Fn(RelFork) -> Option<Kind>,
-) -> Result<BTreeMap<Kind, Bytes>> {
+) -> Result<Usage> {
     let (store, cache) = (node::bucket::open(&cluster.store)?, tempfile::tempdir()?);
     let lake = Lake::open(store.clone(), cluster.identity(), cache.path(), CACHE)?;
     let read_shard = async |number| {
@@ -93,7 +100,20 @@ pub async fn measure(
         let kind = kind_by_name(&key);
         tally.add(kind, kind == Kind::Metadata, bytes);
     }
-    Ok(tally.counted)
+    let unimaged = shards.iter().flat_map(|(_, layers)| unimaged(layers)).into_grouping_map().sum();
+    Ok(Usage { kinds: tally.counted, unimaged })
+}
+
+/// A share's changes are taken to be spread evenly over its part of the log.
+fn unimaged(layers: &LayerMap) -> impl Iterator<Item = (RelFile, u64)> {
+    layers.stripes().flat_map(move |(stripe, own)| {
+        let imaged = own.image(Lsn::ZERO, Lsn::MAX).map_or(Lsn::ZERO, |image| image.position());
+        own.changes(Lsn::ZERO, Lsn::MAX).map(move |(layer, share)| {
+            let old = share.newest.min(layers.oldest()).bytes_since(layer.span.start.max(imaged));
+            let part = old as f64 / share.newest.bytes_since(layer.span.start).max(1) as f64;
+            (stripe.relation.file, (share.bytes as f64 * part) as u64)
+        })
+    })
 }
 
 /// Images of pages are counted whole, the old ones too, since only their layers tell their kinds.

@@ -136,3 +136,29 @@ async fn a_cold_page_fetches_little_of_its_change_layers() {
     let bytes = sent().await - before;
     assert!(bytes < 4e6, "{bytes} bytes for one page");
 }
+
+#[tokio::test]
+async fn slight_changes_to_a_large_table_are_not_imaged_for_their_age_and_usage_shows_them() {
+    let options = ["--replicas=1", "--query-nodes=0", "--retention=1s", "--cut-interval=1s"];
+    let cluster = Cluster::start_with(&options).await;
+    let _library = cluster.prepare_sparse_table().await;
+    let fill = "INSERT INTO t SELECT n, skip_to('t', n * 8192 + 8191) FROM generate_series(0::bigint, 16) n;
+                CREATE TABLE small (n int)";
+    cluster.psql(fill).await;
+    cluster.compact().await;
+    let images = async || metric(&cluster, REPLICAS[0], "table_images_total").await;
+    let before = images().await;
+
+    // A lock changes the page, and no row.
+    cluster.psql("SET enable_seqscan = off; SELECT FROM t WHERE id >= 0 FOR UPDATE").await;
+    cluster.checkpoint().await;
+    cluster.psql("INSERT INTO small VALUES (1)").await;
+    wait_until("the younger change to be imaged", async || images().await > before).await;
+    let is_shown = async || {
+        cluster.psql("SELECT pg_current_xact_id()").await;
+        cluster.checkpoint().await;
+        cluster.tidemark(&["usage"]).await.contains("postgres.public.t has")
+    };
+    wait_until("usage to show the older", is_shown).await;
+    assert_eq!(images().await, before + 1);
+}

@@ -28,6 +28,11 @@ const DEPTH_WORTH_IMAGING_IF_LARGER: u64 = 4;
 /// However short the retention, a change is not imaged for its age sooner than this.
 const AGE_MIN: Duration = Duration::from_secs(10);
 
+/// A relation whose changed stripes have more pages than this is not imaged for age alone...
+const IMAGED_FOR_AGE_BYTES_MAX: u64 = 1 << 30;
+/// ...but only where this part of a stripe's bytes, or of its rows, has changed.
+const DEBT_PART_MAX: u64 = 10;
+
 /// Fewer dead rows than this slow no scan down, however small the stripe.
 const DEAD_ROWS_MIN: u64 = 4096;
 
@@ -154,6 +159,14 @@ impl Candidate {
             || self.untidy.is_some_and(tidies_much)
     }
 
+    fn can_wait(&self) -> bool {
+        let is_slight = |it: Untidy| (it.loose_rows + it.dead_rows) * DEBT_PART_MAX < it.live_rows;
+        (self.depth > 0 || self.untidy.is_some())
+            && !(self.is_lost || self.is_copy || self.is_outdated)
+            && self.change_bytes * DEBT_PART_MAX < self.cost_bytes()
+            && self.untidy.is_none_or(is_slight)
+    }
+
     fn gain(&self) -> f64 {
         let tidied = |it: Untidy| {
             (it.loose_rows + it.dead_rows) as f64 / (it.live_rows + it.dead_rows) as f64
@@ -235,6 +248,17 @@ fn tally(stripe: Stripe, layers: &StripeLayers, since: Lsn, at: Lsn) -> Option<C
         candidate.blocks_end = candidate.blocks_end.max(share.blocks_end);
     }
     Some(candidate)
+}
+
+/// Scattered updates touch every stripe, and age would have all of a large table imaged twice a day.
+pub fn forgive_small_debts(candidates: &mut [Candidate]) {
+    let costs = candidates.iter().map(|it| (it.stripe.relation, it.cost_bytes()));
+    let (costs, now) = (costs.into_grouping_map().sum(), SystemTime::now());
+    for candidate in candidates {
+        if costs[&candidate.stripe.relation] > IMAGED_FOR_AGE_BYTES_MAX && candidate.can_wait() {
+            candidate.since = now;
+        }
+    }
 }
 
 /// At most `most`: the urgent ones, and the best of the rest that the credit pays for. The two kinds

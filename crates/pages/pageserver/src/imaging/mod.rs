@@ -108,7 +108,8 @@ impl Imager {
         let find = move |shard: &Shard| {
             choice::candidates(&view.layers, &view.lifetimes, |it| shard.holds(it))
         };
-        let candidates = self.shard.blocking(find).await;
+        let mut candidates = self.shard.blocking(find).await;
+        choice::forgive_small_debts(&mut candidates);
 
         let tables = cut.as_deref().map(tables_by_file);
         let is_table = |stripe| tables.as_ref().is_none_or(|all| all.has(stripe));

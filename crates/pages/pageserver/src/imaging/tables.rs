@@ -249,6 +249,7 @@ impl TableImager {
         };
         candidates.retain(|it| urgency == Urgency::All || !is_resting(it));
 
+        choice::forgive_small_debts(&mut candidates);
         let chosen = choice::choose(candidates, urgency, &mut credit, most);
         // An image is published with the layers that reach its position. Were those still to be
         // written, it could fill the disk that they wait for.

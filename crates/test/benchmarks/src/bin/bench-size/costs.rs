@@ -22,6 +22,7 @@ pub struct Counters {
     layers: f64,
     fetched_layers: f64,
     memory_bytes: f64,
+    imaged_stripes: f64,
     cpu_seconds: f64,
     written_bytes: f64,
     uploaded_bytes: f64,
@@ -43,6 +44,7 @@ impl Counters {
             layers: shards("tidemark_pageserver_layers").await,
             fetched_layers: shards("tidemark_pageserver_fetches_total").await,
             memory_bytes: first("process_resident_memory_bytes").await,
+            imaged_stripes: shards("tidemark_pageserver_imaged_stripes_total").await,
             cpu_seconds: first("process_cpu_seconds_total").await,
             written_bytes: written_bytes(cluster).await.unwrap_or(f64::NAN),
             uploaded_bytes: first("tidemark_pageserver_uploaded_bytes_total").await,
@@ -68,6 +70,7 @@ impl Counters {
         let minutes = (self.at - before.at).as_secs_f64() / 60.0;
         for (what, growth) in [
             ("MB of log", (self.log_bytes - before.log_bytes) / 1e6),
+            ("stripes imaged", self.imaged_stripes - before.imaged_stripes),
             ("requests to the store", self.requests - before.requests),
             ("MB uploaded", (self.bytes_in - before.bytes_in) / 1e6),
             ("MB fetched", (self.bytes_out - before.bytes_out) / 1e6),
