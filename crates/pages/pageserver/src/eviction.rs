@@ -11,6 +11,7 @@ use base::Lsn;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use node::NodeConfig;
+use node::config::PageserverConfig;
 use parking_lot::Mutex;
 use pgformat::catalog::FIRST_USER_OID;
 use tokio::sync::Notify;
@@ -84,18 +85,22 @@ struct Room {
 
 impl Room {
     fn of(shard: &Shard) -> Room {
-        let config = &shard.config.cluster.pageserver;
         let free =
             node::vitals::disk_of(&shard.config.dir).map_or(u64::MAX, |disk| disk.free_bytes);
         let on_offer = free.saturating_add(shard.disk.bytes()) / 2;
+        Room::new(&shard.config.cluster.pageserver, on_offer, shard.health.is_store_slow())
+    }
+
+    fn new(config: &PageserverConfig, on_offer: u64, is_store_slow: bool) -> Room {
         let (published, usual) = (config.published_layer_bytes(), config.layer_bytes());
         let most = usual.max(on_offer.min(published + OVERDRAFT_BYTES));
-        let (published, is_store_slow) = (published.min(on_offer), shard.health.is_store_slow());
         let if_slow = if is_store_slow { most - usual } else { 0 };
+        // A large bound has no overdraft, and ingest would wait for each eviction.
+        let for_ingest = if is_store_slow { (usual - published) / 2 } else { 0 };
         Room {
-            published,
+            published: published.min(on_offer),
             usual,
-            in_use: most - if_slow / OVERDRAFT_PART_FOR_INGEST,
+            in_use: most - for_ingest.max(if_slow / OVERDRAFT_PART_FOR_INGEST),
             most,
             reserve: published.min(config.directory_bytes() / RESERVED_PART),
             more_reserve: if_slow / RESERVED_PART,
@@ -130,7 +135,8 @@ pub fn has_backlog(shard: &Shard) -> bool {
 /// layer at once, so under a bound that is overdrawn anyway only the fetches wait for them.
 pub fn is_full_for_ingest(shard: &Shard) -> bool {
     let room = Room::of(shard);
-    is_full(shard, 0) && (room.in_use == room.most || shard.health.is_store_away())
+    let is_overdrawn = room.is_store_slow && room.most > room.usual;
+    is_full(shard, 0) && (!is_overdrawn || shard.health.is_store_away())
 }
 
 pub fn backlog_bytes_max(shard: &Shard) -> u64 {
@@ -334,3 +340,17 @@ pub fn empty_caches(config: &NodeConfig, above_percent: u64) {
 }
 
 pub const LAKE_CACHE: &str = "lake";
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn on_a_slow_store_eviction_begins_well_before_ingest_must_wait() {
+        for disk_bytes in [64 << 20, 5 << 30, 8 << 30, 1 << 40].map(Some) {
+            let config = PageserverConfig { disk_bytes, ..PageserverConfig::default() };
+            let room = Room::new(&config, u64::MAX, true);
+            assert!(room.most - room.in_use >= 3 * config.memory_table_bytes, "{disk_bytes:?}");
+        }
+    }
+}
