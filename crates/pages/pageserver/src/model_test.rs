@@ -205,8 +205,18 @@ impl World {
     fn merge_by_key(&mut self, replica: usize, bits: u32) -> usize {
         let steps = merging::plan(&self.view(replica), self.policy);
         for (_, step) in (0..).zip(&steps).filter(|(bit, _)| bits.rotate_right(*bit) & 1 == 1) {
-            let merged =
-                merging::write(&self.disk, &self.view(replica), step, &Default::default()).unwrap();
+            let view = self.view(replica);
+            let pages =
+                *step.stripes[0].pages().start()..=*step.stripes.last().unwrap().pages().end();
+            let by_range = view.layers.layers().filter(|it| it.kind.has_changes()).step_by(2);
+            let fetched = by_range.map(|layer| {
+                let object = self.disk.object(layer).unwrap();
+                let index = layer::Index::from_tail(layer, object.clone()).unwrap();
+                let range = index.range_of(&pages);
+                let bytes = object[range.start as usize..range.end as usize].to_vec();
+                (layer.id, Arc::new(index.slice(layer, &pages, bytes).unwrap()))
+            });
+            let merged = merging::write(&self.disk, &view, step, &fetched.collect()).unwrap();
             self.replicas[replica].catalog.add(admit(&self.disk, merged));
         }
         steps.len()
@@ -409,13 +419,15 @@ fn a_stripe_has_few_shares_in_the_manifest_however_many_rounds_touch_it() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 64, failure_persistence: None, ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: 128, failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
-    fn every_retained_page_is_the_models(steps in prop::collection::vec(step(), 1..160), policy in prop::sample::select(&POLICIES[..])) {
+    fn every_retained_page_is_the_models(steps in prop::collection::vec(step(), 1..170), has_faults: bool, policy in prop::sample::select(&POLICIES[..])) {
         let dir = tempfile::tempdir().unwrap();
         let mut world = World::new(dir.path(), policy);
-        for step in steps {
+        // A fault cuts the history short, so half of the cases have none.
+        let is_taken = |step: &Step| has_faults || !matches!(step, Step::Crash(_) | Step::Restore(_));
+        for step in steps.into_iter().filter(is_taken) {
             let publishes = matches!(step, Step::Publish(..) | Step::Restore(_));
             world.take(step);
             if publishes {
