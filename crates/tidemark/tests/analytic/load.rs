@@ -152,10 +152,14 @@ async fn a_deep_page_is_sorted_in_batches() {
 
 /// The rows that each of these must look back on take about all of the node's memory.
 #[tokio::test]
-async fn windows_distinct_counts_and_percentiles_spill() {
+async fn joins_windows_distinct_counts_and_percentiles_spill() {
     let cluster = Cluster::start_with(&["--query-memory", "256MB"]).await;
     let rows = "(SELECT n, lpad(n::text, 160, '0') s FROM generate_series(1, 1500000) n)";
     for (sql, expected) in [
+        (
+            "SELECT count(*), max(a.s)::int FROM @ a LEFT JOIN @ b ON a.s = b.s AND b.n > 5",
+            "1500000|1500000",
+        ),
         (
             "SELECT max(s)::int, min(t) FROM (SELECT s, sum(n) OVER () t FROM @ a) b",
             "1500000|1125000750000",

@@ -1,11 +1,13 @@
 //! Every join. One side is *held* in a table that all threads share, and the other is *streamed* past it.
 //!
 //! The streamed side starts only when the table is whole, so its scans find the join's [`Sieve`]s
-//! filled. Without keys, all held rows are in one chain, which makes it a nested loop.
+//! filled. Without keys, all held rows are in one chain, which makes it a nested loop. A held side that does not
+//! fit in memory is [`split`].
 
 mod gather;
 pub(super) mod keys;
 mod probe;
+mod split;
 mod table;
 
 use std::fmt;
@@ -28,8 +30,11 @@ use futures::future::{BoxFuture, Shared};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 
+use super::spilling::Batches;
+use super::spilling::room::Room;
 use super::{Operator, Sieve};
 use probe::{Probe, lone_rows};
+use split::{Held, Joining};
 use table::Table;
 
 type Expression = Arc<dyn PhysicalExpr>;
@@ -75,7 +80,8 @@ pub enum Origin {
     Mark,
 }
 
-type Collecting = Shared<BoxFuture<'static, Result<Arc<Table>, Arc<DataFusionError>>>>;
+type Collecting = Shared<BoxFuture<'static, Result<Held, Arc<DataFusionError>>>>;
+type Joined = BoxStream<'static, Result<Option<RecordBatch>>>;
 
 #[derive(Debug)]
 pub struct JoinExec {
@@ -101,12 +107,15 @@ impl JoinExec {
         Arc::new(JoinExec { join, held, streamed, tickets, properties, metrics })
     }
 
-    fn table(&self, context: &Arc<TaskContext>) -> Option<Collecting> {
+    fn ticket(&self, joining: &Joining) -> Option<Collecting> {
         let tickets = self.tickets.get_or_init(|| {
             let count = self.properties.partitioning.partition_count();
-            let table =
-                Table::collect(self.join.clone(), self.held.clone(), count, context.clone());
-            vec![table.map_ok(Arc::new).map_err(Arc::new).boxed().shared(); count].into()
+            let (joining, held) = (joining.clone(), self.held.clone());
+            let collecting = async move {
+                let input = held.execute(0, joining.room.context.clone())?;
+                joining.hold(input.boxed(), count).await
+            };
+            vec![collecting.map_err(Arc::new).boxed().shared(); count].into()
         });
         tickets.lock().ok()?.pop()
     }
@@ -116,12 +125,7 @@ pub(super) fn evaluate(keys: &[Expression], batch: &RecordBatch) -> Result<Vec<A
     keys.iter().map(|key| key.evaluate(batch)?.into_array(batch.num_rows())).collect()
 }
 
-fn joined(
-    join: Arc<Join>,
-    table: Arc<Table>,
-    input: SendableRecordBatchStream,
-    batch_rows: usize,
-) -> BoxStream<'static, Result<Option<RecordBatch>>> {
+fn joined(join: Arc<Join>, table: Arc<Table>, input: Batches, batch_rows: usize) -> Joined {
     let both = (join.clone(), table.clone());
     let probe = move |batch| Probe::new(both.0.clone(), both.1.clone(), batch, batch_rows);
     let matches = input.map(move |batch| probe(batch?).map(stream::iter)).try_flatten();
@@ -190,27 +194,28 @@ impl ExecutionPlan for JoinExec {
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
         let twice = || DataFusionError::Internal("a join was run twice".into());
-        let table = self.table(&context).ok_or_else(twice)?;
-        let (join, streamed) = (self.join.clone(), self.streamed.clone());
+        let room = Room { context: context.clone(), partition, metrics: self.metrics.clone() };
+        let schemas = [self.held.schema(), self.streamed.schema()];
+        let joining = Joining { join: self.join.clone(), schemas, room, splits: 0 };
+        let (held, streamed) = (self.ticket(&joining).ok_or_else(twice)?, self.streamed.clone());
         let start = async move {
-            let table = match table.await {
+            let held = match held.await {
                 // As with an empty held side: if one side has no rows, the other's error does not count.
-                Err(error) if matches!(join.lone_held, Lone::Never | Lone::Matched) => {
+                Err(error) if matches!(joining.join.lone_held, Lone::Never | Lone::Matched) => {
                     let fail = move |batch: Result<RecordBatch>| match batch?.num_rows() {
                         0 => Ok(None),
                         _ => Err(DataFusionError::Shared(error.clone())),
                     };
                     return Ok(streamed.execute(partition, context)?.map(fail).boxed());
                 }
-                table => table.map_err(DataFusionError::Shared)?,
+                held => held.map_err(DataFusionError::Shared)?,
             };
-            if table.rows.num_rows() == 0
-                && matches!(join.lone_streamed, Lone::Never | Lone::Matched)
+            if matches!(&held, Held::Whole(table) if table.rows.num_rows() == 0)
+                && matches!(joining.join.lone_streamed, Lone::Never | Lone::Matched)
             {
                 return Ok(stream::empty().boxed());
             }
-            let batch_rows = context.session_config().batch_size();
-            Ok(joined(join, table, streamed.execute(partition, context)?, batch_rows))
+            joining.stream(held, streamed.execute(partition, context)?.boxed()).await
         };
         let baseline = BaselineMetrics::new(&self.metrics, partition);
         let batches = start.try_flatten_stream().try_filter_map(|batch| async {

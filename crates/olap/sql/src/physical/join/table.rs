@@ -1,17 +1,15 @@
 //! The held side of a join, and the way from a code to its rows.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
+use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, resources_err};
-use datafusion::execution::TaskContext;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use futures::TryStreamExt;
+use datafusion::execution::memory_pool::MemoryReservation;
 
 use super::keys::{Coding, NO_CODE, mix};
 use super::{Join, Lone, evaluate};
-use crate::physical::Operator;
+use crate::physical::spilling::room::batch_bytes;
 
 /// With at most so many codes, each has a slot of its own.
 const SLOTS_ALWAYS: u64 = 64 << 10;
@@ -36,15 +34,17 @@ pub struct Table {
 }
 
 impl Table {
-    pub async fn collect(
-        join: Arc<Join>,
-        input: Operator,
+    /// About the most that a row takes besides its values.
+    pub const ROW_BYTES: usize = 32;
+
+    pub fn of(
+        join: &Join,
+        schema: &SchemaRef,
+        batches: Vec<RecordBatch>,
         partitions: usize,
-        context: Arc<TaskContext>,
+        memory: MemoryReservation,
     ) -> Result<Table> {
-        let memory = MemoryConsumer::new("a join's held rows").register(context.memory_pool());
-        let batches: Vec<_> = input.execute(0, context)?.try_collect().await?;
-        let rows = super::gather::in_one_batch(&input.schema(), &batches)?;
+        let rows = super::gather::in_one_batch(schema, &batches)?;
         let lengths = Vec::from_iter(batches.into_iter().map(|batch| batch.num_rows()));
         let count = rows.num_rows();
         if count >= u32::MAX as usize {
@@ -57,7 +57,7 @@ impl Table {
             Coding::Exact { count, .. } if count <= slots_max => (count as usize + 1, 0),
             _ => ((2 * count).next_power_of_two().max(1024), count + 1),
         };
-        memory.try_grow(rows.get_array_memory_size() + 4 * (slots + count) + 8 * codes)?;
+        memory.resize(batch_bytes(&rows) + 4 * (slots + count) + 8 * codes);
         let tracked = if join.lone_held == Lone::Never { 0 } else { count };
         let mut table = Table {
             rows,
@@ -76,9 +76,6 @@ impl Table {
         for length in lengths.into_iter().rev() {
             end -= length;
             table.insert(end, length, &join.matches_nulls)?;
-        }
-        for (key, sieve) in &join.sieves {
-            sieve.fill(&table.keys[*key], join.matches_nulls[*key])?;
         }
         Ok(table)
     }

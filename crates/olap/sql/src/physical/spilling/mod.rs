@@ -4,7 +4,7 @@
 //! then has our code run them.
 
 mod order;
-mod room;
+pub mod room;
 mod sort;
 mod tape;
 pub mod window;
@@ -32,7 +32,7 @@ use super::Operator;
 pub use room::EXACT_CONSUMER;
 use room::Room;
 
-type Batches = BoxStream<'static, Result<RecordBatch>>;
+pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 type Expr = Arc<dyn PhysicalExpr>;
 
 pub fn take_over(operator: Operator, _: &ConfigOptions) -> Result<Operator> {
