@@ -168,6 +168,10 @@ async fn joins_windows_distinct_counts_and_percentiles_spill() {
             "SELECT min(s)::int FROM (SELECT s, ntile(3) OVER (ORDER BY -n) t FROM @ a) b WHERE t = 1",
             "1000001",
         ),
+        (
+            "WITH w AS (SELECT * FROM @ a OFFSET 1) SELECT min(s)::int FROM (TABLE w UNION ALL TABLE w) b",
+            "2",
+        ),
         ("SELECT count(DISTINCT s) FROM @ a", "1500000"),
         ("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY s)::int FROM @ a", "750000"),
     ] {

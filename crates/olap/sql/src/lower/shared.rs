@@ -7,7 +7,6 @@ use datafusion::arrow::array::{ArrayRef, RecordBatch, StringViewArray, new_null_
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, SessionState, TaskContext};
 use datafusion::logical_expr::{Expr, LogicalPlan, TableType};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -17,12 +16,14 @@ use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use std::sync::OnceLock;
 
+use crate::physical::spilling::room::Room;
+use crate::physical::spilling::tape::Tape;
 use crate::plan::failure;
 
 /// Fewer rows than this are not worth another thread.
 const PARTITION_ROWS_MIN: f64 = 32_000.0;
 
-type Rows = Arc<(Vec<RecordBatch>, MemoryReservation)>;
+type Rows = Arc<Tape>;
 type Computation = Shared<BoxFuture<'static, Result<Rows, Arc<DataFusionError>>>>;
 
 #[derive(Debug)]
@@ -124,13 +125,15 @@ impl PartitionStream for Share {
         let (schema, keeps_failure) = (source.schema.clone(), source.keeps_failure);
         let batches =
             stream::once(rows).map(move |rows| match rows.map_err(DataFusionError::Shared) {
-                Ok(rows) if !keeps_failure => Ok(rows.0.clone()),
-                Ok(rows) => rows.0.iter().map(|it| batch(&schema, it.columns().to_vec())).collect(),
-                Err(error) if keeps_failure => Ok(vec![failed(&schema, error)?]),
+                Ok(rows) if !keeps_failure => Ok(rows.share(number, of)),
+                Ok(rows) => {
+                    let schema = schema.clone();
+                    let nullable = move |it: Result<RecordBatch>| batch(&schema, it?.columns().to_vec());
+                    Ok(rows.share(number, of).map(nullable).boxed())
+                }
+                Err(error) if keeps_failure => Ok(stream::iter([failed(&schema, error)]).boxed()),
                 Err(error) => Err(error),
             });
-        let batches = batches
-            .map_ok(move |all| stream::iter(all.into_iter().skip(number).step_by(of)).map(Ok));
         Box::pin(RecordBatchStreamAdapter::new(source.schema.clone(), batches.try_flatten()))
     }
 }
@@ -147,11 +150,11 @@ fn failed(schema: &SchemaRef, error: DataFusionError) -> Result<RecordBatch> {
 }
 
 async fn compute(plan: Arc<dyn ExecutionPlan>, context: Arc<TaskContext>) -> Result<Rows> {
-    let memory = MemoryConsumer::new("shared rows").register(context.memory_pool());
-    let (mut input, mut batches) = (execute_stream(plan, context)?, vec![]);
+    let room = Room { context: context.clone(), partition: 0, metrics: Default::default() };
+    let mut tape = Tape::new(&room, plan.schema());
+    let mut input = execute_stream(plan, context)?;
     while let Some(batch) = input.try_next().await? {
-        memory.try_grow(batch.get_array_memory_size())?;
-        batches.push(batch);
+        tape.push(batch)?;
     }
-    Ok(Arc::new((batches, memory)))
+    Ok(Arc::new(tape))
 }

@@ -18,7 +18,7 @@ use types::{PgType, Value};
 use super::Lowering;
 use crate::functions::aggregate::Aggregator;
 use crate::functions::folds::{AnyFold, DecimalSum};
-use crate::physical::window::{Call, Reading};
+use crate::physical::spilling::window::{Call, Reading};
 use crate::plan::{Edge, Exclusion, Frame, Scalar, WindowCall, WindowFunction};
 
 impl Lowering {

@@ -11,7 +11,7 @@ mod opaque;
 mod recursion;
 mod requirements;
 mod sieve;
-mod spilling;
+pub mod spilling;
 
 use std::sync::Arc;
 
@@ -28,7 +28,7 @@ use datafusion::prelude::SessionConfig;
 pub use opaque::explained;
 pub use recursion::recursion_name;
 pub use sieve::Sieve;
-pub use spilling::{EXACT_CONSUMER, window};
+pub use spilling::EXACT_CONSUMER;
 
 pub type Operator = Arc<dyn ExecutionPlan>;
 

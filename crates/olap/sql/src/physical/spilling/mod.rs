@@ -6,7 +6,7 @@
 mod order;
 pub mod room;
 mod sort;
-mod tape;
+pub mod tape;
 pub mod window;
 
 use std::fmt;

@@ -9,10 +9,10 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_plan::SpillManager;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::room::{File, Room, batch_bytes, read};
-use super::{Expr, evaluate};
+use super::{Batches, Expr, evaluate};
 
 /// A reader holds one file at a time.
 const FILE_BYTES: usize = 1 << 20;
@@ -60,7 +60,7 @@ impl Tape {
                 bytes += page.reserved_bytes;
                 batches.push(page.batch);
             }
-            let file = self.files.spill_record_batch_and_finish(&batches, "rows of a window")?;
+            let file = self.files.spill_record_batch_and_finish(&batches, "rows to read again")?;
             self.spilled.push_back((first, file));
             self.memory.shrink(bytes);
         }
@@ -75,6 +75,15 @@ impl Tape {
         while let Some(page) = self.held.pop_front_if(|page| page.rows.end <= row) {
             self.memory.shrink(page.reserved_bytes);
         }
+    }
+
+    /// The rows of one of so many readers, which take the files and the pages in turn.
+    pub fn share(&self, number: usize, of: usize) -> Batches {
+        let spilled = self.spilled.iter().skip(number).step_by(of);
+        let spilled = Vec::from_iter(spilled.map(|(_, file)| read(&self.files, file.clone())));
+        let held = self.held.iter().skip(number).step_by(of);
+        let held = Vec::from_iter(held.map(|page| Ok(page.batch.clone())));
+        stream::iter(spilled).try_flatten().chain(stream::iter(held)).boxed()
     }
 
     /// The page that has `row`. `loaded` has the pages of the file that this reader last needed.
