@@ -164,13 +164,24 @@ impl Binder<'_> {
                 let needed = subject.clone().null_test().choose(Scalar::int8(1), Scalar::int8(2));
                 state.compare(Comparison::GreaterOrEqual, needed)
             }
-            _ => Subquery::exists(rel.filter(vec![test.null_test()])),
+            _ => some_test_is_null(rel, test, &inside, &values),
         };
         let mut outcome =
             Scalar::or(vec![found, Scalar::and(vec![doubtful, Scalar::null(PgType::Bool)])]);
         outcome.substitute(&Named::substitution(&stand_ins));
         Ok(if any { outcome } else { outcome.negated() })
     }
+}
+
+/// Only a null makes a test null, so pairs of rows that have none are never compared.
+fn some_test_is_null(rel: Rel, test: Scalar, subject: &[Scalar], values: &[Scalar]) -> Scalar {
+    let has_null = |row: &[Scalar]| Scalar::or(row.iter().cloned().map(Scalar::null_test).collect());
+    let by_values = rel.clone().filter(vec![has_null(values), test.clone().null_test()]);
+    // As an equality with a column it is the join's key, which a subject without nulls does not find.
+    let always = Named::fresh(Scalar::bool(true));
+    let is_asked = has_null(subject).compare(Comparison::Equal, always.reference());
+    let by_subject = rel.extend(vec![always]).filter(vec![is_asked, test.null_test()]);
+    Scalar::or(vec![Subquery::exists(by_values), Subquery::exists(by_subject)])
 }
 
 /// An expression over aggregates of all of `rel`.

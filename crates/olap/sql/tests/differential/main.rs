@@ -188,3 +188,15 @@ fn hundreds_of_subqueries_side_by_side_are_answered() {
         assert_eq!(testkit::patiently("an answer", Engine::new().ask(&sql)).await.code(), None);
     })
 }
+
+/// Comparing every pair would take hours.
+#[test]
+fn not_in_of_several_columns_is_answered_for_many_rows() {
+    run(async || {
+        let sql = "select count(*) from generate_series(1, 400000) i
+            where (nullif(i, 1), i % 7) not in (select j, j % 7 from generate_series(3, 399999) j)";
+        let answer = testkit::patiently("an answer", Engine::new().ask(sql)).await;
+        let differential::Answer::Rows { rows, .. } = answer else { panic!("{answer:?}") };
+        assert_eq!(rows, [[Some("2".to_owned())]]);
+    })
+}
