@@ -21,9 +21,8 @@ use datafusion::physical_plan::{Distribution, ExecutionPlanProperties};
 use super::Operator;
 use super::opaque::OpaqueExec;
 
-/// A sort keeps the first rows in a heap only up to so many. A heap cannot spill, and puts all its rows
-/// in order in one go, which cannot be cancelled. A whole sort works in batches.
-const HEAP_ROWS_MAX: usize = 128 << 10;
+/// A sort that keeps only its first rows does not spill, so for more than these it sorts them all.
+const FIRST_ROWS_MAX: usize = 128 << 10;
 
 pub fn meet(operator: Operator, config: &ConfigOptions) -> Result<Operator> {
     let is_parallel = operator.children().into_iter().any(is_split);
@@ -73,7 +72,7 @@ fn is_split(operator: &Operator) -> bool {
 fn sorted(input: Operator, keys: &LexOrdering, fetch: Option<usize>) -> Operator {
     let is_split = is_split(&input);
     let sort = SortExec::new(keys.clone(), input).with_preserve_partitioning(is_split);
-    Arc::new(sort.with_fetch(fetch.filter(|rows| *rows <= HEAP_ROWS_MAX)))
+    Arc::new(sort.with_fetch(fetch.filter(|rows| *rows <= FIRST_ROWS_MAX)))
 }
 
 /// All partitions as one.

@@ -1,4 +1,4 @@
-//! Whole sorts and windows, within whatever memory there is.
+//! Sorts and windows, within whatever memory there is.
 //!
 //! DataFusion plans these operators, and its plan says what they need of their inputs. The last rule
 //! then has our code run them.
@@ -37,7 +37,7 @@ type Expr = Arc<dyn PhysicalExpr>;
 
 pub fn take_over(operator: Operator, _: &ConfigOptions) -> Result<Operator> {
     let is_ours =
-        operator.is::<WindowAggExec>() || operator.is::<SortExec>() && operator.fetch().is_none();
+        operator.is::<WindowAggExec>() || operator.is::<SortExec>();
     Ok(if is_ours { SpillingExec::of(operator) } else { operator })
 }
 

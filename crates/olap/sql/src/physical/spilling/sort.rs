@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
-use datafusion::arrow::compute::{concat_batches, take};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, Scalar, UInt32Array};
+use datafusion::arrow::compute::kernels::cmp;
+use datafusion::arrow::compute::{concat_batches, filter_record_batch, is_null, or_kleene, take};
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryConsumer;
@@ -24,7 +25,10 @@ const COPIED_BYTES_MAX: usize = 8 << 20;
 pub fn run(planned: &SortExec, room: Room) -> Result<Batches> {
     let input = planned.input().execute(room.partition, room.context.clone())?;
     let sort = Sort { schema: input.schema(), keys: planned.expr().clone(), room };
-    Ok(sort.all(input.boxed()).try_flatten_stream().boxed())
+    Ok(match planned.fetch() {
+        Some(rows) => sort.first(input.boxed(), rows).try_flatten_stream().boxed(),
+        None => sort.all(input.boxed()).try_flatten_stream().boxed(),
+    })
 }
 
 struct Sort {
@@ -38,12 +42,49 @@ impl Sort {
         self.room.context.session_config().batch_size()
     }
 
+    /// Keeps at most twice the wanted rows, and then sorts them and drops the rest.
+    async fn first(self, mut input: Batches, wanted: usize) -> Result<Batches> {
+        let (mut kept, mut rows, mut last) = (vec![], 0, None);
+        while let Some(mut batch) = input.try_next().await? {
+            if let Some(last) = &last {
+                batch = self.not_after(last, batch)?;
+            }
+            rows += batch.num_rows().min(wanted);
+            if batch.num_rows() > wanted {
+                kept.extend(self.sorted(vec![batch], wanted)?.collect::<Result<Vec<_>>>()?);
+            } else if batch.num_rows() > 0 {
+                kept.push(map_columns(&batch, batch.num_rows(), |it| Ok(it.clone()))?);
+            }
+            if rows >= 2 * wanted {
+                kept = self.sorted(kept, wanted)?.collect::<Result<_>>()?;
+                last = kept.last().map(|batch| batch.slice(batch.num_rows() - 1, 1));
+                rows = wanted;
+            }
+        }
+        Ok(stream::iter(self.sorted(kept, wanted)?).boxed())
+    }
+
+    /// Drops the rows that their first key alone puts after `row`.
+    fn not_after(&self, row: &RecordBatch, batch: RecordBatch) -> Result<RecordBatch> {
+        let key = self.keys.first();
+        let bound = key.evaluate_to_sort_column(row)?.values;
+        let values = key.evaluate_to_sort_column(&batch)?.values;
+        let compare = if key.options.descending { cmp::gt_eq } else { cmp::lt_eq };
+        let passes = match (bound.is_null(0), key.options.nulls_first) {
+            (true, false) => return Ok(batch),
+            (true, true) => is_null(&values)?,
+            (false, false) => compare(&values, &Scalar::new(bound))?,
+            (false, true) => or_kleene(&compare(&values, &Scalar::new(bound))?, &is_null(&values)?)?,
+        };
+        Ok(filter_record_batch(&batch, &passes)?)
+    }
+
     async fn all(self, mut input: Batches) -> Result<Batches> {
         let (memory, mut runs) = (self.room.reservation(), vec![]);
         let files = self.room.files(self.schema.clone());
         loop {
             let (batches, is_last) = fill(&mut input, &memory, KEY_BYTES).await?;
-            let sorted = self.sorted(batches)?;
+            let sorted = self.sorted(batches, usize::MAX)?;
             if is_last && runs.is_empty() {
                 return Ok(keeping(stream::iter(sorted), memory));
             }
@@ -77,24 +118,33 @@ impl Sort {
     fn sorted(
         &self,
         batches: Vec<RecordBatch>,
+        rows_max: usize,
     ) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
         let all = concat_batches(&self.schema, &batches)?;
         drop(batches);
         let (rows, step) = (all.num_rows(), self.batch_rows());
         let keys = self.keys.iter().map(|key| key.evaluate_to_sort_column(&all));
         let order = UInt32Array::from(order::of(&keys.collect::<Result<Vec<_>>>()?, rows)?);
+        let rows = rows.min(rows_max);
         Ok((0..rows).step_by(step).map(move |first| {
             quota::checkpoint();
             let order = order.slice(first, step.min(rows - first));
-            let columns = all.columns().iter().map(|it| take(it, &order, None).map(compacted));
-            let columns = columns.collect::<Result<_, _>>()?;
-            let options = RecordBatchOptions::new().with_row_count(Some(order.len()));
-            Ok(RecordBatch::try_new_with_options(all.schema(), columns, &options)?)
+            map_columns(&all, order.len(), |it| Ok(take(it, &order, None)?))
         }))
     }
 }
 
-/// Or each batch would keep the buffers of the whole run.
+fn map_columns(
+    batch: &RecordBatch,
+    rows: usize,
+    change: impl Fn(&ArrayRef) -> Result<ArrayRef>,
+) -> Result<RecordBatch> {
+    let columns = batch.columns().iter().map(|it| change(it).map(compacted));
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    Ok(RecordBatch::try_new_with_options(batch.schema(), columns.collect::<Result<_>>()?, &options)?)
+}
+
+/// Or a few rows would keep the buffers of all that they were taken from.
 fn compacted(column: ArrayRef) -> ArrayRef {
     match column.data_type() {
         _ if long_value_bytes(&column) > COPIED_BYTES_MAX => column,
