@@ -3,6 +3,7 @@
 //! DataFusion plans these operators, and its plan says what they need of their inputs. The last rule
 //! then has our code run them.
 
+mod merge;
 mod order;
 pub mod room;
 mod sort;
@@ -21,6 +22,7 @@ use datafusion::physical_plan::coop::make_cooperative;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricsSet};
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::windows::WindowAggExec;
 use datafusion::physical_plan::{
@@ -36,8 +38,7 @@ pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 type Expr = Arc<dyn PhysicalExpr>;
 
 pub fn take_over(operator: Operator, _: &ConfigOptions) -> Result<Operator> {
-    let is_ours =
-        operator.is::<WindowAggExec>() || operator.is::<SortExec>();
+    let is_ours = operator.is::<SortExec>() || operator.is::<SortPreservingMergeExec>() || operator.is::<WindowAggExec>();
     Ok(if is_ours { SpillingExec::of(operator) } else { operator })
 }
 
@@ -103,12 +104,12 @@ impl ExecutionPlan for SpillingExec {
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
         let room = Room { context, partition, metrics: self.metrics.clone() };
-        let batches =
-            room.counting(match (self.planned.downcast_ref(), self.planned.downcast_ref()) {
-                (Some(sort), _) => sort::run(sort, room.clone())?,
-                (_, Some(window)) => window::run(window, room.clone())?,
-                _ => return internal_err!("{} is not ours to run", self.name()),
-            });
+        let batches = room.counting(match &self.planned {
+            it if let Some(sort) = it.downcast_ref() => sort::run(sort, room.clone())?,
+            it if let Some(merge) = it.downcast_ref() => merge::run(merge, room.clone())?,
+            it if let Some(window) = it.downcast_ref() => window::run(window, room.clone())?,
+            other => return internal_err!("{} is not ours to run", other.name()),
+        });
         Ok(make_cooperative(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches))))
     }
 }

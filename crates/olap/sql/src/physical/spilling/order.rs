@@ -3,6 +3,8 @@
 //! Most keys vary in few bits. Those of a row are packed with its number into one integer, and the
 //! integers are sorted. Only rows that tie in all the bits that fit are then compared by the rest.
 
+use std::cmp::Ordering;
+
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, make_comparator};
 use datafusion::arrow::compute::{SortColumn, SortOptions};
 use datafusion::arrow::datatypes::{
@@ -28,19 +30,25 @@ pub fn of(keys: &[SortColumn], rows: usize) -> Result<Vec<u32>> {
     sort(&mut words);
     let ties = |a: &u128, b: &u128| (a ^ b) >> number_bits == 0;
     if whole < keys.len() {
-        let rest = keys[whole..].iter().map(|SortColumn { values, options }| {
-            make_comparator(values, values, options.unwrap_or_default())
-        });
-        let rest = rest.collect::<Result<Vec<_>, _>>()?;
-        let compare = |a: &u128, b: &u128| {
-            // A value can be very long.
-            quota::checkpoint();
-            let (a, b) = (number(*a) as usize, number(*b) as usize);
-            rest.iter().map(|key| key(a, b)).find(|order| order.is_ne()).unwrap_or(a.cmp(&b))
-        };
-        words.chunk_by_mut(ties).for_each(|tied| tied.sort_unstable_by(compare));
+        let rest = comparator(&keys[whole..], &keys[whole..])?;
+        let compare = |a: &u128, b: &u128| rest(number(*a) as usize, number(*b) as usize);
+        words.chunk_by_mut(ties).for_each(|tied| tied.sort_by(compare));
     }
     Ok(words.iter().map(|word| number(*word)).collect())
+}
+
+/// Of a row of `a` and a row of `b`.
+pub fn comparator(
+    a: &[SortColumn],
+    b: &[SortColumn],
+) -> Result<impl Fn(usize, usize) -> Ordering + use<>> {
+    let keys = a.iter().zip(b).map(|(a, b)| make_comparator(&a.values, &b.values, a.options.unwrap_or_default()));
+    let keys = keys.collect::<Result<Vec<_>, _>>()?;
+    Ok(move |a, b| {
+        // A value can be very long.
+        quota::checkpoint();
+        keys.iter().map(|key| key(a, b)).find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+    })
 }
 
 /// In steps that are short enough for the statement to be stopped between them.

@@ -4,21 +4,22 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, Scalar, UInt32Array};
 use datafusion::arrow::compute::kernels::cmp;
-use datafusion::arrow::compute::{concat_batches, filter_record_batch, is_null, or_kleene, take};
+use datafusion::arrow::compute::{SortColumn, concat_batches, filter_record_batch, is_null, or_kleene, take};
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
-use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_expr::LexOrdering;
-use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet};
 use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::sorts::streaming_merge::{SortedSpillFile, StreamingMergeBuilder};
-use futures::{StreamExt, TryFutureExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
-use super::room::{Room, batch_bytes, fill, keeping, long_value_bytes};
+use super::merge::merged;
+use super::room::{File, Room, fill, keeping, long_value_bytes, read};
 use super::{Batches, order};
 
 /// A row's packed key and its number.
 const KEY_BYTES: usize = size_of::<u128>() + size_of::<u32>();
+/// Of the runs that are merged at once.
+const MERGED_MIN: usize = 4;
+const MERGED_MAX: usize = 64;
 /// More in one column of a batch may be one long value many times, so they are not copied.
 const COPIED_BYTES_MAX: usize = 8 << 20;
 
@@ -31,10 +32,11 @@ pub fn run(planned: &SortExec, room: Room) -> Result<Batches> {
     })
 }
 
-struct Sort {
-    schema: SchemaRef,
-    keys: LexOrdering,
-    room: Room,
+#[derive(Clone)]
+pub struct Sort {
+    pub schema: SchemaRef,
+    pub keys: LexOrdering,
+    pub room: Room,
 }
 
 impl Sort {
@@ -80,42 +82,51 @@ impl Sort {
     }
 
     async fn all(self, mut input: Batches) -> Result<Batches> {
-        let (memory, mut runs) = (self.room.reservation(), vec![]);
-        let files = self.room.files(self.schema.clone());
+        let (memory, mut runs, mut merged_max) = (self.room.reservation(), vec![], MERGED_MIN);
         loop {
             let (batches, is_last) = fill(&mut input, &memory, KEY_BYTES).await?;
-            let sorted = self.sorted(batches, usize::MAX)?;
+            // A merge holds a batch of each run, so it gets as many as there was room for here.
+            let rows: usize = batches.iter().map(RecordBatch::num_rows).sum();
+            merged_max = (rows / self.batch_rows()).clamp(merged_max, MERGED_MAX);
+            let sorted = stream::iter(self.sorted(batches, usize::MAX)?);
             if is_last && runs.is_empty() {
-                return Ok(keeping(stream::iter(sorted), memory));
+                return Ok(keeping(sorted, memory));
             }
-            let mut file = files.create_in_progress_file("a sorted run")?;
-            let mut max_record_batch_memory = 0;
-            for batch in sorted {
-                let batch = batch?;
-                max_record_batch_memory = batch_bytes(&batch).max(max_record_batch_memory);
-                file.append_batch(&batch)?;
-            }
-            runs.extend(
-                file.finish()?.map(|file| SortedSpillFile { file, max_record_batch_memory }),
-            );
+            runs.push(self.spill(sorted.boxed()).await?);
             memory.free();
             if is_last {
                 break;
             }
         }
-        let merging = MemoryConsumer::new("a merge").register(self.room.context.memory_pool());
-        let merge = StreamingMergeBuilder::new()
-            .with_sorted_spill_files(runs)
-            .with_spill_manager(files)
-            .with_schema(self.schema.clone())
-            .with_expressions(&self.keys)
-            .with_metrics(BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), 0))
-            .with_batch_size(self.batch_rows())
-            .with_reservation(merging);
-        Ok(merge.build()?.boxed())
+        while runs.len() > merged_max {
+            let mut shorter = std::mem::take(&mut runs);
+            while !shorter.is_empty() {
+                let some = Vec::from_iter(shorter.drain(..merged_max.min(shorter.len())));
+                runs.push(self.spill(self.merge(some)?).await?);
+            }
+        }
+        self.merge(runs)
     }
 
-    fn sorted(
+    async fn spill(&self, mut sorted: Batches) -> Result<File> {
+        let mut file = self.room.files(self.schema.clone()).create_in_progress_file("a sorted run")?;
+        while let Some(batch) = sorted.try_next().await? {
+            file.append_batch(&batch)?;
+        }
+        file.finish()
+    }
+
+    fn merge(&self, runs: Vec<File>) -> Result<Batches> {
+        let files = self.room.files(self.schema.clone());
+        let streams = runs.into_iter().map(|run| read(&files, run)).collect::<Result<_>>()?;
+        Ok(merged(self.clone(), streams, usize::MAX))
+    }
+
+    pub fn keys_of(&self, batch: &RecordBatch) -> Result<Vec<SortColumn>> {
+        self.keys.iter().map(|key| key.evaluate_to_sort_column(batch)).collect()
+    }
+
+    pub fn sorted(
         &self,
         batches: Vec<RecordBatch>,
         rows_max: usize,
@@ -123,8 +134,7 @@ impl Sort {
         let all = concat_batches(&self.schema, &batches)?;
         drop(batches);
         let (rows, step) = (all.num_rows(), self.batch_rows());
-        let keys = self.keys.iter().map(|key| key.evaluate_to_sort_column(&all));
-        let order = UInt32Array::from(order::of(&keys.collect::<Result<Vec<_>>>()?, rows)?);
+        let order = UInt32Array::from(order::of(&self.keys_of(&all)?, rows)?);
         let rows = rows.min(rows_max);
         Ok((0..rows).step_by(step).map(move |first| {
             quota::checkpoint();
