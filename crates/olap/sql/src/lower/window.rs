@@ -47,12 +47,14 @@ impl Lowering {
             WindowFunction::Lead => (Reading::Last, one_row(count)),
             rank => (Reading::Rank(rank, count as usize), call.frame),
         };
+        let has_peers =
+            call.function.counts_peers() || !frame.counts_rows || frame.exclusion != Exclusion::Nothing;
         let own = Call {
             reading,
             frame,
             arguments: arguments.len(),
             partition_keys: call.partition_keys,
-            peer_keys: call.keys() - call.inherited_keys,
+            peer_keys: if has_peers { call.keys() - call.inherited_keys } else { call.partition_keys },
             result: ty.arrow(),
         };
         let any = vec![TypeSignature::Nullary, TypeSignature::VariadicAny];

@@ -39,6 +39,12 @@ pub enum WindowFunction {
     LastValue,
 }
 
+impl WindowFunction {
+    pub fn counts_peers(self) -> bool {
+        matches!(self, Self::Rank | Self::DenseRank | Self::PercentRank | Self::CumeDist)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Frame {
     /// Otherwise its steps are groups of peers.
@@ -95,8 +101,7 @@ impl Over {
         } else {
             Frame::WHOLE
         };
-        let counts_peers = matches!(function, Rank | DenseRank | PercentRank | CumeDist);
-        let inherited = if counts_peers { &[] } else { &self.inherited[..] };
+        let inherited = if function.counts_peers() { &[] } else { &self.inherited[..] };
         let order = [&self.order, inherited].concat();
         args.extend(self.partition.iter().chain(order.iter().map(|sort| &sort.key)).cloned());
         let call = WindowCall {

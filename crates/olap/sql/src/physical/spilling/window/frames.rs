@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use datafusion::arrow::array::{AsArray, RecordBatch};
+use datafusion::arrow::array::AsArray;
 use datafusion::common::Result;
 
 use super::places::{Place, Runs};
-use crate::physical::spilling::tape::{Cursor, Tape};
+use crate::physical::spilling::tape::{Cursor, Page, Tape};
 use crate::physical::spilling::{Expr, evaluate};
 use crate::plan::{Edge, Exclusion, Frame};
 
@@ -40,12 +40,12 @@ impl Frames {
     pub async fn of(
         &mut self,
         places: &[Place],
-        batch: &RecordBatch,
+        page: &Page,
         runs: &Runs,
         tape: &Tape,
     ) -> Result<Vec<Range<usize>>> {
-        let (keys, mut frames) = (evaluate(&self.keys, batch)?, Vec::with_capacity(places.len()));
-        for (at, Place { row, partition, peers }) in places.iter().enumerate() {
+        let (keys, mut frames) = (evaluate(&self.keys, &page.batch)?, Vec::with_capacity(places.len()));
+        for Place { row, partition, peers } in places {
             self.group += i64::from(*row == peers.start);
             if *row == partition.start {
                 self.group = 0;
@@ -69,7 +69,7 @@ impl Frames {
                     }
                     // As in PostgreSQL a bound only advances, though adding months does not keep order.
                     Edge::Key(key) => {
-                        let limit = keys[key].as_binary_view().value(at);
+                        let limit = keys[key].as_binary_view().value(row - page.rows.start);
                         bound.pass(limit, side == 1, partition.end, tape).await?;
                     }
                 }

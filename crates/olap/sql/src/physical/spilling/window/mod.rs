@@ -10,7 +10,8 @@ mod readers;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
@@ -53,6 +54,14 @@ pub enum Reading {
 }
 
 impl Call {
+    fn is_same_for_peers(&self) -> bool {
+        let Frame { counts_rows, edges, exclusion, .. } = self.frame;
+        match self.reading {
+            Reading::Rank(it, _) => !matches!(it, WindowFunction::RowNumber | WindowFunction::Ntile),
+            _ => exclusion == Exclusion::Nothing && (!counts_rows || edges == [Edge::Unbounded; 2]),
+        }
+    }
+
     /// The first row that may not have arrived when the rows before `end` are answered, unless their
     /// partition has ended. `None` while that is not known.
     fn horizon(&self, end: usize, peers: &Runs) -> Option<usize> {
@@ -102,6 +111,18 @@ pub(super) fn run(planned: &WindowAggExec, room: Room) -> Result<Batches> {
     Ok(stream::try_unfold(window, next).boxed())
 }
 
+/// Repeats the value of each place for the peers that have none of their own.
+fn for_all_peers(values: ArrayRef, places: &[Place], rows: &Range<usize>) -> Result<ArrayRef> {
+    if places.len() == rows.len() {
+        return Ok(values);
+    }
+    let mut picks = Vec::with_capacity(rows.len());
+    for (number, place) in (0u32..).zip(places) {
+        picks.resize(place.peers.end.min(rows.end) - rows.start, number);
+    }
+    Ok(take(&values, &UInt32Array::from(picks), None)?)
+}
+
 struct Window {
     /// Until it has ended.
     input: Option<Batches>,
@@ -121,22 +142,25 @@ impl Window {
                 return Ok(None);
             }
         }
-        let Page { rows, batch, .. } = self.tape.page(self.answered, &mut self.loaded).await?;
+        let page = self.tape.page(self.answered, &mut self.loaded).await?;
+        let rows = page.rows.clone();
         while !self.can_answer(rows.end) && self.read().await? {}
 
         self.runs.values_mut().for_each(|runs| runs.visit(rows.clone()));
-        let (mut columns, mut needed) = (batch.columns().to_vec(), rows.end);
+        let (mut columns, mut needed) = (page.batch.columns().to_vec(), rows.end);
         for (call, frames, reader) in &mut self.calls {
             let (partitions, peers) =
                 (&self.runs[&call.partition_keys], &self.runs[&call.peer_keys]);
-            let places = Place::all(rows.clone(), partitions, peers);
-            if let Reading::Rank(function, tiles) = call.reading {
-                columns.push(reader.ranks(function, tiles, &places));
-                continue;
-            }
-            let bounds = frames.of(&places, &batch, peers, &self.tape).await?;
-            columns.push(reader.read(call, &places, &bounds, &self.tape).await?);
-            needed = needed.min(readers::first_needed(call, frames.last()));
+            let peers_max = if call.is_same_for_peers() { 1 } else { usize::MAX };
+            let places = Place::all(&rows, partitions, peers, peers_max);
+            let values = if let Reading::Rank(function, tiles) = call.reading {
+                reader.ranks(function, tiles, &places)
+            } else {
+                let bounds = frames.of(&places, &page, peers, &self.tape).await?;
+                needed = needed.min(readers::first_needed(call, frames.last()));
+                reader.read(call, &places, &bounds, &self.tape).await?
+            };
+            columns.push(for_all_peers(values, &places, &rows)?);
         }
         self.tape.forget_before(needed);
         self.runs.values_mut().for_each(|runs| runs.forget_before(needed));

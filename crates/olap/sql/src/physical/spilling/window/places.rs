@@ -19,10 +19,17 @@ pub struct Place {
 }
 
 impl Place {
-    /// Of the rows that both have last visited.
-    pub fn all(rows: Range<usize>, partitions: &Runs, peers: &Runs) -> Vec<Place> {
-        let ranges = partitions.visited.iter().cloned().zip(peers.visited.iter().cloned());
-        rows.zip(ranges).map(|(row, (partition, peers))| Place { row, partition, peers }).collect()
+    /// Of the rows that both have last visited, but of at most so many peers.
+    pub fn all(rows: &Range<usize>, partitions: &Runs, peers: &Runs, peers_max: usize) -> Vec<Place> {
+        let (mut places, mut number) = (Vec::with_capacity(rows.len().min(peers_max)), 0);
+        for peers in &peers.visited {
+            number += usize::from(peers.start == partitions.visited[number].end);
+            let partition = &partitions.visited[number];
+            let place = |row| Place { row, partition: partition.clone(), peers: peers.clone() };
+            let own = peers.start.max(rows.start)..peers.end.min(rows.end);
+            places.extend(own.take(peers_max).map(place));
+        }
+        places
     }
 }
 
@@ -36,7 +43,7 @@ pub struct Runs {
     forgotten_words: usize,
     rows: usize,
     pub last_start: usize,
-    /// The run of each row of a page.
+    /// Those that have a row on the current page.
     visited: Vec<Range<usize>>,
 }
 
@@ -86,10 +93,9 @@ impl Runs {
         let mut run = self.visited.pop().unwrap_or_default();
         run.end = self.next_start(run.end);
         self.visited.clear();
-        for row in rows {
-            if row == run.end {
-                run = row..self.next_start(row + 1);
-            }
+        self.visited.extend((run.end > rows.start).then(|| run.clone()));
+        while run.end < rows.end {
+            run = run.end..self.next_start(run.end + 1);
             self.visited.push(run.clone());
         }
     }
