@@ -242,6 +242,8 @@ fn extreme(input: &Input, ty: &PgType, greatest: bool) -> Result<Scalar> {
                 input.native(if greatest { Aggregator::Max } else { Aggregator::Min }, key, held);
             if value.is_collatable() { collation::without_key(found, &collated)? } else { found }
         }
+        PgType::Numeric(_) if greatest => input.fold::<folds::NumericMax>(vec![value], held),
+        PgType::Numeric(_) => input.fold::<folds::NumericMin>(vec![value], held),
         PgType::Float4 | PgType::Float8 => {
             let wide = vec![cast::convert(value, &PgType::Float8)?];
             let fold = if greatest {

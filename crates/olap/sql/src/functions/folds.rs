@@ -182,6 +182,8 @@ reduction!(Float4Sum(f32), Float4, "sum_float4", ordered: true, |a, b| add_float
 reduction!(Float8Sum(f64), Float8, "sum_float8", ordered: true, |a, b| add_floats(a, b)?);
 reduction!(FloatMin(f64), Float8, "min_float", ordered: true, |a, b| if float_key(a) < float_key(b) { a } else { b });
 reduction!(FloatMax(f64), Float8, "max_float", ordered: true, |a, b| if float_key(a) > float_key(b) { a } else { b });
+reduction!(NumericMin(Numeric), Numeric, "min_numeric", ordered: true, |a, b| if a.compare(&b).is_lt() { a } else { b });
+reduction!(NumericMax(Numeric), Numeric, "max_numeric", ordered: true, |a, b| if a.compare(&b).is_gt() { a } else { b });
 reduction!(MoneySum(i64), Int8, "sum_money", ordered: false, |a, b| fits(a.checked_add(b), "money")?);
 reduction!(BitAnd(i64), Int8, "bit_and", ordered: false, |a, b| a & b);
 reduction!(BitOr(i64), Int8, "bit_or", ordered: false, |a, b| a | b);

@@ -50,7 +50,15 @@ fn shifted(units: i128, digits: usize) -> Option<i128> {
     if digits == 0 { Some(units) } else { product(units, *POWERS_OF_TEN.get(digits)?) }
 }
 
+/// The first digit's power of ten. In 128 bits that takes a division, which is slow.
+#[inline]
+fn log(units: i128) -> Option<u32> {
+    let units = units.unsigned_abs();
+    u64::try_from(units).map_or_else(|_| units.checked_ilog10(), u64::checked_ilog10)
+}
+
 /// Divides by a positive number.
+#[inline]
 fn divide<T: Integer + Signed + Clone>(dividend: &T, divisor: &T, rounding: Rounding) -> T {
     let (quotient, remainder) = dividend.div_rem(divisor);
     let away_from_zero = match rounding {
@@ -270,9 +278,10 @@ impl Numeric {
     }
 
     /// The power of ten of the first digit of a finite number other than zero.
+    #[inline]
     pub fn exponent(&self) -> Option<i64> {
         let (digits_after_first, scale) = match self {
-            Small { units, scale } => (units.unsigned_abs().checked_ilog10()?.into(), scale),
+            Small { units, scale } => (log(*units)?.into(), scale),
             Big { units, scale } => (units.magnitude().to_string().len() as i64 - 1, scale),
             _ => return None,
         };
@@ -280,6 +289,7 @@ impl Numeric {
     }
 
     /// The weight and value of the first digit in base 10,000. Both are 0 if there is none.
+    #[inline]
     pub fn leading(&self) -> (i64, u32) {
         let Some(exponent) = self.exponent() else { return (0, 0) };
         let weight = exponent.div_euclid(4);
