@@ -18,7 +18,7 @@ use types::{PgType, Value};
 use super::Lowering;
 use crate::functions::aggregate::Aggregator;
 use crate::functions::folds::{AnyFold, DecimalSum};
-use crate::physical::spilling::window::{Call, Reading};
+use crate::physical::spilling::window::{Call, Reading, Total};
 use crate::plan::{Edge, Exclusion, Frame, Scalar, WindowCall, WindowFunction};
 
 impl Lowering {
@@ -38,7 +38,7 @@ impl Lowering {
         let one_row = |steps| Frame { edges: [Edge::Steps(steps); 2], ..Frame::WHOLE };
         let (reading, frame) = match call.function {
             WindowFunction::Aggregate(it) => match running_total(it, &arguments[0].ty, ty) {
-                Some(total) if call.frame.exclusion == Exclusion::Nothing => (total, call.frame),
+                Some(total) if call.frame.exclusion == Exclusion::Nothing => (Reading::Running(total), call.frame),
                 _ => (self.reading(it, arguments, ty)?, call.frame),
             },
             WindowFunction::NthValue => (Reading::Nth(count as usize - 1), call.frame),
@@ -85,14 +85,17 @@ impl Lowering {
 }
 
 /// For an aggregate to which rows can be added, and from which they can be taken, one by one.
-fn running_total(aggregator: Aggregator, argument: &PgType, result: &PgType) -> Option<Reading> {
+fn running_total(aggregator: Aggregator, argument: &PgType, result: &PgType) -> Option<Total> {
     let is_short =
         argument.decimal().is_some_and(|(digits, _)| digits <= DecimalSum::INPUT_DIGITS_MAX);
+    let is_number = result.decimal().is_some() || result.arrow().is_signed_integer();
     match aggregator {
-        Aggregator::Count => Some(Reading::Count),
-        Aggregator::Sum => Some(Reading::Sum),
+        Aggregator::Count => Some(Total::Count),
+        Aggregator::Sum => Some(Total::Sum),
+        Aggregator::Min if is_number => Some(Total::Min),
+        Aggregator::Max if is_number => Some(Total::Max),
         Aggregator::Fold(fold) if fold == AnyFold::of::<DecimalSum>() && is_short => {
-            result.decimal().map(|_| Reading::Sum)
+            result.decimal().map(|_| Total::Sum)
         }
         _ => None,
     }

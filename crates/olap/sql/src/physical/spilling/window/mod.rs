@@ -6,8 +6,10 @@
 mod frames;
 mod places;
 mod readers;
+mod running;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch, UInt32Array};
@@ -26,6 +28,7 @@ use crate::plan::{Edge, Exclusion, Frame, WindowFunction};
 use frames::Frames;
 use places::{Place, Runs};
 use readers::Reader;
+pub use running::Total;
 
 /// Its expressions are the function's arguments, then the keys of its frame, its partition and its order.
 #[derive(Debug)]
@@ -47,9 +50,7 @@ pub enum Reading {
     /// The argument, after so many rows.
     Nth(usize),
     Last,
-    Count,
-    /// Of integers or decimals, too short to overflow.
-    Sum,
+    Running(Total),
     Aggregate(Arc<AggregateFunctionExpr>),
 }
 

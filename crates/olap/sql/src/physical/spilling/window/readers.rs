@@ -4,18 +4,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, Decimal128Array, Float64Array, Int32Array, Int64Array, UInt32Array,
+    ArrayRef, Float64Array, Int32Array, Int64Array, UInt32Array,
     new_null_array,
 };
 use datafusion::arrow::compute::{interleave, take};
-use datafusion::arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use types::DECIMAL_NAN;
 
 use super::frames::pieces;
 use super::places::Place;
+use super::running::Running;
 use super::{Call, Reading};
 use crate::physical::spilling::Expr;
 use crate::physical::spilling::tape::{Cursor, Tape};
@@ -25,18 +24,11 @@ pub struct Reader {
     /// At the rows that enter the frame, and at those that leave it.
     cursors: [Cursor; 2],
     dense_rank: i64,
-    /// The rows that are in `total` or `moving`.
+    running: Running,
+    /// The rows that are in `moving`.
     held: Range<usize>,
-    total: Total,
     /// With its value.
     moving: Option<(Box<dyn Accumulator>, ScalarValue)>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Total {
-    units: i128,
-    values: i64,
-    nans: i64,
 }
 
 /// Whether rows leave its frames only when a partition ends.
@@ -53,7 +45,7 @@ pub fn first_needed(call: &Call, frame: Range<usize>) -> usize {
 impl Reader {
     pub fn new(arguments: &[Expr]) -> Reader {
         let cursors = [Cursor::new(arguments), Cursor::new(arguments)];
-        Reader { cursors, dense_rank: 0, held: 0..0, total: Total::default(), moving: None }
+        Reader { cursors, dense_rank: 0, held: 0..0, running: Running::default(), moving: None }
     }
 
     pub fn ranks(&mut self, function: WindowFunction, tiles: usize, places: &[Place]) -> ArrayRef {
@@ -95,7 +87,10 @@ impl Reader {
         tape: &Tape,
     ) -> Result<ArrayRef> {
         match &call.reading {
-            Reading::Count | Reading::Sum => self.totals(call, frames, tape).await,
+            Reading::Running(total) => {
+                let wanted = (*total, only_grows(call), &call.result);
+                self.running.over(frames, wanted, &mut self.cursors, tape).await
+            }
             Reading::Aggregate(function) => {
                 self.aggregates(call, function, places, frames, tape).await
             }
@@ -124,61 +119,6 @@ impl Reader {
             picks.push((pages.len() - 1, row - cursor.rows.start));
         }
         Ok(interleave(&Vec::from_iter(pages.iter().map(AsRef::as_ref)), &picks)?)
-    }
-
-    async fn totals(
-        &mut self,
-        call: &Call,
-        frames: &[Range<usize>],
-        tape: &Tape,
-    ) -> Result<ArrayRef> {
-        let mut totals = Vec::with_capacity(frames.len());
-        while let Some((cursor, row)) = self.totals_at_hand(&frames[totals.len()..], &mut totals) {
-            self.cursors[cursor].seek(tape, row).await?;
-        }
-        let sum = |it: &Total| {
-            (it.values > 0).then_some(if it.nans > 0 { DECIMAL_NAN } else { it.units })
-        };
-        let totals = totals.iter();
-        Ok(match (&call.reading, &call.result) {
-            (Reading::Count, _) => {
-                Arc::new(Int64Array::from_iter_values(totals.map(|it| it.values)))
-            }
-            (_, DataType::Int64) => {
-                Arc::new(Int64Array::from_iter(totals.map(|it| Some(sum(it)? as i64))))
-            }
-            (_, ty) => {
-                Arc::new(Decimal128Array::from_iter(totals.map(sum)).with_data_type(ty.clone()))
-            }
-        })
-    }
-
-    /// Goes on until a cursor must move, and says which and to what row.
-    fn totals_at_hand(
-        &mut self,
-        frames: &[Range<usize>],
-        totals: &mut Vec<Total>,
-    ) -> Option<(usize, usize)> {
-        let [entering, leaving] = self.cursors.each_ref().map(adder);
-        for frame in frames {
-            if frame.start >= self.held.end {
-                (self.held, self.total) = (frame.start..frame.start, Total::default());
-            }
-            while self.held.end < frame.end {
-                if !entering(&mut self.total, self.held.end, 1) {
-                    return Some((0, self.held.end));
-                }
-                self.held.end += 1;
-            }
-            while self.held.start < frame.start {
-                if !leaving(&mut self.total, self.held.start, -1) {
-                    return Some((1, self.held.start));
-                }
-                self.held.start += 1;
-            }
-            totals.push(self.total);
-        }
-        None
     }
 
     async fn aggregates(
@@ -259,31 +199,6 @@ fn pick(call: &Call, place: &Place, frame: &Range<usize>) -> Option<usize> {
         skipped = skipped.saturating_sub(piece.len());
         row
     })
-}
-
-/// Adds a row to a total or takes it out, and says whether the cursor had it. A count ignores the units.
-fn adder(cursor: &Cursor) -> impl Fn(&mut Total, usize, i64) -> bool {
-    let column = cursor.columns.first();
-    let nulls = column.and_then(|it| it.nulls());
-    let integers = column.and_then(|it| it.as_primitive_opt::<Int64Type>());
-    let decimals = column.and_then(|it| it.as_primitive_opt::<Decimal128Type>());
-    move |total, row, sign| {
-        if !cursor.rows.contains(&row) {
-            return false;
-        }
-        let at = row - cursor.rows.start;
-        if nulls.is_none_or(|nulls| nulls.is_valid(at)) {
-            total.values += sign;
-            match decimals.map(|it| it.value(at)).or(integers.map(|it| it.value(at).into())) {
-                Some(DECIMAL_NAN) => total.nans += sign,
-                Some(units) => {
-                    total.units = total.units.wrapping_add(units.wrapping_mul(sign.into()))
-                }
-                None => {}
-            }
-        }
-        true
-    }
 }
 
 /// The rows that are left over go to the first tiles, one to each.
