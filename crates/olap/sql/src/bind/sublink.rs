@@ -175,7 +175,8 @@ impl Binder<'_> {
 
 /// Only a null makes a test null, so pairs of rows that have none are never compared.
 fn some_test_is_null(rel: Rel, test: Scalar, subject: &[Scalar], values: &[Scalar]) -> Scalar {
-    let has_null = |row: &[Scalar]| Scalar::or(row.iter().cloned().map(Scalar::null_test).collect());
+    let has_null =
+        |row: &[Scalar]| Scalar::or(row.iter().cloned().map(Scalar::null_test).collect());
     let by_values = rel.clone().filter(vec![has_null(values), test.clone().null_test()]);
     // As an equality with a column it is the join's key, which a subject without nulls does not find.
     let always = Named::fresh(Scalar::bool(true));

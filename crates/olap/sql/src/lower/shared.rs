@@ -128,7 +128,8 @@ impl PartitionStream for Share {
                 Ok(rows) if !keeps_failure => Ok(rows.share(number, of)),
                 Ok(rows) => {
                     let schema = schema.clone();
-                    let nullable = move |it: Result<RecordBatch>| batch(&schema, it?.columns().to_vec());
+                    let nullable =
+                        move |it: Result<RecordBatch>| batch(&schema, it?.columns().to_vec());
                     Ok(rows.share(number, of).map(nullable).boxed())
                 }
                 Err(error) if keeps_failure => Ok(stream::iter([failed(&schema, error)]).boxed()),

@@ -38,7 +38,9 @@ impl Lowering {
         let one_row = |steps| Frame { edges: [Edge::Steps(steps); 2], ..Frame::WHOLE };
         let (reading, frame) = match call.function {
             WindowFunction::Aggregate(it) => match running_total(it, &arguments[0].ty, ty) {
-                Some(total) if call.frame.exclusion == Exclusion::Nothing => (Reading::Running(total), call.frame),
+                Some(total) if call.frame.exclusion == Exclusion::Nothing => {
+                    (Reading::Running(total), call.frame)
+                }
                 _ => (self.reading(it, arguments, ty)?, call.frame),
             },
             WindowFunction::NthValue => (Reading::Nth(count as usize - 1), call.frame),
@@ -47,14 +49,19 @@ impl Lowering {
             WindowFunction::Lead => (Reading::Last, one_row(count)),
             rank => (Reading::Rank(rank, count as usize), call.frame),
         };
-        let has_peers =
-            call.function.counts_peers() || !frame.counts_rows || frame.exclusion != Exclusion::Nothing;
+        let has_peers = call.function.counts_peers()
+            || !frame.counts_rows
+            || frame.exclusion != Exclusion::Nothing;
         let own = Call {
             reading,
             frame,
             arguments: arguments.len(),
             partition_keys: call.partition_keys,
-            peer_keys: if has_peers { call.keys() - call.inherited_keys } else { call.partition_keys },
+            peer_keys: if has_peers {
+                call.keys() - call.inherited_keys
+            } else {
+                call.partition_keys
+            },
             result: ty.arrow(),
         };
         let any = vec![TypeSignature::Nullary, TypeSignature::VariadicAny];

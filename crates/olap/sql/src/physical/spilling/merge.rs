@@ -8,9 +8,9 @@ use std::cmp::Ordering;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::compute::SortColumn;
 use datafusion::common::Result;
+use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::common::spawn_buffered;
 use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
-use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::sort::Sort;
@@ -89,7 +89,9 @@ impl Merge {
                     _ => end = middle + 1,
                 }
             }
-            pieces.extend((end > input.next).then(|| input.batch.slice(input.next, end - input.next)));
+            pieces.extend(
+                (end > input.next).then(|| input.batch.slice(input.next, end - input.next)),
+            );
             input.next = end;
         }
         Ok(pieces)
@@ -98,7 +100,8 @@ impl Merge {
 
 impl Input {
     fn against_last_of(&self, other: &Input) -> Result<impl Fn(usize) -> Ordering + use<>> {
-        let (compare, last) = (order::comparator(&self.keys, &other.keys)?, other.batch.num_rows() - 1);
+        let (compare, last) =
+            (order::comparator(&self.keys, &other.keys)?, other.batch.num_rows() - 1);
         Ok(move |row| compare(row, last))
     }
 }

@@ -38,7 +38,9 @@ pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 type Expr = Arc<dyn PhysicalExpr>;
 
 pub fn take_over(operator: Operator, _: &ConfigOptions) -> Result<Operator> {
-    let is_ours = operator.is::<SortExec>() || operator.is::<SortPreservingMergeExec>() || operator.is::<WindowAggExec>();
+    let is_ours = operator.is::<SortExec>()
+        || operator.is::<SortPreservingMergeExec>()
+        || operator.is::<WindowAggExec>();
     Ok(if is_ours { SpillingExec::of(operator) } else { operator })
 }
 

@@ -42,7 +42,10 @@ pub fn comparator(
     a: &[SortColumn],
     b: &[SortColumn],
 ) -> Result<impl Fn(usize, usize) -> Ordering + use<>> {
-    let keys = a.iter().zip(b).map(|(a, b)| make_comparator(&a.values, &b.values, a.options.unwrap_or_default()));
+    let keys = a
+        .iter()
+        .zip(b)
+        .map(|(a, b)| make_comparator(&a.values, &b.values, a.options.unwrap_or_default()));
     let keys = keys.collect::<Result<Vec<_>, _>>()?;
     Ok(move |a, b| {
         // A value can be very long.

@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, Scalar, UInt32Array};
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, Scalar, UInt32Array,
+};
 use datafusion::arrow::compute::kernels::cmp;
-use datafusion::arrow::compute::{SortColumn, concat_batches, filter_record_batch, is_null, or_kleene, take};
+use datafusion::arrow::compute::{
+    SortColumn, concat_batches, filter_record_batch, is_null, or_kleene, take,
+};
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
 use datafusion::physical_expr::LexOrdering;
@@ -76,7 +80,9 @@ impl Sort {
             (true, false) => return Ok(batch),
             (true, true) => is_null(&values)?,
             (false, false) => compare(&values, &Scalar::new(bound))?,
-            (false, true) => or_kleene(&compare(&values, &Scalar::new(bound))?, &is_null(&values)?)?,
+            (false, true) => {
+                or_kleene(&compare(&values, &Scalar::new(bound))?, &is_null(&values)?)?
+            }
         };
         Ok(filter_record_batch(&batch, &passes)?)
     }
@@ -109,7 +115,8 @@ impl Sort {
     }
 
     async fn spill(&self, mut sorted: Batches) -> Result<File> {
-        let mut file = self.room.files(self.schema.clone()).create_in_progress_file("a sorted run")?;
+        let mut file =
+            self.room.files(self.schema.clone()).create_in_progress_file("a sorted run")?;
         while let Some(batch) = sorted.try_next().await? {
             file.append_batch(&batch)?;
         }
@@ -151,7 +158,11 @@ fn map_columns(
 ) -> Result<RecordBatch> {
     let columns = batch.columns().iter().map(|it| change(it).map(compacted));
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
-    Ok(RecordBatch::try_new_with_options(batch.schema(), columns.collect::<Result<_>>()?, &options)?)
+    Ok(RecordBatch::try_new_with_options(
+        batch.schema(),
+        columns.collect::<Result<_>>()?,
+        &options,
+    )?)
 }
 
 /// Or a few rows would keep the buffers of all that they were taken from.

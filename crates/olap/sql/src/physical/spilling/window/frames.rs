@@ -44,7 +44,8 @@ impl Frames {
         runs: &Runs,
         tape: &Tape,
     ) -> Result<Vec<Range<usize>>> {
-        let (keys, mut frames) = (evaluate(&self.keys, &page.batch)?, Vec::with_capacity(places.len()));
+        let (keys, mut frames) =
+            (evaluate(&self.keys, &page.batch)?, Vec::with_capacity(places.len()));
         for Place { row, partition, peers } in places {
             self.group += i64::from(*row == peers.start);
             if *row == partition.start {

@@ -58,7 +58,9 @@ impl Call {
     fn is_same_for_peers(&self) -> bool {
         let Frame { counts_rows, edges, exclusion, .. } = self.frame;
         match self.reading {
-            Reading::Rank(it, _) => !matches!(it, WindowFunction::RowNumber | WindowFunction::Ntile),
+            Reading::Rank(it, _) => {
+                !matches!(it, WindowFunction::RowNumber | WindowFunction::Ntile)
+            }
             _ => exclusion == Exclusion::Nothing && (!counts_rows || edges == [Edge::Unbounded; 2]),
         }
     }

@@ -20,7 +20,12 @@ pub struct Place {
 
 impl Place {
     /// Of the rows that both have last visited, but of at most so many peers.
-    pub fn all(rows: &Range<usize>, partitions: &Runs, peers: &Runs, peers_max: usize) -> Vec<Place> {
+    pub fn all(
+        rows: &Range<usize>,
+        partitions: &Runs,
+        peers: &Runs,
+        peers_max: usize,
+    ) -> Vec<Place> {
         let (mut places, mut number) = (Vec::with_capacity(rows.len().min(peers_max)), 0);
         for peers in &peers.visited {
             number += usize::from(peers.start == partitions.visited[number].end);

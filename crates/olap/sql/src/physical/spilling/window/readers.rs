@@ -4,8 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    ArrayRef, Float64Array, Int32Array, Int64Array, UInt32Array,
-    new_null_array,
+    ArrayRef, Float64Array, Int32Array, Int64Array, UInt32Array, new_null_array,
 };
 use datafusion::arrow::compute::{interleave, take};
 use datafusion::common::{Result, ScalarValue};

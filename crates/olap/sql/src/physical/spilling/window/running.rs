@@ -42,7 +42,8 @@ impl Running {
         tape: &Tape,
     ) -> Result<ArrayRef> {
         let mut all = Vec::with_capacity(frames.len());
-        while let Err((cursor, row)) = self.at_hand(frames, (total, only_grows), cursors, &mut all) {
+        while let Err((cursor, row)) = self.at_hand(frames, (total, only_grows), cursors, &mut all)
+        {
             cursors[cursor].seek(tape, row).await?;
         }
         let all = all.into_iter();
@@ -97,7 +98,9 @@ impl Running {
     fn enter(&mut self, value: i128, total: Total, only_grows: bool) {
         self.add(value, 1);
         if matches!(total, Total::Min | Total::Max) {
-            let is_beaten = |earlier: i128| if total == Total::Min { earlier >= value } else { earlier <= value };
+            let is_beaten = |earlier: i128| {
+                if total == Total::Min { earlier >= value } else { earlier <= value }
+            };
             while self.candidates.pop_back_if(|(_, earlier)| is_beaten(*earlier)).is_some() {}
             if !only_grows || self.candidates.is_empty() {
                 self.candidates.push_back((self.rows.end, value));
