@@ -104,15 +104,12 @@ impl Engine {
     }
 
     /// It treats small tables as a node does large ones: it splits them and, if it is cramped,
-    /// spills. It then splits joins too, but for two threads, which share a held side of any size.
+    /// spills.
     pub fn with_threads(threads: usize, is_cramped: bool) -> Engine {
         let mut config = SessionConfig::new().with_target_partitions(threads);
         let mut runtime = RuntimeEnvBuilder::new();
         if is_cramped {
             config = config.with_batch_size(4 * SMALL_BATCH_ROWS);
-            let shared_max = if threads == 2 { usize::MAX } else { 0 };
-            config.options_mut().optimizer.hash_join_single_partition_threshold = shared_max;
-            config.options_mut().optimizer.hash_join_single_partition_threshold_rows = shared_max;
             runtime = runtime.with_memory_pool(Arc::new(Cramped::default()));
             let disk = DiskManagerBuilder::default().with_temp_file_factory(Arc::new(Files));
             runtime = runtime.with_disk_manager_builder(disk);

@@ -163,3 +163,31 @@ fn valid_rows(column: &ArrayRef) -> impl Iterator<Item = usize> {
     let nulls = column.nulls();
     (0..column.len()).filter(move |row| nulls.is_none_or(|nulls| nulls.is_valid(*row)))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+    use std::sync::Arc;
+
+    use datafusion::arrow::array::Int32Array;
+    use quota::{Holder, Stop, Work};
+
+    use super::*;
+
+    #[test]
+    fn no_step_of_a_sort_goes_on_for_a_statement_that_has_ended() {
+        fn is_stopped<T>(step: impl FnOnce() -> T) -> bool {
+            let work = Work::new(Holder::new().unwrap());
+            let late = || {
+                work.stop(Stop::TimedOut);
+                step()
+            };
+            catch_unwind(AssertUnwindSafe(|| work.run(late))).is_err()
+        }
+        let keys = [SortColumn { values: Arc::new(Int32Array::from(vec![2, 1])), options: None }];
+        let compare = comparator(&keys, &keys).unwrap();
+        assert!(is_stopped(|| of(&keys, 2)));
+        assert!(is_stopped(|| sort(&mut [2, 1])));
+        assert!(is_stopped(|| compare(0, 1)));
+    }
+}
