@@ -56,3 +56,6 @@ It takes a majority, and not only half of an even number, because the silent one
 If the majority that returns is in doubt and waits for a third, no term can be won, and the restore takes what they know to be committed.
 
 **Tests.** `bucket/fence`, one for each form. Each failed before the fix.
+
+**L46, found by the independent check.** The cluster in `--dir` was taken for the one being restored if it had the same id, which a copy from a backup keeps. So `restore --config` stopped
+the copy's safekeepers, or counted its directories as the original's empty ones, and lost a commit. It now compares the mark too.

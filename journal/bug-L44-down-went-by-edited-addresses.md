@@ -3,8 +3,8 @@
 **Found** by independent testing of the operator's commands, with S19 and B104. Each has a script that failed before its fix.
 
 With addresses in `cluster.toml` edited for the next start, `down` could not reach the primary, took it for stopped, and discarded its unlogged rows.
-[L29's fix](bug-L29-a-slip-in-the-file-spoils-down.md) had mended two samples: a file that does not parse, and another secret. Now `down` always goes by the
-file of the node that was started last, so no edit matters.
+[L29's fix](bug-L29-a-slip-in-the-file-spoils-down.md) had mended two samples: a file that does not parse, and another secret. The first fix went by the
+file of the node that was started last. Its independent check broke that by restarting a safekeeper after the edit. Now each primary is asked by its own file.
 
 ## Found with it
 

@@ -32,3 +32,6 @@ Among writers that overlap, only the candidates are judged, so a position that a
 Layers with a journal have format 5, the feed has version 8 and the pages' protocol version 3.
 
 **Tests.** `crates/tidemark/tests/analytic/serializable.rs`: on 15 and 18, with set positions, an imported snapshot, a prepared writer through a failover, and writers that always overlap.
+
+**Checked independently** for 100 s each on 15 and 18, with shards, prepared transactions, kills, pauses and handovers: no anomaly in 6,800 reads, where `REPEATABLE READ` showed some.
+That check found B107: `verify` inherited a stored `serializable`, and failed beside writers. It now sets its own level.

@@ -156,9 +156,12 @@ impl ClusterDir {
 
     /// For stopping nodes. The file may be half edited for the next start, and they run by their own.
     pub fn load_as_running(&self) -> Result<ClusterConfig> {
-        let latest = self.started_nodes().into_iter().next();
-        let running = latest.and_then(|name| NodeConfig::load(&self.config_file(&name)).ok());
-        running.map_or_else(|| self.load(), |node| Ok(node.cluster))
+        self.started_configs().next().map_or_else(|| self.load(), |node| Ok(node.cluster))
+    }
+
+    /// What each node was last started with, the latest first.
+    pub fn started_configs(&self) -> impl Iterator<Item = NodeConfig> {
+        self.started_nodes().into_iter().flat_map(|name| NodeConfig::load(&self.config_file(&name)))
     }
 
     /// The cluster in a node's configuration file, if one is named, and otherwise this one.

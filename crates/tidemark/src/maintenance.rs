@@ -89,10 +89,14 @@ impl Unlogged {
         Ok(bars)
     }
 
-    /// As [`Unlogged::check`]. A cluster whose files cannot be read can still be stopped.
+    /// As [`Unlogged::check`], asking each primary by the file that it runs with. The cluster's own may have
+    /// been edited since. A cluster whose files cannot be read can still be stopped.
     pub async fn check_stop(self, dir: &ClusterDir, name: Option<&str>) -> Result<Bars> {
-        let Ok(cluster) = dir.load_as_running() else { return Ok(Bars::default()) };
-        self.check(dir, &cluster, name).await
+        let mut bars = Bars::default();
+        for node in dir.started_configs().filter(|it| name.is_none_or(|name| name == it.name)) {
+            bars.0.extend(self.check(dir, &node.cluster, Some(&node.name)).await?.0);
+        }
+        Ok(bars)
     }
 }
 

@@ -28,7 +28,8 @@ pub struct Silent<'a> {
 
 impl<'a> Silent<'a> {
     pub fn of(cluster: &ClusterConfig, dir: &'a ClusterDir, destroyed: &'a [String]) -> Self {
-        let local = dir.load().ok().filter(|it| it.id == cluster.id && !dir.is_deployed());
+        let local =
+            dir.load().ok().filter(|it| it.owner() == cluster.owner() && !dir.is_deployed());
         let local = local.map(|it| ClusterConfig { epoch: cluster.epoch, ..it });
         Silent { dir, local, destroyed }
     }
