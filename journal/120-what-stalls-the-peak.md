@@ -29,7 +29,7 @@ Its threads then waited for 10 to 30 cores and ran on 4, and it fell up to 170 M
 | Change | Its own measure, before and after |
 |---|---|
 | Paced and early writing | The most written in a second: 1,564 MB, then under 600. The worst second's p99 in the first 90: 1,870 ms, then 394, under a steal of 6 cores |
-| Backends stay | Opened in a stalled second: 50 to 130, then 0 to 2 |
+| Backends stay | Opened in a stalled second: 50 to 130, then mostly none, and 64 at worst |
 | The load's checks apart | Seconds of the first 60 with a lateness over 8 ms, the first aside: 5, then none |
 | Stacks stay | Page faults a second: 250,000 to 300,000, then 70,000 to 150,000 |
 | The paced read, and the placing | Not told from the noise in windows of 7 s |
@@ -42,14 +42,32 @@ Single runs that did not alternate, with 20 million bookings just loaded and eve
 | | Before, with switches taking turns | Paced writing, and backends that survive a move | All |
 |---|--:|--:|--:|
 | Seconds looked at | 86 | 220 | 379 |
-| The median second's p99, ms | 21 | 18.5 | 12.8 |
+| The median second's p99, ms | 21.5 | 18.5 | 12.8 |
 | The worst second's | 1,870 | 394 | 388 |
-| Seconds with a p99 over 25 ms | 47% | 35% | 15% |
+| Seconds with a p99 over 25 ms | 49% | 35% | 15% |
 | The slowest freshness probe, ms | 1,289 | 815 | 1,205 |
 | Steal, cores | 0.7 | 0.4 | 0.2 |
 
 The last made 39,985 writes a second with no error or wrong answer, and the queries' p95 was 150 ms in the median second and over 1 s in 14.
 It had then taken 40 GB. The disk filled during its final checks, so those did not end, and there is no p99 of the whole run.
+
+## In turns
+
+`dedc42e` and these changes took turns, three runs each, on a fresh 32-core machine, without the trace or link-time optimisation. The newer build also has the other changes made since `dedc42e`, and its load generator drove both.
+`up --postgres 15 --store-latency 2s..5s`, then `bench --oltp URL --olap URL --bookings 8000000 --time 45s`. That is smaller than the job, and compares with the row store only at the end. Times are in ms.
+
+| | `dedc42e` | Now | Limit |
+|---|--:|--:|--:|
+| Writes a second | 39,976 · 40,024 · 39,951 | 39,985 · 39,998 · 40,008 | |
+| Writes, p50 | 22 · 20 · 166 | 13 · 19 · 14 | |
+| Writes, p99 | 520 · 588 · 579 | 119 · 108 · 173 | 25 |
+| The worst p95 of the short queries | 4,153 · 1,574 · 2,084 | 291 · 1,301 · 1,449 | 1,000 |
+| The wait for freshness, p50 | 652 · 445 · 456 | 64 · 140 · 69 | 100 |
+| The wait for freshness, p99 | 4,686 · 1,783 · 2,103 | 341 · 1,374 · 1,613 | 1,000 |
+| Errors | 16 · 0 · 0 | 0 · 0 · 0 | 0 |
+| Steal, cores | 1.2 · 0.9 · 2.8 | 0.7 · 2.1 · 0.5 | |
+
+No answer was wrong. In so short a run the first two seconds set the newer build's p99, but most later seconds were over 25 ms too.
 
 ## Tried, with no gain
 
