@@ -26,12 +26,6 @@ test-suite: test-programs $(NEXTEST)
 	@scripts/test $(ARGS)
 	$(if $(ARGS),,cargo test --locked --workspace --doc)
 
-# What depends on PostgreSQL's version, on 15. It takes few cores, so that it can run beside the rest.
-.PHONY: test-15
-test-15: test-programs $(NEXTEST)
-	@TIDEMARK_POSTGRES=15 scripts/test --test-threads 16 --filterset 'binary_id(/::(differential|sql|boot|gate)$$/)' \
-		--filterset 'test(/^(extensions|pooling|moving|conversations)::|^importing::a_database_comes_in_whole/)'
-
 # Two minutes of the shortest tests, from every module.
 .PHONY: test-quick
 test-quick: test-programs $(NEXTEST)

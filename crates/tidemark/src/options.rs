@@ -37,7 +37,9 @@ pub struct UpOptions {
     /// Return once the cluster answers, and leave it running
     #[arg(long)]
     pub detach: bool,
-    /// The major version of PostgreSQL, 15 or 18, which is fixed when the cluster is made [default: the newest that the build found]
+    // 18 gains years of support; its speed is not measured. It is not the default, since 18.6 fails a suite by a bug of its own.
+    // Choose it to try it out, at best with 18.7. See journal/109.
+    /// The major version of PostgreSQL, 15 or 18, which is fixed when the cluster is made [default: 15]
     #[arg(long, value_name = "VERSION")]
     postgres: Option<Version>,
     /// Use the ports BASE to BASE+99 [default: 7400]

@@ -1,4 +1,4 @@
-//! Clusters of PostgreSQL 18, and what is new in it.
+//! Clusters of PostgreSQL 18, and what is new in it. `TIDEMARK_POSTGRES=18` runs any other test on it too.
 
 use testkit::{Cluster, connect, psql, run};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

@@ -26,11 +26,10 @@ pub struct Postgres {
 }
 
 impl Postgres {
-    /// The one that a new cluster gets, unless it is asked for another: the newest that the build found.
+    /// The one that a new cluster gets, unless it is asked for another.
     pub fn find() -> Result<Postgres> {
         let asked = std::env::var(VERSION_VARIABLE).ok().filter(|it| !it.is_empty());
-        let newest = installed::all().map(|it| it.version).max().unwrap_or_default();
-        Postgres::with_version(asked.map_or(Ok(newest), |it| it.parse())?)
+        Postgres::with_version(asked.map_or(Ok(Version::default()), |it| it.parse())?)
     }
 
     /// The one that this cluster runs.

@@ -46,7 +46,7 @@ const WORKLOADS: &[(&str, &str)] = &[
 
 #[test]
 fn redo_equals_stock_postgresql_for_every_kind_of_record() -> Result<()> {
-    check_all(Version::V15)
+    check_all(Postgres::find()?.version())
 }
 
 #[test]
