@@ -1,7 +1,7 @@
 # Two versions of PostgreSQL
 
 **Decided.** One `tidemark` runs 15 and 18. A cluster's version is fixed when it is made ([106](106-the-version-is-in-the-clusters-id.md)).
-15 stayed the default [until 18 passed](109-18-becomes-the-default.md). [The manual](../docs/postgresql-versions.md) has what 18 refuses.
+15 stays the default [until 18 passes everything](109-why-18-is-not-yet-the-default.md). [The manual](../docs/migrating.md#postgresql-15-and-18) has what 18 refuses.
 
 Running only 18 would have been less code, and would have stranded every existing cluster. The cost of both is small:
 
@@ -35,4 +35,4 @@ Of 3,000 generated queries none was answered differently, but 539 were refused, 
 The edge values differ only where 18.6 has a bug in `right`. Of the scripts' statements, eight are refused (ICU, new syntax), and one has aggregates with no `ORDER BY`
 in another order. Stock 18 never ends two, which put a `LIMIT` over an endless recursion. They were cancelled by hand, so `differential` and `sql` hang on 18.
 
-[109](109-18-becomes-the-default.md) has the cause of each, and what is left.
+[109](109-why-18-is-not-yet-the-default.md) has the cause of each, and what is left.

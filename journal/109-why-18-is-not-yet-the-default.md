@@ -1,4 +1,4 @@
-# 18 becomes the default
+# Why 18 is not yet the default
 
 **The problem.** [105](105-two-versions-of-postgresql.md) left 18 with failing, hanging and unrun suites. Each failure could be ours, PostgreSQL's, or the test's.
 A looser test would have hidden the first kind, so each got a cause.
@@ -12,7 +12,7 @@ A looser test would have hidden the first kind, so each got a cause.
 | `import` names one index fewer as differing | 18 builds an index under an empty path, as the copy does, so it did not differ | Rows are added after the index is built |
 | No login is seen to wait | 18 lists it in `pg_stat_activity`, as `starting` | The test knows that state |
 | `max_files_per_process = 64` works | 18 starts with it | Another setting that stops it |
-| No `rum` | conda-forge has none | GIN on 18. `make test-15` has `rum` |
+| No `rum` | conda-forge has none | GIN on 18. `rum` on 15 |
 | `force_parallel_mode`, an error's words | Renamed | By version |
 | ICU, intervals, syntax, `COPY`'s code for a bad `NULL` | Ours | Mended |
 
@@ -36,9 +36,17 @@ Of the 29, [16 are mended or refused](bug-W77-inputs-read-as-15-reads-them.md), 
 **A wrong guess:** that generated queries and edge values would find what had changed. They passed while `width_bucket` and casts of a JSON null were wrong.
 PostgreSQL's own tests found more in ten minutes, since each change of behaviour comes with a query there. Run `make test-regress` first for any new version.
 
-## CI
+Our own suites passed whole, or did once the tests above were mended: `analytic`, `bucket`, `command`, `differential`, `exactness`, `gateway`, `images`, `large_log`, `operating`, `refusals` and `sql`.
+The mended test of `analytic` and the two of `failover` were not run again. `pageservers` and `chaos` have still not run whole on 18.
 
-All runs on 18. `make test-15` runs beside it, in 16 of the queue's places: the differential tests, boot, the gate, the pool, `rum` and one import.
+## The switch, and why it was reverted
+
+Commit 2f618e4 made 18 the default. The first CI on it, at a load above 400, failed a test that had passed at 100: an ordinary `UPDATE` got `new multixact has more than one updating member`.
+That is PostgreSQL's own race with an aborting updater. Its commit 94d53e9ec69 names this very error, and is in 18.7 and not in 18.6. The 15 branch has the fix too.
+conda-forge has nothing newer than 18.6. Letting the workload forgive XX000 would hide our own bugs, and a default should not fail users' updates. So the commit is reverted.
+**Apply it again once 18.7 can be installed.**
+
+With it, CI runs all on 18, and `make test-15` beside that, in 16 of the queue's places: the differential tests, boot, the gate, the pool, `rum` and one import.
 By the recorded times that is about 4% more CPU. Running everything twice would not fit in 20 minutes.
 
 ## What is left
