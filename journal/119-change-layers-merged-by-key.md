@@ -65,6 +65,7 @@ No file has a new format, so old layers are merged and read by range like new on
 - **The merger fetched its inputs whole.** On a disk of 64 MB the cold page took 14 slices, and beside it the merger fetched 240 MB to write one file of 8. It now reads absent inputs by range too.
 - **Merging only what lies above the newest image** looked cheaper. But each share that is left behind keeps its whole file, which by arithmetic stores the retention's changes three to five times.
 - **A restore can end inside a merged layer**, whose inputs are gone. So a merged layer's name does not have its end, and the entry is cut. A share can then have no entry left, and would stay due for ever unless the next merge lists it all the same.
+- **The random model missed two of four planted bugs**: reading, and merging, past the end that a restore has cut. They need a fixed scenario: four merged rounds, a restore by one, and then rounds on another stripe.
 
 ## Images for gain
 
