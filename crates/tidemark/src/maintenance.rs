@@ -9,6 +9,8 @@ use base::Term;
 use clap::Args;
 use logclient::Census;
 use logclient::protocol::member_id;
+use nix::sys::signal::Signal;
+use node::processes::Processes;
 use node::{ClusterConfig, Member, Role, State, Status};
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +23,9 @@ const UNLOGGED_ANSWER_WITHIN: Duration = Duration::from_secs(10);
 
 /// A leader that is only slow must not be stopped unchecked. One that is silent for so long has lost its lease.
 const TAKEN_FOR_DOWN_AFTER: Duration = Duration::from_secs(5);
+
+/// Longer than a drain. A primary whose unlogged rows are to be discarded does not end by itself.
+const STOP_WITHIN: Duration = Duration::from_secs(5);
 
 /// How long a node that was restarted may get no further in catching up.
 const STALL_MAX: Duration = Duration::from_secs(120);
@@ -204,9 +209,21 @@ pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
 
 async fn restart_node(dir: &ClusterDir, name: &str) -> Result<()> {
     write_private(&dir.restarting_file(), name.as_bytes())?;
+    ask_to_stop(dir, name).await;
     nodes::stop(dir, name).await?;
     nodes::start(dir, name).await?;
     remove_file(&dir.restarting_file())
+}
+
+/// A gateway, or a primary that leads, first lets the transactions that are under way end.
+async fn ask_to_stop(dir: &ClusterDir, name: &str) {
+    let processes = Processes::scan();
+    let Some(node) = processes.started_with(&dir.config_file(name)) else { return };
+    node.signal(Signal::SIGTERM);
+    let deadline = Instant::now() + STOP_WITHIN;
+    while node.is_alive() && !node.is_paused && Instant::now() < deadline {
+        sleep(POLL_EVERY).await;
+    }
 }
 
 /// A `restart` that was interrupted may have left one node ended, paused or half started.

@@ -62,7 +62,7 @@ async fn serve(role: Role, config: NodeConfig) -> Result<()> {
         Role::Primary => primary::run(config, check_bucket).await,
         Role::Gateway => {
             let dashboard = monitor::dashboard::start(&config.cluster);
-            gateway::run(config, dashboard).await
+            gateway::run(config, dashboard, crate::interruption()?).await
         }
         Role::Query => query::run(config).await,
     }

@@ -292,6 +292,13 @@ impl Backend {
         }
     }
 
+    /// Whether it has said, since its last visit, that it was terminated. Its words are used up.
+    pub fn was_terminated(&mut self) -> bool {
+        !self.is_silent()
+            && self.unframe().is_ok()
+            && protocol::is_error(&self.replies, protocol::ADMIN_SHUTDOWN)
+    }
+
     /// Ends an idle backend the way that clients do.
     pub fn retire(mut self) {
         self.link.try_send(protocol::TERMINATE);

@@ -75,6 +75,15 @@ pub struct Entry<'a> {
 }
 
 impl Entry<'_> {
+    /// For a session that is pooled from now on. Gives the id that it goes by.
+    pub fn list(&mut self, identity: &Identity, origin: Origin) -> ProcessId {
+        let (role, database, idle_since) = (identity.role(), identity.database(), Instant::now());
+        let listing = Listing { role, database, origin, application: Vec::new(), idle_since };
+        let listing = self.listing.insert(Arc::new(Mutex::new(listing)));
+        self.name.directory.sessions.lock().listed.insert(self.name.id, listing.clone());
+        self.name.id
+    }
+
     /// Called before the session leaves a backend.
     pub fn note_idle(&self, application: &[u8]) {
         if let Some(mut listing) = self.listing.as_ref().map(|it| it.lock()) {
@@ -87,13 +96,7 @@ impl Entry<'_> {
 impl<'a> Name<'a> {
     /// The client is `told` this name's id, or that of a backend which is its own. A session has an
     /// `identity` if its replies are in frames. Otherwise the primary needs no help with it.
-    /// One that is pooled has an `origin` too.
-    pub fn enter(
-        self,
-        told: ProcessId,
-        identity: Option<&Identity>,
-        origin: Option<Origin>,
-    ) -> Entry<'a> {
+    pub fn enter(self, told: ProcessId, identity: Option<&Identity>) -> Entry<'a> {
         let mut sessions = self.directory.sessions.lock();
         let key = loop {
             let mut key: CancelKey = rand::random();
@@ -105,23 +108,12 @@ impl<'a> Name<'a> {
         let (sender, requests) = mpsc::channel(1);
         sessions.by_key.insert(key, sender);
         sessions.by_id.insert(self.id, identity.map(|it| (it.role(), key)));
-        let listing = identity.zip(origin).map(|(it, origin)| {
-            let (role, database, idle_since) = (it.role(), it.database(), Instant::now());
-            Arc::new(Mutex::new(Listing {
-                role,
-                database,
-                origin,
-                application: Vec::new(),
-                idle_since,
-            }))
-        });
-        sessions.listed.extend(listing.clone().map(|it| (self.id, it)));
         let counted =
             identity.map(|it| [Limited::Role(it.role()), Limited::Database(it.database())]);
         for limited in counted.into_iter().flatten() {
             *sessions.counts.entry(limited).or_default() += 1;
         }
-        Entry { name: self, key, requests, counted, listing }
+        Entry { name: self, key, requests, counted, listing: None }
     }
 }
 
@@ -180,10 +172,17 @@ impl Directory {
     }
 
     /// Returns the backend that the session is in. No other session will have it.
-    pub async fn terminate(&self, key: CancelKey) -> Option<ProcessId> {
+    pub async fn terminate(&self, id: ProcessId, key: CancelKey) -> Option<ProcessId> {
         let backend = self.request(&key, Request::Terminate).await;
-        self.sessions.lock().listed.remove(&ProcessId::of(key));
+        self.sessions.lock().listed.remove(&id);
         backend
+    }
+
+    /// It misses a session that has yet to deal with another request.
+    pub fn terminate_all(&self) {
+        for session in self.sessions.lock().by_key.values() {
+            let _ = session.try_send(Request::Terminate(oneshot::channel().0));
+        }
     }
 
     async fn request<T>(&self, key: &[u8], kind: fn(oneshot::Sender<T>) -> Request) -> Option<T> {

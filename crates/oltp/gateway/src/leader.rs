@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::drain::{self, Pause};
 use crate::gate::Gate;
 use crate::protocol::{CANNOT_CONNECT_NOW, End};
 
@@ -43,6 +44,7 @@ pub struct Leader {
     pub epoch: Epoch,
     pub term: Term,
     pub gate: Arc<Gate>,
+    pub pause: Arc<Pause>,
     /// Since when its PostgreSQL has said nothing to any attempt at a control connection.
     pub silent_since: Arc<Mutex<Option<Instant>>>,
 }
@@ -121,14 +123,17 @@ impl Claim {
     fn follow(self, cluster: &ClusterConfig, gate_thread: &Handle) -> Option<Leader> {
         let (primary, gate) = (cluster.member(&self.name).ok()?, Arc::<Gate>::default());
         gate_thread.spawn(gate.clone().follow(cluster.clone(), primary.clone(), self.term));
-        Some(Leader {
+        let leader = Leader {
             name: self.name,
             address: primary.address.clone(),
             epoch: cluster.epoch,
             term: self.term,
             gate,
+            pause: Arc::default(),
             silent_since: Arc::default(),
-        })
+        };
+        tokio::spawn(drain::follow(leader.clone(), cluster.clone(), primary.clone()));
+        Some(leader)
     }
 }
 

@@ -7,6 +7,7 @@
 mod backend;
 mod cancel;
 mod control;
+mod drain;
 #[doc(hidden)]
 pub mod fuzz;
 mod gate;
@@ -34,12 +35,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
 use nix::sys::resource::{Resource, getrlimit};
 use node::lobby::Lobby;
 use node::{NodeConfig, Role, State, Status};
-use shim::pooling::GATEWAY_SESSIONS_MAX;
+use shim::pooling::{DRAIN_TIME_MAX, GATEWAY_SESSIONS_MAX};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{Instant, sleep};
 
 use crate::backend::Dialer;
 use crate::control::Control;
@@ -55,6 +58,7 @@ const LOGINS_MAX: usize = 256;
 const LOGIN_STAY_MIN: Duration = Duration::from_secs(5);
 /// Every application server reconnects at once after a failover. The kernel may cap this.
 const LISTEN_BACKLOG: u32 = 16_384;
+const STOP_LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// What all sessions share.
 struct Gateway {
@@ -83,8 +87,12 @@ impl Gateway {
     }
 }
 
-/// Runs the gateway role. `pages` are served beside its status, to whomever they admit.
-pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
+/// Runs the gateway role until `stop`. `pages` are served beside its status, to whomever they admit.
+pub async fn run(
+    config: NodeConfig,
+    pages: axum::Router,
+    stop: impl Future<Output = ()>,
+) -> Result<()> {
     let address = &config.me()?.address;
     let listener = listen(address).await.with_context(|| format!("cannot listen on {address}"))?;
     let limits = &config.cluster.gateway;
@@ -134,12 +142,24 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
     tokio::spawn(control::keep_connected(gateway.clone(), questions));
 
     let newcomers = Lobby::new(newcomers_max as usize, NEWCOMER_STAY_MIN);
+    let (mut stop, connections) = (std::pin::pin!(stop), Arc::new(()));
     for (number, worker) in workers.all.iter().enumerate().cycle() {
-        let (client, visitor) = newcomers.accept(&listener).await;
+        let (client, visitor) = tokio::select! {
+            accepted = newcomers.accept(&listener) => accepted,
+            () = &mut stop => break,
+        };
         if let Ok(client) = client.into_std() {
             let serving = login::serve(client, visitor, gateway.clone(), worker.pool.clone());
-            workers.clone().spawn(number, Box::pin(serving));
+            let open = connections.clone();
+            workers.clone().spawn(number, Box::pin(serving.inspect(move |_| drop(open))));
         }
+    }
+    // Each session ends between two transactions, so that no commit is left in doubt.
+    drop(listener);
+    let stopped_at = Instant::now();
+    while Arc::strong_count(&connections) > 1 && stopped_at.elapsed() < DRAIN_TIME_MAX {
+        gateway.cancels.terminate_all();
+        sleep(STOP_LOOK_EVERY).await;
     }
     Ok(())
 }

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Gateway;
 use crate::backend::{Backend, Step, Welcome, first_of_tries};
+use crate::drain::{self, InFlight};
 use crate::leader::{self, HOLD_MAX, LeaderWatch};
 use crate::link::{self, Link};
 use crate::metrics::{self, Counted};
@@ -205,7 +206,8 @@ impl Login<'_> {
         let deadline = Instant::now() + time_left;
         let attempt = async {
             let reaching = reach_leader(gateway, &self.particulars, &self.startup, &mut leaders);
-            let mut backend = timeout_at(deadline, reaching).await.map_err(too_late)?;
+            let (mut backend, _in_flight) =
+                timeout_at(deadline, reaching).await.map_err(too_late)?;
             drop(held);
             let leader = backend.leader.clone();
             tokio::select! {
@@ -323,15 +325,18 @@ async fn reach_leader(
     particulars: &str,
     startup: &Packet,
     leaders: &mut LeaderWatch,
-) -> Backend {
+) -> (Backend, InFlight) {
     loop {
         let leader = leaders.borrow_and_update().clone();
         let attempt = async {
-            if let Some(leader) = leader {
+            if let Some(leader) = leader
+                && !drain::has_given_way(&leader).await
+                && let Some(in_flight) = InFlight::begin(&leader)
+            {
                 let greet =
                     || gateway.dialer.greet(&leader, GATEWAY_FOR_LOGIN, particulars, startup);
                 match first_of_tries(greet).await {
-                    Ok(backend) => return Some(backend),
+                    Ok(backend) => return Some((backend, in_flight)),
                     Err(error) => {
                         tracing::debug!("{} does not take a session: {error}", leader.name)
                     }

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use shim::pooling::MESSAGE_CANCELLED;
+use shim::pooling::{DRAIN_TIME_MAX, MESSAGE_CANCELLED};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::backend::{Backend, Welcome};
 use crate::cancel::{Name, Request};
+use crate::drain::{self, InFlight};
 use crate::leader::{self, Leader, LeaderWatch};
 use crate::link::Link;
 use crate::luggage::{Luggage, Report};
@@ -40,12 +41,23 @@ pub struct Session<'a> {
     cancels: cancel::Entry<'a>,
     luggage: Luggage,
     is_terminated: bool,
+    /// Whether the request that waits has been cancelled.
+    is_cancelled: bool,
+    /// From the beginning of a visit until its last reply has left.
+    in_flight: Option<InFlight>,
+}
+
+/// Of a session in a backend that it keeps.
+#[derive(PartialEq)]
+enum Stay {
+    GoesOn,
+    /// The primary has given way between two transactions, and the luggage is all that the session had there.
+    Over,
 }
 
 struct Admission<'a> {
     turn: Turn<'a>,
     backend: Option<Backend>,
-    is_cancelled: bool,
 }
 
 impl<'a> Session<'a> {
@@ -62,15 +74,22 @@ impl<'a> Session<'a> {
         let identity = report.as_ref().map(Report::identity).transpose()?;
         let is_pooled = identity.is_some() && !keeps_backend;
         let told = if is_pooled { name.id } else { ProcessId::of(backend.cancel_key) };
-        let origin = report.as_ref().filter(|_| is_pooled).map(Report::origin).transpose()?;
-        let cancels = name.enter(told, identity.as_ref(), origin);
+        let cancels = name.enter(told, identity.as_ref());
         client.output.extend_from_slice(&protocol::message(b'K', &cancels.key));
         client.output.extend_from_slice(&protocol::message(b'Z', b"I"));
         let (leaders, mut luggage) = (gateway.leaders.clone(), Luggage::default());
-        luggage.process_id = ProcessId::of(cancels.key);
         luggage.habit = identity.map(|it| Habit::of(it.role())).unwrap_or_default();
-        let mut session =
-            Session { client, gateway, pool, leaders, cancels, luggage, is_terminated: false };
+        let mut session = Session {
+            client,
+            gateway,
+            pool,
+            leaders,
+            cancels,
+            luggage,
+            is_terminated: false,
+            is_cancelled: false,
+            in_flight: None,
+        };
         let Some(report) = report else {
             session.visit(&mut backend, &mut None).await?;
             return Err(End::Quietly);
@@ -78,10 +97,14 @@ impl<'a> Session<'a> {
 
         session.luggage.pack(&report, &mut backend.furnishing, &pool.definitions)?;
         if keeps_backend || session.luggage.is_given_up {
-            loop {
-                session.stay_in(&mut backend).await?;
+            backend.is_kept = session.luggage.is_given_up;
+            while session.stay_in(&mut backend).await? == Stay::GoesOn {}
+            if backend.was_terminated() {
+                return Err(End::terminated());
             }
+            backend.is_spent = true;
         }
+        session.luggage.process_id = session.cancels.list(&report.identity()?, report.origin()?);
         let mut seat = pool.join(report.identity()?);
         let mut visit = (gateway.next_session_number(), 0);
         let mut turn = None;
@@ -102,9 +125,6 @@ impl<'a> Session<'a> {
                 }
                 session.luggage.unpack(&mut backend.furnishing, &mut backend.link.output);
                 backend.messages_sent += 1;
-            }
-            if admission.is_cancelled {
-                cancel_next_request(&mut backend);
             }
             visit.1 += 1;
             session.visit(&mut backend, &mut turn).await?;
@@ -135,7 +155,7 @@ impl<'a> Session<'a> {
     }
 
     /// One wait and one visit of a session that keeps its backend in between. It takes turns like any other.
-    async fn stay_in(&mut self, backend: &mut Backend) -> Result<(), End> {
+    async fn stay_in(&mut self, backend: &mut Backend) -> Result<Stay, End> {
         let (leader, mut leaders) = (backend.leader.clone(), self.leaders.clone());
         let request = tokio::select! {
             biased;
@@ -156,12 +176,35 @@ impl<'a> Session<'a> {
             let admission = admission
                 .transpose()
                 .inspect_err(|_| backend.link.try_send(protocol::TERMINATE))?;
-            if admission.as_ref().is_some_and(|it| it.is_cancelled) {
-                cancel_next_request(backend);
-            }
             turn = admission.map(|it| it.turn);
         }
-        self.visit(backend, &mut turn).await
+        loop {
+            if let Some(in_flight) = InFlight::begin(&leader) {
+                self.in_flight = Some(in_flight);
+                break;
+            }
+            if self.sit_out_pause(&leader).await? {
+                if !backend.is_kept {
+                    return Ok(Stay::Over);
+                }
+                metrics::CUT.inc();
+                let text = "the primary has been stopped, and this session had something there that \
+                            cannot move, such as a temporary table or LISTEN; no transaction was under way";
+                return Err(End::fatal(protocol::ADMIN_SHUTDOWN, text));
+            }
+        }
+        self.visit(backend, &mut turn).await.map(|()| Stay::GoesOn)
+    }
+
+    /// Returns whether the leader has given way.
+    async fn sit_out_pause(&mut self, leader: &Leader) -> Result<bool, End> {
+        let (requests, timeouts) = (&mut self.cancels.requests, self.luggage.timeouts);
+        let mut waiting = Waiting::new(self.client, requests, timeouts, &mut self.is_cancelled);
+        let has_given_way = tokio::select! {
+            outcome = drain::has_given_way(leader) => outcome,
+            end = waiting.until_ended() => return Err(end),
+        };
+        waiting.check_client().map(|()| has_given_way)
     }
 
     /// Waits for a turn, for the core, and then for a backend if the session has a `seat`.
@@ -173,7 +216,12 @@ impl<'a> Session<'a> {
         let only_prepares = shape::only_prepares(&self.client.input);
         luggage.shape = luggage.habit.begin_visit(&self.client.input);
         let may_get_by = !luggage.crowding.was_ever_confirmed();
-        let mut waiting = Waiting::new(self.client, &mut self.cancels.requests, luggage.timeouts);
+        let mut waiting = Waiting::new(
+            self.client,
+            &mut self.cancels.requests,
+            luggage.timeouts,
+            &mut self.is_cancelled,
+        );
         let mut turn = tokio::select! {
             biased;
             turn = gateway.crowd_turns.take_for(&mut luggage.crowding, &pool.turns) => turn,
@@ -183,15 +231,27 @@ impl<'a> Session<'a> {
         };
         pool.runner.until_free().await;
         let Some(seat) = seat else {
-            return Ok(Admission { turn, backend: None, is_cancelled: waiting.finish()? });
+            return waiting.check_client().map(|()| Admission { turn, backend: None });
+        };
+        let outside_a_pause = async {
+            loop {
+                let backend = seat.visit(&mut self.leaders, luggage.likeness, &mut turn).await?;
+                self.in_flight = InFlight::begin(&backend.leader);
+                if self.in_flight.is_some() {
+                    return Ok::<_, End>(backend);
+                }
+                let leader = backend.leader.clone();
+                seat.leave(backend);
+                drain::has_given_way(&leader).await;
+            }
         };
         let backend = tokio::select! {
             biased;
-            backend = seat.visit(&mut self.leaders, luggage.likeness, &mut turn) => backend?,
+            backend = outside_a_pause => backend?,
             end = waiting.until_ended() => return Err(end),
         };
-        match waiting.finish() {
-            Ok(is_cancelled) => Ok(Admission { turn, backend: Some(backend), is_cancelled }),
+        match waiting.check_client() {
+            Ok(()) => Ok(Admission { turn, backend: Some(backend) }),
             Err(end) => {
                 seat.leave(backend);
                 Err(end)
@@ -207,6 +267,7 @@ impl<'a> Session<'a> {
             }
             let next_request = async {
                 self.client.send(&[]).await?;
+                self.in_flight = None;
                 while self.client.input.len() < protocol::HEADER_BYTES {
                     self.client.fill().await?;
                 }
@@ -234,12 +295,16 @@ impl<'a> Session<'a> {
         turn: &mut Option<Turn<'_>>,
     ) -> Result<(), End> {
         let (leader, key, started) = (backend.leader.clone(), backend.cancel_key, Instant::now());
+        if std::mem::take(&mut self.is_cancelled) {
+            cancel_next_request(backend);
+        }
         let is_in_crowd = self.luggage.crowding.is_expected();
         let wait = Wait::default();
         let mut relay = Relay::new(self.client, backend, &mut self.luggage, self.pool, &wait);
         let mut dead = pin!(wait.until_dead(&self.gateway.control, &leader, key));
         let mut review = pin!(sleep_until(started + REVIEW_EVERY));
         let mut replaced = pin!(leader::replaced(&leader, &mut self.leaders));
+        let mut outlasts_drains = pin!(async { sleep_until(started + DRAIN_TIME_MAX).await });
         let (mut cancel, mut parks_at) = (None, None);
         let mut is_long = turn.as_ref().is_none_or(Turn::is_parked);
         let runner = &self.pool.runner;
@@ -302,6 +367,7 @@ impl<'a> Session<'a> {
                 }
                 // A short visit needs no timer for this.
                 () = &mut dead, if is_long => return Err(relay.cut(lost(&leader, "has gone silent"))),
+                () = &mut outlasts_drains, if is_long && self.in_flight.is_some() => self.in_flight = None,
                 () = &mut replaced => return Err(relay.cut(lost(&leader, "no longer leads"))),
             }
         }

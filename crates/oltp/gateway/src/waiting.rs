@@ -39,7 +39,7 @@ pub struct Waiting<'a> {
     looks_at: Instant,
     /// What the first look at the client has found.
     left_at_once: Option<bool>,
-    is_cancelled: bool,
+    is_cancelled: &'a mut bool,
 }
 
 impl<'a> Waiting<'a> {
@@ -47,12 +47,13 @@ impl<'a> Waiting<'a> {
         client: &'a mut Link,
         requests: &'a mut Receiver<Request>,
         timeouts: Timeouts,
+        is_cancelled: &'a mut bool,
     ) -> Waiting<'a> {
         let now = Instant::now();
         let hurries_at =
             timeouts.statement.map(|it| now + it).into_iter().chain(timeouts.awake_by).min();
         let looks_at = now + FIRST_LOOK_AFTER;
-        Waiting { client, requests, hurries_at, looks_at, left_at_once: None, is_cancelled: false }
+        Waiting { client, requests, hurries_at, looks_at, left_at_once: None, is_cancelled }
     }
 
     /// Returns when the request should go on without a turn, or the session should end.
@@ -64,7 +65,7 @@ impl<'a> Waiting<'a> {
                 Some(request) = self.requests.recv() => match request {
                     Request::Terminate(_) => return Err(End::terminated()),
                     Request::Cancel(_) => {
-                        self.is_cancelled = true;
+                        *self.is_cancelled = true;
                         return Ok(());
                     }
                 },
@@ -92,16 +93,11 @@ impl<'a> Waiting<'a> {
     }
 
     /// A request that waits is in no view. So a client that has given up, and finds no trace of it, may send it again.
-    fn check_client(&mut self) -> Result<(), End> {
+    pub fn check_client(&mut self) -> Result<(), End> {
         if self.left_at_once == Some(false) && self.client.has_peer_left() {
             let text = "the client left while its request waited for a backend; it was not begun";
             return Err(End::fatal(protocol::CONNECTION_FAILURE, text));
         }
         Ok(())
-    }
-
-    /// Returns whether the request has been cancelled.
-    pub fn finish(mut self) -> Result<bool, End> {
-        self.check_client().map(|()| self.is_cancelled)
     }
 }

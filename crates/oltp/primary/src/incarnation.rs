@@ -47,7 +47,7 @@ pub struct Supervisor {
     postgres: Postgres,
     pages: PageClient,
     throttle: Throttle,
-    succession: Succession,
+    pub succession: Succession,
     herald: Herald,
     leases: Leases,
     pub unlogged: Unlogged,
@@ -98,7 +98,7 @@ impl Supervisor {
 
     pub fn routes(&self) -> axum::Router {
         self.succession
-            .routes()
+            .routes(self.config.cluster.epoch)
             .merge(self.leases.routes())
             .merge(self.unlogged.routes())
             .merge(self.herald.routes(self.config.cluster.epoch, self.commit_thread.clone()))
@@ -259,7 +259,7 @@ impl Supervisor {
             while !channel.is_asked_to_stop() {
                 tokio::time::sleep(WATCH_INTERVAL).await;
             }
-            self.unlogged.fence_when_empty().await;
+            self.succession.stop(&self.unlogged).await;
         };
         tokio::select! {
             () = told_to_stop => Err(anyhow!("PostgreSQL has been told to shut down")),

@@ -5,6 +5,7 @@
 
 mod container;
 mod directory;
+mod drain;
 mod fitness;
 mod fork;
 mod herald;
@@ -51,13 +52,13 @@ pub async fn run<F: Future<Output = Result<()>> + Send + 'static>(
     node::admin::serve_with(&config, move || current.borrow().clone(), supervisor.routes()).await?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let unlogged = supervisor.unlogged.clone();
+    let (succession, unlogged) = (supervisor.succession.clone(), supervisor.unlogged.clone());
     let stopped = async {
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
-        unlogged.fence_when_empty().await;
+        succession.stop(&unlogged).await;
     };
     tokio::select! {
         () = stopped => Ok(()),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use axum::Router;
 use axum::routing::post;
-use base::Term;
+use base::{Epoch, Lsn, Term};
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
 use logclient::{Directory, Leader, Messenger, Note};
@@ -19,11 +19,12 @@ use node::{ClusterConfig, NodeConfig};
 use pageclient::PageClient;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::drain::{Drain, Pause};
 use crate::fitness::Fitness;
 use crate::throttle::Throttle;
-use crate::unlogged::Unlogged;
+use crate::unlogged::{Counted, Unlogged};
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 const OFFER_AGE_MAX: Duration = Duration::from_secs(1);
@@ -63,6 +64,7 @@ pub struct Succession {
     pages: PageClient,
     throttle: Throttle,
     pub fitness: Fitness,
+    drain: Drain,
     gateway_called: Arc<Mutex<Option<Instant>>>,
 }
 
@@ -75,12 +77,14 @@ impl Succession {
             pages.clone(),
             throttle.clone(),
         );
-        Succession { safekeepers, pages, throttle, fitness, gateway_called: Arc::default() }
+        let (drain, gateway_called) = Default::default();
+        Succession { safekeepers, pages, throttle, fitness, drain, gateway_called }
     }
 
-    pub fn routes(&self) -> Router {
+    pub fn routes(&self, epoch: Epoch) -> Router {
         let called = self.gateway_called.clone();
-        Router::new()
+        self.drain
+            .routes(epoch)
             .route(GATEWAY_CALLS, post(async move || *called.lock() = Some(Instant::now())))
     }
 
@@ -103,16 +107,25 @@ impl Succession {
         }
     }
 
+    /// For a primary that has been told to stop. Drains and fences its incarnation, if it has one.
+    pub async fn stop(&self, unlogged: &Unlogged) {
+        let bar = unlogged.bar_when_empty().await;
+        self.drain.pause().await.keep();
+        unlogged.fence(&bar);
+    }
+
     /// For the leader. Returns with the reason, when it should give way.
     pub async fn until_due(&self, leader: &Leader, unlogged: &Unlogged) -> anyhow::Error {
+        self.drain.begin_term(leader.term());
         let mut notes = leader.notes();
         let (mut stand_in, mut outdone) = (Spell::default(), Spell::default());
         let (mut asked, mut caught_up) = (Spell::default(), Box::pin(Fuse::terminated()));
         loop {
             let note = tokio::select! {
                 note = notes.recv() => if let Ok(note) = note { note } else { continue },
-                bar = &mut caught_up => {
-                    if let Some(bar) = bar && asked.goes_on() && stand_in.goes_on() {
+                prepared = &mut caught_up => {
+                    if let Some((bar, pause)) = prepared && asked.goes_on() && stand_in.goes_on() {
+                        Pause::keep(pause);
                         unlogged.fence(&bar);
                         return anyhow!("it was asked to hand over");
                     }
@@ -146,19 +159,28 @@ impl Succession {
                     if self.throttle.lag_bytes(commit) <= HANDOVER_LAG_BYTES_MAX
                         && caught_up.is_terminated()
                     {
-                        let prepare = async move {
-                            self.pages.until_applied(commit).await;
-                            match unlogged.bar_if_consented().await {
-                                None => unlogged.bar_if_empty().await,
-                                bar => bar,
-                            }
-                        };
-                        caught_up.set(prepare.fuse());
+                        caught_up.set(self.prepare_handover(commit, unlogged).fuse());
                     }
                 }
                 Ok(_) | Err(_) => {}
             }
+            // Nobody is kept waiting for a handover that will not happen.
+            if !asked.goes_on() || !stand_in.goes_on() {
+                caught_up.set(Fuse::terminated());
+            }
         }
+    }
+
+    async fn prepare_handover(&self, commit: Lsn, unlogged: &Unlogged) -> Option<(Counted, Pause)> {
+        self.pages.until_applied(commit).await;
+        let bar = match unlogged.bar_if_consented().await {
+            None => unlogged.bar_if_empty().await?,
+            Some(bar) => bar,
+        };
+        let pause = self.drain.pause().await;
+        // They may have died during the drain.
+        timeout(OFFER_AGE_MAX, self.pages.until_applied(commit)).await.ok()?;
+        Some((bar, pause))
     }
 }
 

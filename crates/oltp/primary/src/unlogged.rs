@@ -107,12 +107,12 @@ impl Unlogged {
             .route(UNLOGGED_CONSENT_PATH, get(consent))
     }
 
-    /// For a stop by signal, which can only be put off. Fences the incarnation once that loses nothing.
-    pub async fn fence_when_empty(&self) {
+    /// For a stop by signal, which can only be put off. Returns once that would lose nothing.
+    pub async fn bar_when_empty(&self) -> Counted {
         let mut put_off = None;
         loop {
             if let Some(bar) = self.bar_if_empty().await {
-                return self.fence(&bar);
+                return bar;
             }
             put_off.get_or_insert_with(|| {
                 tracing::warn!("{STOP_PUT_OFF}");

@@ -94,6 +94,12 @@ pub mod pooling {
     pub const GATE_VERSION_2: &str = "version=2";
     pub const GATE_COMMIT: u64 = 1 << 63;
 
+    /// Likewise a stream, of bytes: 1 while the gateway is to begin no transaction, and else 0. The
+    /// gateway answers each: 1 if it has paused and has nothing in flight, and else 0.
+    pub const DRAIN_PATH: &str = "/drain";
+    /// A planned stop does not wait for a transaction that is older.
+    pub const DRAIN_TIME_MAX: std::time::Duration = std::time::Duration::from_secs(3);
+
     /// From the gateway: the sections of a session that moves in. From the shim, before a
     /// ReadyForQuery: the count of messages that it has taken in 64 bits, the version, the flags, and
     /// the sections that have changed. A section is a tag, a length in 32 bits, and its bytes.

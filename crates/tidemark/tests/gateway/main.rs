@@ -3,6 +3,7 @@
 mod admission;
 mod conversations;
 mod cores;
+mod draining;
 mod epochs;
 mod following;
 mod generated;
