@@ -9,8 +9,15 @@ pub struct MemoryGroup {
     pub directory: PathBuf,
 }
 
+/// How much there is, and the group if it is not the machine that sets the limit.
+pub fn memory() -> nix::Result<(u64, Option<MemoryGroup>)> {
+    let machine_bytes = nix::sys::sysinfo::sysinfo()?.ram_total();
+    let group = memory_group().filter(|it| it.limit_bytes < machine_bytes);
+    Ok((group.as_ref().map_or(machine_bytes, |it| it.limit_bytes), group))
+}
+
 /// The control group with the lowest limit, of this process's own and those above it.
-pub fn memory_group() -> Option<MemoryGroup> {
+fn memory_group() -> Option<MemoryGroup> {
     tightest(Path::new("/sys/fs/cgroup"), &fs::read_to_string("/proc/self/cgroup").ok()?)
 }
 

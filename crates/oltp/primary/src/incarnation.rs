@@ -26,6 +26,7 @@ use crate::stored::{self, Trials};
 use crate::succession::Succession;
 use crate::throttle::Throttle;
 use crate::unlogged::Unlogged;
+use crate::warmth::Warmth;
 use crate::{fork, metrics, pump};
 
 /// How long replies are held for a majority to come back, before clients are told that it is lost.
@@ -50,6 +51,7 @@ pub struct Supervisor {
     pub succession: Succession,
     herald: Herald,
     leases: Leases,
+    warmth: Warmth,
     pub unlogged: Unlogged,
     is_forked: watch::Receiver<bool>,
     commit_thread: Handle,
@@ -89,6 +91,7 @@ impl Supervisor {
             config,
             herald: Herald::default(),
             leases: Leases::default(),
+            warmth: Warmth::new()?,
             commit_thread,
             status,
             doubts_stored_settings: false,
@@ -100,6 +103,7 @@ impl Supervisor {
         self.succession
             .routes(self.config.cluster.epoch)
             .merge(self.leases.routes())
+            .merge(self.warmth.routes())
             .merge(self.unlogged.routes())
             .merge(self.herald.routes(self.config.cluster.epoch, self.commit_thread.clone()))
     }
@@ -121,6 +125,7 @@ impl Supervisor {
         let leader = tokio::select! {
             won = campaign => Arc::new(won??),
             never = offering => match never {},
+            never = self.warmth.keep_ready(&self.config.cluster) => match never {},
         };
         let term = leader.term();
         tracing::info!("won term {term} at {}", leader.inherited().end);
@@ -182,13 +187,13 @@ impl Supervisor {
         drop(skipped);
         leader.append([&skip[..], &abort, &boot.checkpoint].concat().into());
 
-        let channel = Arc::new(Channel::for_primary(
+        let channel = self.warmth.begin(Channel::for_primary(
             cluster.epoch,
             leader.term(),
             boot.log_end.end,
             next_xid,
             cluster.postgres.cache_bytes,
-        )?);
+        )?)?;
         channel.set_forked(*self.is_forked.borrow());
         incarnation.channel = Some(channel.clone());
         self.unlogged.begin(&channel);

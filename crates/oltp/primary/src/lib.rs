@@ -21,6 +21,7 @@ mod stored;
 mod succession;
 mod throttle;
 mod unlogged;
+mod warmth;
 
 use anyhow::Result;
 use logclient::{Directory, signpost};

@@ -132,6 +132,11 @@ const OWN_SOCKET: &[&str] = &["local all all"];
 
 const SHARED_BUFFERS_BYTES_MIN: u64 = 16 << 20;
 
+/// Unless they are set.
+pub fn shared_buffers_bytes_max() -> Result<u64> {
+    Ok(crate::container::memory()?.0 / 8)
+}
+
 #[derive(Clone)]
 pub struct Settings {
     pinned: Vec<(&'static str, String)>,
@@ -269,16 +274,14 @@ impl Settings {
     }
 
     fn fit_to_machine(&mut self, cache_bytes: u64) -> Result<()> {
-        let mut memory_bytes = nix::sys::sysinfo::sysinfo()?.ram_total();
-        if let Some(group) =
-            crate::container::memory_group().filter(|it| it.limit_bytes < memory_bytes)
-        {
-            memory_bytes = group.limit_bytes;
+        let (memory_bytes, group) = crate::container::memory()?;
+        if let Some(group) = group {
             self.set(MEMORY_GROUP, group.directory.display());
         }
         let cores = std::thread::available_parallelism()?.get();
         let kilobytes = |bytes: u64| format!("{}kB", bytes >> 10);
-        let shared_bytes = cache_bytes.min(memory_bytes / 8).max(SHARED_BUFFERS_BYTES_MIN);
+        let shared_bytes =
+            cache_bytes.min(shared_buffers_bytes_max()?).max(SHARED_BUFFERS_BYTES_MIN);
         self.set("shared_buffers", kilobytes(shared_bytes));
         // A vacuum reads every index again each time that this fills up.
         self.set("maintenance_work_mem", kilobytes((memory_bytes / 128).clamp(64 << 20, 1 << 30)));

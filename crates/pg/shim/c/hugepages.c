@@ -7,6 +7,7 @@
 #include "shim.h"
 
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include "storage/buf_internals.h"
 #include "storage/pg_shmem.h"
@@ -32,6 +33,16 @@ static bool is_main_region(void *address, size_t bytes, int flags)
            flags == (MAP_SHARED | MAP_ANONYMOUS) && bytes >= 128 * HUGE_BYTES;
 }
 
+/* The supervisor has made it while it waited to be elected. It is all zeros, as what it replaces is. */
+static void begin_with_ready_memory(int protection)
+{
+    struct stat ready;
+
+    if (fstat(READY_MEMORY_FD, &ready) == 0 && ready.st_size > 0 && region_bytes > 0 &&
+        REAL(mmap)(region, Min((size_t) ready.st_size, region_bytes), protection, MAP_SHARED | MAP_FIXED, READY_MEMORY_FD, 0) == MAP_FAILED)
+        elog(FATAL, "cannot map the memory that was made ready: %m");
+}
+
 /* A huge page can be mapped only at an address that is a multiple of its size. */
 void *map_for_huge_pages(void *address, size_t bytes, int protection, int flags, int fd, off_t offset)
 {
@@ -42,7 +53,17 @@ void *map_for_huge_pages(void *address, size_t bytes, int protection, int flags,
         return REAL(mmap)(address, bytes, protection, flags, fd, offset);
     region = REAL(mmap)((char *) TYPEALIGN(HUGE_BYTES, room), bytes, protection, flags | MAP_FIXED, fd, offset);
     region_bytes = region == MAP_FAILED ? 0 : bytes;
+    begin_with_ready_memory(protection);
     return region;
+}
+
+/* This incarnation may have fewer buffers than the last, or reserved huge pages. */
+void hugepages_free_unused(void)
+{
+    struct stat ready;
+
+    if (fstat(READY_MEMORY_FD, &ready) == 0 && (size_t) ready.st_size > region_bytes && REAL(ftruncate)(READY_MEMORY_FD, region_bytes) < 0)
+        elog(LOG, "cannot free the memory that was made ready: %m");
 }
 
 /* Half, so that a database which uses little of its buffers takes little memory. */

@@ -5,6 +5,7 @@
 #include <sys/shm.h>
 
 #include "fmgr.h"
+#include "postmaster/bgworker.h"
 #include "utils/guc_tables.h"
 
 PG_MODULE_MAGIC;
@@ -39,6 +40,21 @@ void *map_zeros(size_t bytes)
     /* A core dump would touch every page of it. */
     madvise(memory, bytes, MADV_DONTDUMP);
     return memory;
+}
+
+void register_worker(const char *name, const char *function, int restart_seconds, int argument)
+{
+    BackgroundWorker worker = {
+        .bgw_flags = BGWORKER_SHMEM_ACCESS,
+        .bgw_start_time = BgWorkerStart_ConsistentState,
+        .bgw_restart_time = restart_seconds,
+        .bgw_main_arg = Int32GetDatum(argument),
+    };
+
+    strlcpy(worker.bgw_name, name, BGW_MAXLEN);
+    strlcpy(worker.bgw_function_name, function, BGW_MAXLEN);
+    snprintf(worker.bgw_library_name, BGW_MAXLEN, "/proc/self/fd/%d", LIBRARY_FD);
+    RegisterBackgroundWorker(&worker);
 }
 
 /*
@@ -80,6 +96,7 @@ void _PG_init(void)
     for (const char *name; (name = strsep(&pinned_names, ",")) != NULL;)
         pin(name);
     unpinner_init();
+    warmth_init();
 }
 
 /*

@@ -80,6 +80,7 @@ static inline void raise_to(_Atomic uint64 *word, uint64 value)
 /* module.c */
 extern Channel *channel;
 void *map_zeros(size_t bytes);
+void register_worker(const char *name, const char *function, int restart_seconds, int argument);
 
 /* registry.c */
 struct config_generic;
@@ -127,6 +128,7 @@ void placement_note_sleep(void);
 
 /* hugepages.c */
 void *map_for_huge_pages(void *address, size_t bytes, int protection, int flags, int fd, off_t offset);
+void hugepages_free_unused(void);
 void hugepages_watch(void);
 
 /* cache.c */
@@ -174,6 +176,8 @@ typedef struct {
 void read_ahead_note(ReadAhead *ahead, PageKey key);
 bool fetch_page(ReadAhead *ahead, PageKey key, uint32 end_block, char *page);
 void prefetch_page(PageKey key);
+void fetch_unlocked(PageKey first, uint32 count, uint32 (*end_of_file)(PageKey));
+void fetch_collect_all(void);
 
 /* files.c */
 ssize_t insist(FileKind kind, ssize_t result);
@@ -299,6 +303,10 @@ void wait_while_unlogged_is_barred(bool may_fail);
 
 /* unpinner.c */
 void unpinner_init(void);
+
+/* warmth.c */
+void warmth_init(void);
+void warmth_watch(void);
 
 #pragma GCC visibility pop
 

@@ -21,6 +21,7 @@ static void tick(void)
         rations_watch();
         pacing_watch();
         hugepages_watch();
+        warmth_watch();
     }
     WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, cache_trim() ? 0 : TICK_MS, PG_WAIT_EXTENSION);
     ResetLatch(MyLatch);
@@ -38,6 +39,7 @@ void tidemark_unpinner(Datum unused pg_attribute_unused())
     pqsignal(SIGHUP, SignalHandlerForConfigReload);
     BackgroundWorkerUnblockSignals();
     channel->first_new_oid = ShmemVariableCache->nextOid;
+    hugepages_free_unused();
     for (;; tick()) {
         uint64 epoch;
 
@@ -51,16 +53,7 @@ void tidemark_unpinner(Datum unused pg_attribute_unused())
 
 void unpinner_init(void)
 {
-    BackgroundWorker worker = {
-        .bgw_name = "tidemark unpinner",
-        .bgw_flags = BGWORKER_SHMEM_ACCESS,
-        .bgw_start_time = BgWorkerStart_ConsistentState,
-        .bgw_restart_time = 1,
-        .bgw_function_name = "tidemark_unpinner",
-    };
-
     if (max_worker_processes < 1)
         ereport(FATAL, errmsg("Tidemark needs max_worker_processes to be at least 1"));
-    snprintf(worker.bgw_library_name, BGW_MAXLEN, "/proc/self/fd/%d", LIBRARY_FD);
-    RegisterBackgroundWorker(&worker);
+    register_worker("tidemark unpinner", "tidemark_unpinner", 1, 0);
 }

@@ -36,6 +36,7 @@
 #define pq_buffer_has_data() (pq_buffer_remaining_data() > 0)
 
 #define RELFILE_MAP_HEADER "utils/relfilenumbermap.h"
+#define file_in_tag(tag) BufTagGetRelFileLocator(&(tag))
 #define number_of_process(process) ((int) GetNumberFromPGProc(process))
 #define signal_slot_of(process) ((process)->vxid.procNumber)
 #define local_transaction_of(process) ((process)->vxid.lxid)
@@ -64,6 +65,7 @@
 
 #define TransactionTimeoutPending false
 #define RELFILE_MAP_HEADER "utils/relfilenodemap.h"
+#define file_in_tag(tag) ((tag).rnode)
 #define number_of_process(process) ((process)->pgprocno)
 #define signal_slot_of(process) ((process)->backendId)
 #define local_transaction_of(process) ((process)->lxid)

@@ -20,6 +20,7 @@ use crate::layout::{
     DOORBELL_FOR_LOG, DOORBELL_FOR_ROUND, GATE_BIT_SHIFT, LISTED_FIELDS, LISTED_PATH_BYTES,
     RING_BYTES, RING_OFFSET, Word, Words,
 };
+use crate::warmth::{HotPages, ReadyMemory, Warmth};
 
 const ALL_WAITERS: u32 = u32::MAX;
 const FIRST_WOKEN: i32 = 3;
@@ -28,6 +29,7 @@ pub struct Channel {
     memory: MmapRaw,
     file: File,
     doorbell: OwnedFd,
+    pub(crate) warmth: Warmth,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -65,7 +67,8 @@ impl Channel {
         let file = File::from(memfd_create(c"tidemark-channel", MFdFlags::MFD_CLOEXEC)?);
         file.set_len((RING_OFFSET + RING_BYTES) as u64)?;
         let doorbell = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?.into();
-        let channel = Channel { memory: MmapRaw::map_raw(&file)?, file, doorbell };
+        let channel =
+            Channel { memory: MmapRaw::map_raw(&file)?, file, doorbell, warmth: Warmth::none()? };
         channel.words().cache_pages_max.set(cache_bytes / pgformat::PAGE_BYTES as u64);
         Ok(channel)
     }
@@ -85,6 +88,19 @@ impl Channel {
             list.resize(list.len() + LISTED_PATH_BYTES - path.len(), 0);
         }
         self.file.write_all_at(&list, (RING_OFFSET + RING_BYTES) as u64)
+    }
+
+    /// Gives the shim, before it starts, the pages to fetch unasked and the memory to begin with.
+    pub fn inherit(&mut self, pages: &HotPages, memory: ReadyMemory) -> io::Result<()> {
+        let chunks = self.warmth.inherit(pages, memory)?;
+        self.words().hot_chunks.set(chunks);
+        Ok(())
+    }
+
+    /// Those in shared buffers, as far as they leave a quarter of a cache like this one free.
+    pub fn hot_pages(&self) -> io::Result<HotPages> {
+        let words = self.words();
+        self.warmth.hot_pages(words.hot_chunks.get(), words.cache_pages_max.get() / 4 * 3)
     }
 
     /// How far PostgreSQL has written its log.

@@ -25,6 +25,12 @@ pub const DIRECTORY_FD: usize = 3;
 pub const CHANNEL_FD: usize = 4;
 pub const DOORBELL_FD: usize = 5;
 pub const LIBRARY_FD: usize = 6;
+pub const HOT_PAGES_FD: usize = 7;
+pub const READY_MEMORY_FD: usize = 8;
+
+/// The file of hot pages has entries with these fields, 32 bits each. First come the chunks to fetch, whose
+/// value has a bit for each block from theirs on. Then the shim keeps one for each shared buffer, with its heat.
+pub const HOT_FIELDS: [&str; 5] = ["database", "number", "fork", "block", "value"];
 
 /// In the data directory.
 pub const PAGE_SOCKET: &str = "tidemark.pages";
@@ -246,6 +252,8 @@ channel_words! {
     unlogged_barred,
     /// 1 once the postmaster has been told to shut down, which it leaves to the supervisor.
     stop_asked,
+    /// How many chunks the file of hot pages begins with.
+    hot_chunks,
     cache_pages_max,
     /// The pages in the cache, and how many of them cannot be evicted.
     cache_pages,
@@ -256,8 +264,8 @@ const _: () = assert!(size_of::<Words>() <= RING_OFFSET && cfg!(target_endian = 
 
 /// A request on the page socket is these fields, 64 bits each. The answer is the length of an error
 /// message in 32 bits, then that message, or the pages if the length is 0.
-pub const REQUEST_FIELDS: [&str; 6] =
-    ["database", "number", "fork", "first_block", "count", "not_before"];
+pub const REQUEST_FIELDS: [&str; 7] =
+    ["database", "number", "fork", "first_block", "count", "not_before", "is_warming"];
 
 #[allow(dead_code, reason = "the build script calls it")]
 pub fn c_header() -> String {
@@ -278,6 +286,8 @@ pub fn c_header() -> String {
         DOORBELL_FOR_LOG,
         DOORBELL_FOR_ROUND,
         LIBRARY_FD,
+        HOT_PAGES_FD,
+        READY_MEMORY_FD,
         PAGE_SOCKET,
         CACHE_FILE,
         LEFT_OUT_FILE,
@@ -340,9 +350,10 @@ pub fn c_header() -> String {
     let words: String =
         WORD_NAMES.iter().map(|name| format!("_Alignas(64) _Atomic uint64 {name}; ")).collect();
     let fields = REQUEST_FIELDS.join(", ");
-    let listed = LISTED_FIELDS.join(", ");
+    let (listed, hot) = (LISTED_FIELDS.join(", "), HOT_FIELDS.join(", "));
     format!(
         "{constants}typedef struct {{ {words}}} Channel;\ntypedef struct {{ uint64 {fields}; }} PageRequest;\n\
-         typedef struct {{ _Atomic uint32 {listed}; char path[{LISTED_PATH_BYTES}]; }} ListedPlaceholder;\n"
+         typedef struct {{ _Atomic uint32 {listed}; char path[{LISTED_PATH_BYTES}]; }} ListedPlaceholder;\n\
+         typedef struct {{ uint32 {hot}; }} HotEntry;\n"
     )
 }

@@ -10,6 +10,7 @@ mod launch;
 mod layout;
 mod request;
 mod sums;
+mod warmth;
 
 pub use channel::{CacheUse, Channel, Doorbell};
 pub use imports::check_imports;
@@ -21,3 +22,4 @@ pub use layout::{
 };
 pub use request::PageRequest;
 pub use sums::write_sums;
+pub use warmth::{HotPages, ReadyMemory};

@@ -3,6 +3,7 @@
 mod extensions;
 mod large;
 mod pins;
+mod warmth;
 
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::PathBuf;
