@@ -15,6 +15,7 @@ use crate::layout::{HOT_FIELDS, REQUEST_PAGES_MAX};
 
 const ENTRY_BYTES: usize = 4 * HOT_FIELDS.len();
 const HUGE_BYTES: usize = 2 << 20;
+const FIRST_USER_FILE: u32 = 16_384;
 const CHUNK_BLOCKS: u32 = u32::BITS;
 const _: () = assert!(CHUNK_BLOCKS as usize == REQUEST_PAGES_MAX);
 
@@ -42,8 +43,11 @@ impl HotPages {
             *chunk = (chunk.0.saturating_add(heat), chunk.1 | 1 << offset);
         }
         let mut chunks = Vec::from_iter(chunks);
-        // Among equals, a table's newest rows are the likeliest to be wanted.
-        chunks.sort_unstable_by_key(|([.., block], (heat, _))| Reverse((*heat, *block)));
+        // Every login reads the catalogs, one page after another, and every statement the beginnings of its
+        // relations. Among equals, a table's newest rows are the likeliest to be wanted.
+        chunks.sort_unstable_by_key(|&([_, number, _, block], (heat, blocks))| {
+            Reverse((number < FIRST_USER_FILE, block == 0, heat / blocks.count_ones(), block))
+        });
         let (mut list, mut pages) = (Vec::new(), 0);
         for ([database, number, fork, block], (_, blocks)) in chunks {
             pages += u64::from(blocks.count_ones());
@@ -128,5 +132,12 @@ mod tests {
         let hot = HotPages::hottest(buffers.into_iter(), 3);
         assert_eq!(Vec::from_iter(entries(&hot.0)), [[5, 8, 0, 0, 4], [5, 7, 0, 32, 1 << 31 | 2]]);
         assert_eq!(hot.count(), 3);
+    }
+
+    #[test]
+    fn what_the_first_commit_waits_for_comes_before_hotter_pages() {
+        let buffers = [[5, 20_000, 0, 64, 11], [5, 20_000, 0, 0, 2], [5, 1259, 0, 32, 1]];
+        let hot = HotPages::hottest(buffers.into_iter(), 3);
+        assert_eq!(Vec::from_iter(entries(&hot.0).map(|[.., block, _]| block)), [32, 0, 64]);
     }
 }
