@@ -26,3 +26,35 @@ take over its vectors. That is safe because a file's deleted rows only grow.
 
 **Our readers do not fetch those Puffin files.** After an export a query node would have to fetch one for each data file before it could move to the next cut. So an export also writes its vectors
 side by side into a few `.vectors` objects.
+
+**A listing is edited.** A group of 1,024 files used to be listed anew if one lost a row. Now a cut writes the difference, and the whole again after 16 edits or with new vectors.
+The difference is taken when the cut is written, against the published cut. Taking it in the table's writer looked simpler, but a slow writer may build on edits that have been swept meanwhile.
+
+## Measured
+
+`bench-size sparse=100GBx1000 --seconds 180 -- --safekeepers 1`: 1,490 files of 1,000 rows, 800 scattered updates a second, a store of 2 to 5 s. Development builds, one run each, at a load of 100 to 140.
+**The second run was stopped after 165 s**, before its own report and checks, so its figures are counted from the bucket.
+
+| Sparse, 100 GB | Before | After |
+|---|--:|--:|
+| Cuts a minute | 0.7 | 6 |
+| Objects a minute that our own readers need | 1,106 | about 15 |
+| Puffin files a minute | 1,105 | about 1,100 |
+| Seconds between snapshots for other engines | 90 | 76 |
+| kB of a cut's object: with edits; listed in full | ; 105 | 32; 202 |
+
+So the store gets no fewer requests at this size: the old cuts had slowed down to the same rate. The gain is that nothing of ours waits for them, and that the rate no longer grows with the table.
+The edits' own gain is the last row. The baseline's gauge showed no table held back, since only two cuts were published in its three minutes.
+
+## Wrong guesses
+
+- The test first used a retention of 2 s to get sweeps. Images then cleared the ended rows, so few vectors were owed, and the cuts exported by themselves. It now sweeps by `Kept`.
+- A fresh vector was to be prefetched by its stamp. It has the stamp of its snapshot, which is older than the cuts that take it over.
+
+## Left
+
+- **Each shard writing its part** is not built. One publisher reads all changes and writes all new rows.
+- Nothing was run at 1 or 12 TB. Imaging a sparse stripe takes 0.4 s, so 12 TB would load for 20 hours. Each cut still goes through all files in memory, and a file of scattered rows has an entry for each stripe.
+- A publisher that starts with an empty disk fetches the index of each file that loses a row, 256 at a time, and its table is held back meanwhile.
+- Tables that share no transaction with the large one could be served from the newest cut.
+- `ADD COLUMN` with a default still writes the table anew.

@@ -22,7 +22,6 @@ use crate::cut::{
 };
 use crate::extent::{Blob, Extent};
 use crate::listing::{EDITS_MAX, Edit};
-use crate::publisher::is_untidy;
 use crate::reader::{EXPANSION, Lake};
 use crate::sealed::{seal, seal_root, unseal, unseal_root};
 
@@ -206,6 +205,13 @@ impl Listing {
             Listing::At(blob) => Ok(blob.clone()),
         }
     }
+}
+
+/// Whether a table needs writing even if none of its rows changes.
+pub fn is_untidy(now: &rows::Table, written: &Table) -> bool {
+    now.columns != written.columns
+        || written.is_misread()
+        || !crate::tiers::due(written.files()).is_empty()
 }
 
 impl Cut {

@@ -90,15 +90,21 @@ impl Kept {
         if key.split('/').skip(1).any(|part| node::bucket::DIRECTORIES.contains(&part)) {
             return true;
         }
-        let name = key.rsplit('/').next().unwrap_or(key);
-        let number = name.split_once('-').filter(|(digits, _)| digits.len() == 16);
-        let is_recent = match number.map(|(digits, _)| u64::from_str_radix(digits, 16)) {
-            Some(Ok(position)) if name.contains("-image") => Lsn(position) >= self.images_from,
-            Some(Ok(stamp)) => Stamp(stamp) > self.newer_than,
-            _ => true,
-        };
+        let is_recent = age_in_name(key).is_none_or(|(kind, it)| it >= self.recent_from()[kind]);
         is_recent || self.named.contains(key)
     }
+
+    /// The least stamp, and the least position of an image, that are kept whether or not a cut names them.
+    pub(crate) fn recent_from(&self) -> [u64; 2] {
+        [self.newer_than.0.saturating_add(1), self.images_from.0]
+    }
+}
+
+/// The number that a name begins with, after its place in [`Kept::recent_from`].
+pub(crate) fn age_in_name(key: &str) -> Option<(usize, u64)> {
+    let name = key.rsplit('/').next().unwrap_or(key);
+    let (digits, _) = name.split_once('-').filter(|(digits, _)| digits.len() == 16)?;
+    Some((name.contains("-image").into(), u64::from_str_radix(digits, 16).ok()?))
 }
 
 /// Every object that a reader of the cut may ask for, another engine included, but for its own.

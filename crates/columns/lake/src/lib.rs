@@ -18,6 +18,7 @@ pub mod fuzz;
 mod garbage;
 mod head;
 mod iceberg;
+mod inventory;
 mod listing;
 mod lost_metadata;
 pub mod metrics;
@@ -28,6 +29,7 @@ mod rewind;
 mod scales;
 pub mod sealed;
 mod statistics;
+mod tiers;
 
 pub use bucket::{Lost, Request, Unavailable, Uploads, stuck_request, unreadable_object};
 pub use cut::{Cut, DataFile, Shown, Stamp, StoredFile, Table, Unfinished};
@@ -37,6 +39,7 @@ pub use extent::Extent;
 pub use garbage::{DIRECTORY, Kept};
 pub use head::{Deposed, KEY as HEAD_KEY, check_format, newest_position};
 pub use iceberg::Warehouse;
+pub use inventory::Inventory;
 pub use lost_metadata::LostMetadata;
 pub use publisher::{
     Draft, Lane, Mismatch, Publisher, StripeImage, TableWriter, Uploaded, Written, image_name,

@@ -23,7 +23,7 @@ use rows::{Catalog, Changes, Cursor, TableId};
 
 use crate::bucket::{InFlight, Lost, Uploads};
 use crate::cut::{Cut, DataFile, Family, Shown, Stamp, Table, Unfinished};
-use crate::cut_object;
+use crate::cut_object::{self, is_untidy};
 use crate::head::{CUTS_PER_PAGE, Deposed, Entry, Head, StoredHead};
 use crate::iceberg::Warehouse;
 use crate::lost_metadata::LostMetadata;
@@ -225,12 +225,6 @@ pub struct Uploaded {
     cut: Arc<Cut>,
     /// How many it adds to the lake.
     pub objects: u32,
-}
-
-pub(crate) fn is_untidy(now: &rows::Table, written: &Table) -> bool {
-    now.columns != written.columns
-        || written.is_misread()
-        || !merge::due(written.files()).is_empty()
 }
 
 impl Draft<'_> {

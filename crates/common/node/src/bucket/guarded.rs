@@ -39,6 +39,15 @@ pub struct Guarded {
 type Verdict = (Option<String>, Result<(), NotOurs>);
 
 impl Guarded {
+    fn confirmed(
+        &self,
+        listing: BoxStream<'static, Result<ObjectMeta>>,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        let this = self.clone();
+        let confirm = async move { this.confirm().await.map(|()| stream::empty()) };
+        listing.chain(stream::once(confirm).try_flatten()).boxed()
+    }
+
     pub fn new(store: Arc<dyn ObjectStore>, owner: Owner) -> Guarded {
         Guarded { store, owner, confirmed: Arc::default(), looking: Arc::default() }
     }
@@ -124,9 +133,15 @@ impl ObjectStore for Guarded {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        let this = self.clone();
-        let confirm = async move { this.confirm().await.map(|()| stream::empty()) };
-        self.store.list(prefix).chain(stream::once(confirm).try_flatten()).boxed()
+        self.confirmed(self.store.list(prefix))
+    }
+
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.confirmed(self.store.list_with_offset(prefix, offset))
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
