@@ -32,16 +32,16 @@ The difference is taken when the cut is written, against the published cut. Taki
 
 ## Measured
 
-`bench-size sparse=100GBx1000 --seconds 180 -- --safekeepers 1`: 1,490 files of 1,000 rows, 800 scattered updates a second, a store of 2 to 5 s. Development builds, one run each, at a load of 100 to 140.
-**The second run was stopped after 165 s**, before its own report and checks, so its figures are counted from the bucket.
+`bench-size sparse=100GBx1000 --seconds 180 -- --safekeepers 1`: 1,490 files of 1,000 rows, 800 scattered updates a second, a store of 2 to 5 s. Development builds, one run each, at a load of 90 to 140.
+**The second run was stopped as its writes ended**, before its own report and checks, so its figures are counted from the bucket.
 
 | Sparse, 100 GB | Before | After |
 |---|--:|--:|
 | Cuts a minute | 0.7 | 6 |
 | Objects a minute that our own readers need | 1,106 | about 15 |
-| Puffin files a minute | 1,105 | about 1,100 |
+| Puffin files a minute | 1,105 | about 1,000 |
 | Seconds between snapshots for other engines | 90 | 76 |
-| kB of a cut's object: with edits; listed in full | ; 105 | 32; 202 |
+| kB of a cut's object | 105 | 32, or 202 when it lists all in full |
 
 So the store gets no fewer requests at this size: the old cuts had slowed down to the same rate. The gain is that nothing of ours waits for them, and that the rate no longer grows with the table.
 The edits' own gain is the last row. The baseline's gauge showed no table held back, since only two cuts were published in its three minutes.

@@ -223,6 +223,38 @@ async fn a_vector_that_shares_its_file_is_written_again() {
 }
 
 #[tokio::test]
+async fn edits_give_the_files_that_a_whole_listing_would() {
+    let bucket = Bucket::new();
+    let publisher = bucket.claim(1).await.unwrap();
+    let mut output = publisher.draft(Lsn(10), Arc::default()).unwrap().output(Lane::Small);
+    output.defers_export = true;
+    let columns: Arc<[Column]> = [Column::new(1, "n", PgType::Int4)].into();
+    let id = TableId { database: 5, oid: 16384 };
+    let (mut table, mut live, mut listed) = (None, Vec::<HeapAddress>::new(), Vec::new());
+    // Each file has a row in 100 stripes, and is gone after three rounds.
+    for slot in 1..10u16 {
+        let is_ending = |it: &mut HeapAddress| (it.block >> 16) % 3 == u32::from(slot) % 3;
+        let ended = Vec::from_iter(live.extract_if(.., is_ending));
+        let new = Vec::from_iter((0..100).map(|it| HeapAddress { block: it << 16, slot }));
+        let addresses = UInt64Array::from_iter_values(new.iter().map(|it| it.to_bits()));
+        let values = Arc::new(Int32Array::from_iter_values(0..100));
+        let born = Batch::new(columns.clone(), vec![values], addresses).unwrap();
+        live.extend(new);
+        let mut draft = TableDraft::new(id, columns.clone(), table, false, BTreeMap::new());
+        draft.apply(Changes { table: id, ended, born }, &mut output).await.unwrap();
+        let written = draft.finish(&mut output).await.unwrap();
+
+        let files = Vec::from_iter(written.files().cloned());
+        let edit = seal(&crate::listing::Edit::between(&listed, &files).unwrap());
+        crate::sealed::unseal::<crate::listing::Edit>(&edit).unwrap().apply(&mut listed).unwrap();
+        assert!(seal(&listed) == seal(&files), "{listed:?} is not {files:?}");
+        assert_eq!(live_rows(&written), live.len() as u64);
+        table = Some(written);
+    }
+    assert_eq!(listed.len(), 3);
+}
+
+#[tokio::test]
 async fn only_an_older_versions_floats_are_written_anew() {
     let bucket = Bucket::new();
     let publisher = bucket.claim(1).await.unwrap();
