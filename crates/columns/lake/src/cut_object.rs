@@ -215,6 +215,12 @@ pub fn is_untidy(now: &rows::Table, written: &Table) -> bool {
 }
 
 impl Cut {
+    /// Those that hold its parts. Its own may be among them.
+    fn earlier_objects(&self) -> impl Iterator<Item = Extent> {
+        let groups = self.tables.values().flat_map(|table| &table.groups);
+        groups.flat_map(Group::blobs).chain(self.parts.blobs()).map(|blob| blob.extent.clone())
+    }
+
     fn set(&mut self, catalog: &mut Catalog, id: TableId, member: Option<&Member>) {
         catalog.set_table(id, member.map(|it| it.definition.clone()));
         self.tables.remove(&id);
@@ -295,7 +301,7 @@ impl Lake {
         let mut last = None;
         loop {
             tokio::time::sleep(interval).await;
-            let objects = self.objects_of_newest_cut().await.unwrap_or_default();
+            let objects = self.objects_of_newest_cut(true).await.unwrap_or_default();
             // The newest is left out of the turns, or on a busy cluster they would never begin again.
             let older = &objects[..objects.len().saturating_sub(1)];
             let next = older.iter().find(|it| Some(&it.key) > last.as_ref()).or(older.first());
@@ -303,7 +309,10 @@ impl Lake {
             for extent in next.into_iter().chain(objects.last()) {
                 match self.mend(extent).await.map_err(|error| error.downcast()) {
                     Ok(()) => {}
-                    Err(Ok(lost)) => return lost,
+                    Err(Ok(lost)) => match self.objects_of_newest_cut(false).await {
+                        Some(own) if !own.contains(extent) => tracing::warn!("{lost}"),
+                        _ => return lost,
+                    },
                     Err(Err(error)) => tracing::warn!("cannot check {extent}: {error:#}"),
                 }
             }
@@ -313,7 +322,7 @@ impl Lake {
     async fn mend(&self, extent: &Extent) -> Result<()> {
         let Err(error) = bucket::fetch(&*self.store, extent).await else { return Ok(()) };
         if error.downcast_ref().is_some_and(Lost::is_certain)
-            && self.objects_of_newest_cut().await.is_some_and(|all| all.contains(extent))
+            && self.objects_of_newest_cut(true).await.is_some_and(|all| all.contains(extent))
         {
             let contents = self.cache.read(extent, 0..extent.bytes).await?;
             self.store.put(&(*extent.key).into(), contents.into()).await?;
@@ -322,13 +331,17 @@ impl Lake {
         Ok(())
     }
 
-    /// Oldest first. `None` if there is no cut that can be read.
-    async fn objects_of_newest_cut(&self) -> Option<Vec<Extent>> {
+    /// Oldest first, and `with_served` those of the cut that other engines read in its place. `None` if
+    /// there is no cut that can be read.
+    async fn objects_of_newest_cut(&self, with_served: bool) -> Option<Vec<Extent>> {
         let own = self.find(|_| true).await.ok()??.extent;
         let cut = self.cut(&own).await.ok()?;
-        let groups = cut.tables.values().flat_map(|table| &table.groups);
-        let blobs = groups.flat_map(Group::blobs).chain(cut.parts.blobs()).cloned();
-        let all = blobs.map(|blob| blob.extent).chain([own.clone()]);
+        let mut all = Vec::from_iter(cut.earlier_objects().chain([own]));
+        if let Some(lag) = cut.export_lag.as_ref().filter(|_| with_served) {
+            all.extend(self.cut(&lag.served).await.iter().flat_map(|it| it.earlier_objects()));
+            all.push(lag.served.clone());
+        }
+        let all = all.into_iter();
         Some(BTreeMap::from_iter(all.map(|it| (it.key.clone(), it))).into_values().collect())
     }
 

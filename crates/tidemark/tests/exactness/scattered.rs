@@ -65,6 +65,15 @@ async fn sweep(cluster: &Cluster) {
     }
 }
 
+/// By now only the cut that is served needs that object. The publisher writes it again.
+async fn lose_the_export(cluster: &Cluster) {
+    let cuts = cluster.status().await.store.dir.unwrap().join("lake/cuts");
+    let mut paths = std::fs::read_dir(cuts).unwrap().map(|entry| entry.unwrap().path());
+    let export = paths.find(|path| path.extension().is_some_and(|it| it == "export")).unwrap();
+    std::fs::remove_file(&export).unwrap();
+    wait_until("the export to be put back", async || export.exists()).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn cuts_do_not_wait_for_deletion_vectors() {
     let (cluster, _library) = start().await;
@@ -90,6 +99,7 @@ async fn cuts_do_not_wait_for_deletion_vectors() {
 
     // Other engines get all tables as they were, and still can once those cuts have been swept.
     sweep(&cluster).await;
+    lose_the_export(&cluster).await;
     let summary = cluster.snapshot_summary("rounds").await.unwrap();
     assert!(summary["total-records"] == "1" && summary["tidemark.as-of"].is_string(), "{summary}");
     assert_eq!(served_at(&cluster, "t").await, served_at(&cluster, "rounds").await);
