@@ -46,6 +46,11 @@ The difference is taken when the cut is written, against the published cut. Taki
 So the store gets no fewer requests at this size: the old cuts had slowed down to the same rate. The gain is that nothing of ours waits for them, and that the rate no longer grows with the table.
 The edits' own gain is the last row. The baseline's gauge showed no table held back, since only two cuts were published in its three minutes.
 
+The script that had found the problem, with 1,500 stripes, now passes: held back in 0 of 70 samples where it was 70, with 19 cuts and 72 images.
+
+**Under faults,** once and by hand: 160 stripes, 500 scattered updates a second for 200 s, a retention of 20 s, and the publisher killed eight times. 437 images entered, and sweeps deleted 8,416 objects.
+All 75 reads by DuckDB and 185 by the analytic endpoint gave a state that had been committed, and neither went back. A lost `.vectors` object, or a Puffin file that has a copy in one, has no test yet.
+
 ## Wrong guesses
 
 - The test first used a retention of 2 s to get sweeps. Images then cleared the ended rows, so few vectors were owed, and the cuts exported by themselves. It now sweeps by `Kept`.

@@ -12,6 +12,6 @@ A listing is 1,000 names for each request in a row, so nearly two hours on a sto
 The listing is one ordered stream, which jumps after 1,000 useless names in one directory. One request for each directory would have made 10,000 small tables dearer than before.
 The lake is still listed whole by a new uploader, once a day, by `checkpoint --compact`, and while it has under 4,000 objects.
 
-**Gain.** In `inventory.rs`'s test, of 100,000 objects of which 2,000 have grown old, a sweep reads at most 5,000 names in place of all. It was not measured on a cluster.
+**Gain.** In `inventory.rs`'s test, of 100,000 objects of which 2,000 have grown old, a sweep reads at most 5,000 names in place of all. It was not measured on a cluster, and no test of a cluster has so many objects.
 
 **Left.** The audit for lost objects (`repair/audit.rs`) still lists the lake, from every shard, at a pace that follows its size. The log and each shard's layers are listed whole too.
