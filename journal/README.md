@@ -5,6 +5,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 | Files | Have |
 |---|---|
 | `NN-the-decision.md` | One key decision each, roughly in the order in which they were taken |
+| `runs-*.md`, `report-*.md` | Past measurements in full, and the reports of independent testing |
 | `bug-ID-title.md` | One bug each, with who found it and what its fix cost. The letter is its kind: **L**ost data, **W**rong answer, **S**ecurity, **C**rash or hang, **B**roken promise, **U**nproven |
 
 ## Decisions
@@ -98,9 +99,9 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [91](91-deleting-only-what-can-be-undeleted.md) Deleting only what can be undeleted
 - [92](92-backups.md) Backups
 - [93](93-fewer-requests-in-series-at-creation.md) Fewer requests in series at creation
-- [94](94-totals-that-are-kept-of-each-file.md) 94: Totals that are kept of each file
-- [95](95-plan-once-cheap-keys-and-short-queries-first.md) 95: Planning once, cheap keys, and short queries first
-- [96](96-a-merge-needs-no-room-for-foreseen-rows.md) 96: Foreseen rows are not given up for the room that a merge would take
+- [94](94-totals-that-are-kept-of-each-file.md) Totals that are kept of each file
+- [95](95-plan-once-cheap-keys-and-short-queries-first.md) Planning once, cheap keys, and short queries first
+- [96](96-a-merge-needs-no-room-for-foreseen-rows.md) Foreseen rows are not given up for the room that a merge would take
 - [100](100-a-decimal-for-a-numeric-with-no-precision.md) A decimal for a numeric with no precision
 - [101](101-parquet-by-column-chunk.md) Parquet by column chunk
 - [102](102-more-small-uploads-at-once.md) More small uploads at once
@@ -108,9 +109,25 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [106](106-the-version-is-in-the-clusters-id.md) The version is in the cluster's id
 - [107](107-the-shim-fails-closed.md) The shim fails closed
 - [108](108-answers-that-changed-in-18.md) Answers that changed in 18
+- [109](109-why-18-is-not-yet-the-default.md) Why 18 is not yet the default
 - [110](110-a-load-that-keeps-its-schedule.md) The load has threads of its own, and says how late it was
 - [111](111-dividing-the-cores.md) The cores are divided, but only while transactions keep them busy
 - [112](112-one-running-backend-and-sessions-that-move.md) One backend runs on each core, and sessions move to shorter queues
 - [117](117-one-queue-for-the-tests.md) One queue for the tests
 - [118](118-four-costs-that-followed-size.md) Four costs that followed size
 - [119](119-change-layers-merged-by-key.md) Change layers merged by key
+- [120](120-what-stalls-the-peak.md) What stalls the peak
+- [121](121-a-slow-witness-is-waited-for-again.md) A slow witness is waited for again, when the safekeepers are in doubt
+- [130](130-a-pageservers-room.md) A pageserver's room
+- [131](131-splitting-shards.md) Splitting shards
+- [135](135-iceberg-is-derived-from-the-cuts.md) Iceberg is derived from the cuts
+- [140](140-joins-that-sift-their-scans.md) joins of our own, whose keys sift the scans
+- [150](150-virtual-columns-are-computed-above-the-scan.md) Virtual columns are computed above the scan
+- [151](151-infinite-intervals.md) Infinite intervals
+- [152](152-collations-from-postgresqls-own-installation.md) Collations from PostgreSQL's own installation
+- [153](153-following-a-source.md) Following a source: a first attempt
+- [155](155-sorts-and-windows-of-our-own.md) Sorts and windows of our own
+- [156](156-no-state-holds-a-whole-group.md) No state holds a whole group
+- [157](157-joins-that-spill.md) Joins that spill
+- [165](165-a-short-manual.md) A short manual, with the rare cases beside the code
+- [166](166-a-package.md) A package, with PostgreSQL 18 in it where the distribution has none
