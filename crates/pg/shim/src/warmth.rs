@@ -127,10 +127,15 @@ mod tests {
 
     #[test]
     fn the_hottest_chunks_come_first_and_the_coldest_are_left_out() {
-        let buffers =
-            [[5, 7, 0, 1, 1], [5, 7, 0, 33, 2], [5, 7, 0, 63, 2], [5, 8, 0, 2, 9], [5, 8, 0, 3, 0]];
+        let buffers = [
+            [5, 7, 0, 65, 1],
+            [5, 7, 0, 33, 2],
+            [5, 7, 0, 63, 2],
+            [5, 8, 0, 34, 9],
+            [5, 8, 0, 35, 0],
+        ];
         let hot = HotPages::hottest(buffers.into_iter(), 3);
-        assert_eq!(Vec::from_iter(entries(&hot.0)), [[5, 8, 0, 0, 4], [5, 7, 0, 32, 1 << 31 | 2]]);
+        assert_eq!(Vec::from_iter(entries(&hot.0)), [[5, 8, 0, 32, 4], [5, 7, 0, 32, 1 << 31 | 2]]);
         assert_eq!(hot.count(), 3);
     }
 
