@@ -195,7 +195,8 @@ impl Binder<'_> {
             let (once, mut checked) = (Rel::unit().subqueries(&mut counts)?, vec![]);
             let [skip, fetch] = counts.map(|count| Named::intern(&mut checked, &count));
             let presence = Named::fresh(Scalar::bool(true));
-            let is_row = presence.reference();
+            // A filter on the bare column would make the join an inner one, which may leave a side unread.
+            let is_row = presence.reference().or_else(Scalar::bool(false));
             bound.rel = once
                 .project(checked)
                 .join(JoinKind::Left, bound.rel.extend(vec![presence]), vec![])
