@@ -236,6 +236,13 @@ test-alerts:
 bench-peak: build
 	target/release/bench-peak $(ARGS)
 
+# Kestrel's job at its peak through each fault, with a verdict on each. About 25 minutes, and 80 GB of disk.
+.PHONY: bench-faults
+bench-faults: build
+	target/release/bench-peak none:60,pauses:30,killed-safekeeper:30,killed-pageserver:60,killed-primary:120,handover:40 --output target/faults $(ARGS)
+	target/release/bench-peak stopped-transcoder:400 --output target/faults $(ARGS)
+	target/release/bench-peak stalled-store:400 --output target/faults $(ARGS)
+
 # Real schemas with any number of connections, twice the load that they bear, and 2,000 logins at once. About ten minutes.
 # ARGS picks parts, sizes and the server: ARGS="tpcc logins --connections 64,2000 --seconds 5 --peer".
 .PHONY: bench-overload

@@ -28,7 +28,7 @@ use tokio::time::Instant;
 
 use checks::Samples;
 use endpoint::{Endpoint, open_many};
-pub use report::Report;
+pub use report::{Limit, Report, limits};
 use row_store::RowStore;
 pub use schedule::Schedule;
 pub use search::{Search, search};

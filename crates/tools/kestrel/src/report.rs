@@ -25,6 +25,38 @@ pub struct Second {
     commit_to_answer: Spread,
     lateness: Spread,
     stolen_cores: f64,
+    silence: Silence,
+    errors_so_far: u64,
+    /// For each limit, how many it applied to, and how many of them were over it.
+    over_limits: BTreeMap<String, [u64; 2]>,
+}
+
+/// So many in a hundred must be within the time.
+pub struct Limit {
+    pub name: String,
+    pub percentile: u8,
+    ms: f64,
+    kind: Kind,
+}
+
+/// The job's limits on latency.
+pub fn limits() -> Vec<Limit> {
+    let limit = |name, kind, percentile, ms| Limit {
+        name: format!("{name} p{percentile}"),
+        percentile,
+        ms,
+        kind,
+    };
+    let mut limits = vec![
+        limit("writes", Kind::Write, 99, 25.0),
+        limit("freshness", Kind::FreshnessWait, 50, 100.0),
+        limit("freshness", Kind::FreshnessWait, 99, 1000.0),
+    ];
+    limits.extend(QUERIES.iter().map(|query| {
+        let ms = if query.is_scan() { 10_000.0 } else { 1000.0 };
+        limit(query.name, Kind::Query(query.name), 95, ms)
+    }));
+    limits
 }
 
 pub async fn each_second(run: &Run, usage: &mut Usage, progress: impl Fn(&str)) -> Vec<Second> {
@@ -66,6 +98,11 @@ pub async fn each_second(run: &Run, usage: &mut Usage, progress: impl Fn(&str)) 
             commit_to_answer: freshness,
             lateness,
             stolen_cores,
+            silence: run.tally.take_silence(),
+            errors_so_far: checks.errors.count,
+            over_limits: (limits().into_iter())
+                .map(|limit| (limit.name, recent.count_over(limit.kind, limit.ms)))
+                .collect(),
         });
         if second % SECONDS_PER_USAGE_SAMPLE == 0 {
             usage.sample();
@@ -131,7 +168,9 @@ impl Report {
             counts_writes: run.mix.counted() == Kind::Write,
             writes_per_second: writes.count as f64 / seconds.max(1e-3),
             backlog_seconds: backlog.as_secs_f64(),
-            longest_silence: run.tally.break_silence(run.end),
+            longest_silence: by_second.iter().fold(run.tally.break_silence(run.end), |most, it| {
+                if it.silence.seconds > most.seconds { it.silence } else { most }
+            }),
             writes,
             lookups: spread(Kind::Lookup),
             queries: QUERIES
@@ -172,19 +211,21 @@ impl Report {
         // A standby does not report a wait, so its readers' own is taken.
         let freshness =
             if self.freshness_wait.count > 0 { self.freshness_wait } else { self.commit_to_answer };
-        let mut limits = vec![
-            (format!("{} p99", self.counted_name()), self.counted().p99_ms, 25.0),
-            ("the backlog".to_owned(), self.backlog_seconds * 1e3, 1000.0),
-            ("freshness p50".to_owned(), freshness.p50_ms, 100.0),
-            ("freshness p99".to_owned(), freshness.p99_ms, 1000.0),
-        ];
-        limits.extend(QUERIES.iter().map(|query| {
-            (
-                format!("{} p95", query.name),
-                self.queries[query.name].p95_ms,
-                if query.is_scan() { 10_000.0 } else { 1000.0 },
-            )
-        }));
+        let measure = |Limit { name, percentile, ms, kind }| {
+            let spread = match kind {
+                Kind::Query(name) => self.queries[name],
+                Kind::FreshnessWait => freshness,
+                _ => self.counted(),
+            };
+            let measured_ms = match percentile {
+                50 => spread.p50_ms,
+                95 => spread.p95_ms,
+                _ => spread.p99_ms,
+            };
+            (name.replace("writes", self.counted_name()), measured_ms, ms)
+        };
+        let mut limits = Vec::from_iter(limits().into_iter().map(measure));
+        limits.insert(1, ("the backlog".to_owned(), self.backlog_seconds * 1e3, 1000.0));
         let over = limits.into_iter().filter(|(_, ms, limit_ms)| ms > limit_ms);
         let over = over.map(|(name, _, limit_ms)| format!("{name} is over {limit_ms} ms"));
         over.chain((self.checks.errors.count > 0).then(|| "there were errors".to_owned())).collect()

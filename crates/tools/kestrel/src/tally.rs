@@ -47,6 +47,12 @@ impl Latencies {
         self.0.entry(kind).or_insert_with(empty_histogram)
     }
 
+    /// How many there are, and how many of them took longer.
+    pub fn count_over(&self, kind: Kind, ms: f64) -> [u64; 2] {
+        let over = |it: &Histogram<u64>| it.len() - it.count_between(0, (ms * 1e3) as u64);
+        self.0.get(&kind).map_or([0; 2], |it| [it.len(), over(it)])
+    }
+
     pub fn spread(&self, is_wanted: impl Fn(Kind) -> bool) -> Spread {
         let wanted = self.0.iter().filter(|(kind, _)| is_wanted(**kind));
         let all = wanted.fold(empty_histogram(), |all, (_, histogram)| all + histogram);
@@ -94,7 +100,7 @@ pub struct Checks {
 #[derive(Clone, Copy, Default, Serialize)]
 pub struct Silence {
     from_second: f64,
-    seconds: f64,
+    pub seconds: f64,
 }
 
 pub struct Tally {
@@ -123,7 +129,7 @@ impl Tally {
         }
     }
 
-    /// Ends the present silence at that time, and gives the longest so far.
+    /// Ends the present silence at that time, and gives the longest that has not been taken.
     pub fn break_silence(&self, at: Instant) -> Silence {
         let second = (at - self.start).as_secs_f64();
         let (last, longest) = &mut *self.silence.lock();
@@ -132,6 +138,11 @@ impl Tally {
         }
         *last = last.max(second);
         *longest
+    }
+
+    /// The longest that has ended since the last call.
+    pub fn take_silence(&self) -> Silence {
+        std::mem::take(&mut self.silence.lock().1)
     }
 
     pub fn record(&self, kind: Kind, latency: Duration) {

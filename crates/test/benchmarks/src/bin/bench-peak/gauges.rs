@@ -15,7 +15,7 @@ const INTERVAL: Duration = Duration::from_secs(5);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
 /// A gauge's name here, and the metric whose greatest value among a role's nodes it is.
-const METRICS: [(&str, Role, &str); 12] = [
+const METRICS: [(&str, Role, &str); 13] = [
     ("data_files", Role::Pageserver, "tidemark_lake_live_files"),
     ("delete_markers", Role::Pageserver, "tidemark_lake_deleted_rows"),
     ("lake_objects_written", Role::Pageserver, "tidemark_lake_files_written_total"),
@@ -27,6 +27,7 @@ const METRICS: [(&str, Role, &str); 12] = [
     ("foreseen_rows", Role::Query, "tidemark_query_foreseen_rows"),
     ("pinned_bytes", Role::Primary, "tidemark_primary_cache_pinned_bytes"),
     ("safekeeper_bytes", Role::Safekeeper, "tidemark_safekeeper_retained_bytes"),
+    ("held_pages", Role::Primary, "tidemark_primary_held_pages"),
     ("fetched_pages", Role::Primary, "tidemark_primary_fetched_pages_total"),
 ];
 

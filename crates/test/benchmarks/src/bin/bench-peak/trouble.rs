@@ -22,14 +22,16 @@ pub enum Trouble {
     NoAnalysts,
     /// Each safekeeper in turn stops for 800 ms every 5 s
     Pauses,
-    /// The store answers nothing, from a tenth of the run and for half of it
+    /// The store answers nothing, for the first three quarters of the run
     StalledStore,
-    /// No cut is made, from a tenth of the run and for half of it
+    /// No cut is made, for the first three quarters of the run
     StoppedTranscoder,
-    /// After a third of the run, and likewise the next two
+    /// After a tenth of the run, and likewise the next four. It is started again after 10 s
     KilledPrimary,
+    KilledSafekeeper,
     KilledPageserver,
     KilledQueryNode,
+    Handover,
     /// 20 million rows go into another table in one transaction. The next three need them
     Load,
     /// 5 million of them are updated
@@ -70,7 +72,7 @@ impl Trouble {
 
     pub async fn make(self, cluster: &Cluster, length: Duration) {
         let kill = async |name: &str| {
-            sleep(length / 3).await;
+            sleep(length / 10).await;
             cluster.kill(name).await;
             sleep(RESTART_AFTER).await;
             cluster.start_node(name).await;
@@ -86,19 +88,23 @@ impl Trouble {
                 }
             }
             Trouble::StalledStore | Trouble::StoppedTranscoder => {
-                sleep(length / 10).await;
                 match self {
                     Trouble::StalledStore => {
                         drop(cluster.tidemark(&["store-faults", "--stall"]).await)
                     }
                     _ => cluster.hold_transcoder(),
                 }
-                sleep(length / 2).await;
+                sleep(length * 3 / 4).await;
                 self.mend(cluster).await;
             }
             Trouble::KilledPrimary => kill(&cluster.leader().await.name).await,
             Trouble::KilledPageserver => kill(&uploader(cluster).await).await,
             Trouble::KilledQueryNode => kill("query-1").await,
+            Trouble::KilledSafekeeper => kill("safekeeper-1").await,
+            Trouble::Handover => {
+                sleep(length / 10).await;
+                cluster.tidemark(&["handover"]).await;
+            }
             Trouble::Dump => batch::hold_a_dump(cluster).await,
             Trouble::TemporaryTables => batch::make_temporary_tables(cluster).await,
             _ => {}
@@ -117,9 +123,26 @@ impl Trouble {
                 cluster.tidemark(&["store-faults", "--clear", "--latency", "2s..5s"]).await;
             }
             Trouble::StoppedTranscoder => cluster.release_transcoder(),
+            Trouble::KilledPrimary
+            | Trouble::KilledSafekeeper
+            | Trouble::KilledPageserver
+            | Trouble::KilledQueryNode => {
+                for node in cluster.status().await.nodes.iter().filter(|it| it.pids.is_empty()) {
+                    cluster.start_node(&node.name).await;
+                }
+            }
             _ => {}
         }
     }
+}
+
+/// For the help.
+pub fn list() -> String {
+    let values = Trouble::value_variants().iter().filter_map(Trouble::to_possible_value);
+    let lines = values.map(|it| {
+        format!("\n  {:<20}{}", it.get_name(), it.get_help().cloned().unwrap_or_default())
+    });
+    format!("Troubles:{}", String::from_iter(lines))
 }
 
 fn safekeepers(cluster: &Cluster) -> Vec<String> {
