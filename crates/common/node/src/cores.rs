@@ -28,6 +28,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// The names of the threads that every commit waits for.
 const COMMIT_THREADS: [&str; 4] = ["commit", "engine", "progress", "gate"];
+/// That of a waiting primary's, which follows the log.
+pub const FOLLOWER_THREAD: &str = "follow";
 const BACKGROUND_ROLES: [Role; 3] = [Role::Pageserver, Role::Query, Role::Store];
 
 /// Every node of the machine works out the same one.
@@ -100,13 +102,14 @@ impl Division {
         let (own, commits) = (std::process::id(), |name: &str| COMMIT_THREADS.contains(&name));
         let shared = or_all(&[&self.background[..], &self.transactions].concat());
         place(own, commits, &or_all(&self.commit));
+        let background = if self.background.is_empty() { shared } else { or_all(&self.background) };
+        place(own, |name| name == FOLLOWER_THREAD, &background);
         for Process { pid, .. } in Processes::scan().family_of(own) {
             let share = match role {
                 // A backend that has joined its worker stays there.
                 Role::Primary if pid != own && allowed_for(pid).len() > 1 => shared,
                 Role::Primary | Role::Gateway => continue,
-                _ if self.background.is_empty() => shared,
-                _ => or_all(&self.background),
+                _ => background,
             };
             place(pid, |name| !commits(name), &share);
         }

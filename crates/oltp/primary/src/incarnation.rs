@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::directory::Directory;
+use crate::follower::Follower;
 use crate::herald::Herald;
 use crate::leases::Leases;
 use crate::rows_at::Standby;
@@ -122,10 +123,11 @@ impl Supervisor {
             }
             succession.keep_offering().await
         };
+        let follower = Follower::start(&self.config, self.pages.clone())?;
         let leader = tokio::select! {
             won = campaign => Arc::new(won??),
             never = offering => match never {},
-            never = self.warmth.keep_ready(&self.config.cluster) => match never {},
+            never = self.warmth.keep_ready(&self.config.cluster, &follower) => match never {},
         };
         let term = leader.term();
         tracing::info!("won term {term} at {}", leader.inherited().end);
@@ -133,7 +135,7 @@ impl Supervisor {
 
         let (mut incarnation, unlogged) = (Incarnation::default(), self.unlogged.clone());
         let (reason, gives_way) = tokio::select! {
-            Err(reason) = self.boot_and_serve(&leader, &mut incarnation) => (reason, false),
+            Err(reason) = self.boot_and_serve(&leader, follower, &mut incarnation) => (reason, false),
             reason = until_leadership_is_lost(leader.progress()) => (reason, false),
             reason = succession.until_due(&leader, &unlogged) => (reason, true),
         };
@@ -163,6 +165,7 @@ impl Supervisor {
     async fn boot_and_serve(
         &mut self,
         leader: &Arc<Leader>,
+        follower: Follower,
         incarnation: &mut Incarnation,
     ) -> Result<Infallible> {
         let started = Instant::now();
@@ -179,6 +182,8 @@ impl Supervisor {
             "a pageserver's log ends at {:?}, not {inherited:?}",
             state.log_end
         );
+        // Before the log goes on, so that the follower cannot read past this position.
+        let held = follower.finish(&state).await;
         let mut skipped = state.clone();
         let skip = skipped.skip_xids(shim::UNLOGGED_XIDS_MAX);
         let abort = skipped.abort_lost(crate::server::unix_seconds());
@@ -187,13 +192,14 @@ impl Supervisor {
         drop(skipped);
         leader.append([&skip[..], &abort, &boot.checkpoint].concat().into());
 
-        let channel = self.warmth.begin(Channel::for_primary(
+        let channel = Channel::for_primary(
             cluster.epoch,
             leader.term(),
             boot.log_end.end,
             next_xid,
             cluster.postgres.cache_bytes,
-        )?)?;
+        )?;
+        let channel = self.warmth.begin(channel, held)?;
         channel.set_forked(*self.is_forked.borrow());
         incarnation.channel = Some(channel.clone());
         self.unlogged.begin(&channel);

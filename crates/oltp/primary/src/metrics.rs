@@ -48,13 +48,13 @@ metric!(FETCHED_PAGES: IntCounter = register_int_counter(
     "tidemark_primary_fetched_pages_total",
     "Pages read from the pageservers for statements"
 ));
-metric!(WARMED_PAGES: IntCounter = register_int_counter(
-    "tidemark_primary_warmed_pages_total",
-    "Pages read from the pageservers because the last leader was using them"
-));
 metric!(HOT_PAGES: IntGauge = register_int_gauge(
     "tidemark_primary_hot_pages",
-    "The leader's pages that this waiting primary would fetch if it were elected"
+    "The leader's pages that this waiting primary wants to hold"
+));
+metric!(HELD_PAGES: IntGauge = register_int_gauge(
+    "tidemark_primary_held_pages",
+    "The pages that this waiting primary would begin with if it were elected"
 ));
 metric!(FETCH_SECONDS: Histogram = register_histogram(
     "tidemark_primary_fetch_seconds",

@@ -67,13 +67,8 @@ impl<P: Positions> PageService<P> {
             Ok(outcome) => outcome.map_err(|error| error.to_string()),
             Err(_) => Err(format!("no pageserver has answered for {READ_WAIT_MAX:?}")),
         };
-        let count = outcome.as_ref().map_or(0, Vec::len) as u64;
-        if request.is_warming {
-            metrics::WARMED_PAGES.inc_by(count);
-        } else {
-            metrics::FETCH_SECONDS.observe(started.elapsed().as_secs_f64());
-            metrics::FETCHED_PAGES.inc_by(count);
-        }
+        metrics::FETCH_SECONDS.observe(started.elapsed().as_secs_f64());
+        metrics::FETCHED_PAGES.inc_by(outcome.as_ref().map_or(0, Vec::len) as u64);
         outcome.map_err(|why| {
             format!("could not fetch {}: {why}", request.relation.page(request.first_block))
         })

@@ -1,6 +1,6 @@
 //! A waiting primary learns which pages the leader uses, and makes room for them in memory.
 //!
-//! Only the pages' names pass. Their contents are fetched after the election, like any other page's.
+//! Only the pages' names pass. The [`Follower`] gets their contents from the pageservers and the log.
 
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
@@ -14,17 +14,18 @@ use futures::future::select_ok;
 use node::{ClusterConfig, Member, Role};
 use parking_lot::Mutex;
 use pgformat::PAGE_BYTES;
-use shim::{Channel, HotPages, ReadyMemory};
+use shim::{Channel, HotPages, Inheritance, ReadyMemory};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
+use crate::follower::Follower;
 use crate::metrics;
 
 /// The number is the version of the answer's form.
 const HOT_PAGES_PATH: &str = "/hot-pages/1";
 const ASK_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Fewer come in a fraction of a second as they are needed, which is not worth processes and memory.
+/// Fewer come in a fraction of a second as they are needed, which is not worth following the log for.
 const HOT_PAGES_MIN: u64 = 8192;
 
 #[derive(Clone)]
@@ -32,7 +33,6 @@ pub struct Warmth(Arc<Mutex<Shared>>);
 
 struct Shared {
     own: Weak<Channel>,
-    leaders_pages: HotPages,
     memory: ReadyMemory,
 }
 
@@ -52,26 +52,25 @@ impl Warmth {
     }
 
     /// Hands all that has been made ready to a new incarnation.
-    pub fn begin(&self, mut channel: Channel) -> Result<Arc<Channel>> {
+    pub fn begin(&self, mut channel: Channel, held: Option<Inheritance>) -> Result<Arc<Channel>> {
         let mut shared = self.0.lock();
-        let Shared { leaders_pages, memory, .. } = std::mem::replace(&mut *shared, Shared::new()?);
+        let Shared { memory, .. } = std::mem::replace(&mut *shared, Shared::new()?);
         metrics::HOT_PAGES.set(0);
-        channel.inherit(&leaders_pages, memory)?;
+        channel.inherit(held, memory)?;
         let channel = Arc::new(channel);
         shared.own = Arc::downgrade(&channel);
         Ok(channel)
     }
 
     /// For a primary that waits.
-    pub async fn keep_ready(&self, cluster: &ClusterConfig) -> Infallible {
+    pub async fn keep_ready(&self, cluster: &ClusterConfig, follower: &Follower) -> Infallible {
         loop {
             let questions = cluster.with_role(Role::Primary).map(|it| Box::pin(ask(cluster, it)));
             if let Ok(pages) = select_ok(questions).await.map(|(pages, _)| pages) {
                 let pages = if pages.count() < HOT_PAGES_MIN { HotPages::default() } else { pages };
-                let count = pages.count();
-                self.0.lock().leaders_pages = pages;
+                let count = follower.want(pages);
                 metrics::HOT_PAGES.set(count as i64);
-                if let Err(error) = self.make_room(count * PAGE_BYTES as u64).await {
+                if let Err(error) = self.make_room((count * PAGE_BYTES) as u64).await {
                     tracing::debug!("cannot make memory ready: {error:#}");
                 }
             }
@@ -80,7 +79,6 @@ impl Warmth {
     }
 
     async fn make_room(&self, bytes: u64) -> Result<()> {
-        let bytes = bytes.min(crate::settings::shared_buffers_bytes_max()?);
         let memory = self.0.lock().memory.clone();
         while memory.bytes()? < bytes {
             let (memory, began) = (memory.clone(), Instant::now());
@@ -94,8 +92,7 @@ impl Warmth {
 
 impl Shared {
     fn new() -> Result<Shared> {
-        let (own, leaders_pages) = Default::default();
-        Ok(Shared { own, leaders_pages, memory: ReadyMemory::new()? })
+        Ok(Shared { own: Weak::new(), memory: ReadyMemory::new()? })
     }
 }
 

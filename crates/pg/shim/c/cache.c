@@ -3,10 +3,14 @@
  *
  * It is one file of page-sized slots and a hash table, cut into partitions that each have their
  * own lock, slots and share of the bound. README.md explains when a page may be evicted.
+ *
+ * It begins with the pages that the supervisor held while it waited to be elected. Those are
+ * *inherited*: they are read from the supervisor's file in memory until they have been moved.
  */
 #include "shim.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #include "common/hashfn.h"
 #include "port/pg_bitutils.h"
@@ -53,6 +57,8 @@ typedef struct {
     SlotNumber next_in_bucket;
     SlotNumber older, newer;
     pg_crc32c checksum;
+    /* If the page is inherited, its place in that file, counted from 1. */
+    uint32 inherited;
     Pin pin;
     uint8 queue;
     _Atomic bool recently_read;
@@ -80,6 +86,8 @@ static struct {
     _Atomic uint64 epoch;
     _Atomic bool epoch_has_work;
     _Atomic uint64 evicted_through;
+    /* No slot from this on is inherited. */
+    SlotNumber inherited_end;
     Partition partitions[PARTITIONS_MAX];
 } *cache;
 
@@ -116,6 +124,11 @@ static uint32 version_of(uint32 bucket)
 static off_t offset_of(SlotNumber slot)
 {
     return (off_t) slot * BLCKSZ;
+}
+
+static off_t inherited_offset_of(SlotNumber slot)
+{
+    return (off_t) (slots[slot].inherited - 1) * BLCKSZ;
 }
 
 static pg_crc32c checksum_of(const char *page)
@@ -181,7 +194,10 @@ static void release(SlotNumber slot)
 {
     raise_to(&cache->evicted_through, slots[slot].logged_through);
     *link_to(bucket_of(slots[slot].key), slots[slot].key) = slots[slot].next_in_bucket;
-    move_to(slot, SPARE);
+    if (slots[slot].inherited)
+        fallocate(HELD_PAGES_FD, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, inherited_offset_of(slot), BLCKSZ);
+    move_to(slot, slots[slot].inherited ? HOLE : SPARE);
+    slots[slot].inherited = 0;
 }
 
 /* The oldest evictable page goes, but one that was read since its last turn gets another. */
@@ -201,13 +217,21 @@ static bool must_not_grow(const Partition *partition)
            disk_is_short(2);
 }
 
+static uint64 first_unmade(uint32 bucket)
+{
+    return (uint64) (partition_of(bucket)->slots_made + 1) * partition_count + bucket % partition_count;
+}
+
 /* A slot in the SPARE queue, or 0 if there can be no more. */
 static SlotNumber find_spare(uint32 bucket)
 {
     Partition *partition = partition_of(bucket);
-    uint64 unmade = (uint64) (partition->slots_made + 1) * partition_count + bucket % partition_count;
+    uint64 unmade = first_unmade(bucket);
 
-    if (lacks_room(partition, 1) || must_not_grow(partition))
+    if (lacks_room(partition, 1))
+        evict_one(partition);
+    /* An inherited page leaves no room on the disk. */
+    while (must_not_grow(partition))
         evict_one(partition);
     if (partition->queues[SPARE].length == 0) {
         if (partition->queues[HOLE].length > 0) {
@@ -220,25 +244,31 @@ static SlotNumber find_spare(uint32 bucket)
     return partition->queues[SPARE].newest;
 }
 
+static void add_to_bucket(uint32 bucket, PageKey key, SlotNumber slot)
+{
+    slots[slot].key = key;
+    slots[slot].logged_through = InvalidXLogRecPtr;
+    slots[slot].recently_read = false;
+    slots[slot].next_in_bucket = buckets[bucket].first;
+    buckets[bucket].first = slot;
+}
+
 /* Puts the page in its slot, or in a new one that the caller must move out of SPARE. 0 on failure. */
 static SlotNumber store(uint32 bucket, PageKey key, const char *page)
 {
     SlotNumber slot = *link_to(bucket, key);
-    bool is_new = slot == 0;
+    bool is_new = slot == 0 || slots[slot].inherited;
 
+    if (is_new && slot != 0)
+        release(slot);
     errno = ENOSPC;
     if (is_new)
         slot = find_spare(bucket);
     if (slot == 0 || REAL(pwrite)(cache_fd, page, BLCKSZ, offset_of(slot)) != BLCKSZ)
         return 0;
     slots[slot].checksum = checksum_of(page);
-    if (is_new) {
-        slots[slot].key = key;
-        slots[slot].logged_through = InvalidXLogRecPtr;
-        slots[slot].recently_read = false;
-        slots[slot].next_in_bucket = buckets[bucket].first;
-        buckets[bucket].first = slot;
-    }
+    if (is_new)
+        add_to_bucket(bucket, key, slot);
     return slot;
 }
 
@@ -260,6 +290,8 @@ static void discard_damaged(uint32 bucket, PageKey key)
 
 static bool read_slot(SlotNumber slot, char *page)
 {
+    if (slots[slot].inherited)
+        return REAL(pread)(HELD_PAGES_FD, page, BLCKSZ, inherited_offset_of(slot)) == BLCKSZ;
     return REAL(pread)(cache_fd, page, BLCKSZ, offset_of(slot)) == BLCKSZ && checksum_of(page) == slots[slot].checksum;
 }
 
@@ -520,6 +552,50 @@ bool cache_trim(void)
     return more;
 }
 
+/* Gives the supervisor's memory back, at a pace that the disk does not notice. */
+void cache_move_inherited(void)
+{
+    for (int done = 0; done < BATCH_PAGES && cache->inherited_end > 0; done++) {
+        SlotNumber slot = --cache->inherited_end, moved;
+        PGAlignedBlock page;
+
+        LWLockAcquire(lock_of(slot), LW_EXCLUSIVE);
+        if (slots[slot].inherited && !read_slot(slot, page.data))
+            release(slot);
+        if (slots[slot].inherited && (moved = store(bucket_of(slots[slot].key), slots[slot].key, page.data)) != 0)
+            move_to(moved, EVICTABLE);
+        LWLockRelease(lock_of(slot));
+        if (slot == 0 && REAL(ftruncate)(HELD_PAGES_FD, 0) < 0)
+            elog(LOG, "cannot free the memory of the inherited pages: %m");
+    }
+}
+
+/* In the postmaster, before there is another process. Each page is as the pageservers would give it now. */
+static void inherit(void)
+{
+    size_t bytes = channel->held_pages * sizeof(HotEntry);
+    HotEntry *list;
+
+    if (bytes == 0)
+        return;
+    if ((list = REAL(mmap)(NULL, bytes, PROT_READ, MAP_SHARED | MAP_POPULATE, HOT_PAGES_FD, 0)) == MAP_FAILED)
+        elog(FATAL, "cannot map the list of inherited pages: %m");
+    for (const HotEntry *held = list; held < list + channel->held_pages; held++) {
+        PageKey key = {held->database, held->number, held->fork, held->block};
+        uint32 bucket = bucket_of(key);
+        SlotNumber slot = first_unmade(bucket);
+
+        if (!lacks_room(partition_of(bucket), 1)) {
+            partition_of(bucket)->slots_made++;
+            slots[slot].inherited = held->value + 1;
+            add_to_bucket(bucket, key, slot);
+            enqueue(slot, EVICTABLE);
+        }
+    }
+    munmap(list, bytes);
+    cache->inherited_end = slots_end();
+}
+
 static void request_locks(void)
 {
     if (next_request_hook)
@@ -549,6 +625,7 @@ void cache_init(void)
         elog(FATAL, "cannot open %s: %m", CACHE_FILE);
     /* Neighbouring slots hold unrelated pages. */
     posix_fadvise(cache_fd, 0, 0, POSIX_FADV_RANDOM);
+    inherit();
 
     next_request_hook = shmem_request_hook;
     shmem_request_hook = request_locks;

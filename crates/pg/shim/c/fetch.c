@@ -15,9 +15,6 @@
 /* How many windows a scan keeps on their way. */
 #define WINDOWS_AHEAD 3
 
-/* How many requests a warmer keeps on their way. With more, those that statements wait for would queue. */
-#define WARMING_REQUESTS_MAX 3
-
 typedef struct {
     PageKey first;
     uint32 count;
@@ -182,10 +179,10 @@ static Request find_missing(PageKey first, uint32 count_max)
 }
 
 /* Returns how many pages it has asked for. */
-static uint32 send_request(Request request, bool is_warming)
+static uint32 request_missing(PageKey first, uint32 count_max)
 {
-    PageKey first = request.first;
-    PageRequest message = {first.database, first.number, first.fork, first.block, request.count, 0, is_warming};
+    Request request = find_missing(first, count_max);
+    PageRequest message = {first.database, first.number, first.fork, first.block, request.count, 0};
 
     if (request.count == 0)
         return 0;
@@ -198,11 +195,6 @@ static uint32 send_request(Request request, bool is_warming)
         lose_supervisor();
     in_flight[sent_count++ % REQUESTS_IN_FLIGHT_MAX] = request;
     return request.count;
-}
-
-static uint32 request_missing(PageKey first, uint32 count_max)
-{
-    return send_request(find_missing(first, count_max), false);
 }
 
 static bool is_in_flight(PageKey key)
@@ -285,29 +277,4 @@ void prefetch_page(PageKey key)
     connect_if_needed();
     if (!is_in_flight(key))
         request_missing(key, 1);
-}
-
-/*
- * For a process that has no lock on the relation. The file's end is looked up after the versions: a
- * truncation has then either shortened the file already, or has yet to outdate the answer.
- */
-void fetch_unlocked(PageKey first, uint32 count, uint32 (*end_of_file)(PageKey))
-{
-    connect_if_needed();
-    for (uint32 step; count > 0; count -= step, first.block += step) {
-        Request request = find_missing(first, count);
-        uint32 end = request.count > 0 ? end_of_file(first) : 0;
-
-        step = Max(request.count, 1);
-        request.count = end > first.block ? Min(request.count, end - first.block) : 0;
-        send_request(request, true);
-        if (sent_count - answered_count == WARMING_REQUESTS_MAX)
-            collect_answer(NULL);
-    }
-}
-
-void fetch_collect_all(void)
-{
-    while (answered_count != sent_count)
-        collect_answer(NULL);
 }

@@ -96,7 +96,6 @@ void _PG_init(void)
     for (const char *name; (name = strsep(&pinned_names, ",")) != NULL;)
         pin(name);
     unpinner_init();
-    warmth_init();
 }
 
 /*

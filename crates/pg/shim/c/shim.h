@@ -143,6 +143,7 @@ XLogRecPtr cache_evicted_through(void);
 bool cache_end_epoch(uint64 *ended);
 void cache_unpin(uint64 epoch, XLogRecPtr logged_through);
 bool cache_trim(void);
+void cache_move_inherited(void);
 
 /* pins.c */
 void pins_init(void);
@@ -176,8 +177,6 @@ typedef struct {
 void read_ahead_note(ReadAhead *ahead, PageKey key);
 bool fetch_page(ReadAhead *ahead, PageKey key, uint32 end_block, char *page);
 void prefetch_page(PageKey key);
-void fetch_unlocked(PageKey first, uint32 count, uint32 (*end_of_file)(PageKey));
-void fetch_collect_all(void);
 
 /* files.c */
 ssize_t insist(FileKind kind, ssize_t result);
@@ -305,7 +304,6 @@ void wait_while_unlogged_is_barred(bool may_fail);
 void unpinner_init(void);
 
 /* warmth.c */
-void warmth_init(void);
 void warmth_watch(void);
 
 #pragma GCC visibility pop

@@ -22,6 +22,7 @@ static void tick(void)
         pacing_watch();
         hugepages_watch();
         warmth_watch();
+        cache_move_inherited();
     }
     WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, cache_trim() ? 0 : TICK_MS, PG_WAIT_EXTENSION);
     ResetLatch(MyLatch);

@@ -20,7 +20,7 @@ use crate::layout::{
     DOORBELL_FOR_LOG, DOORBELL_FOR_ROUND, GATE_BIT_SHIFT, LISTED_FIELDS, LISTED_PATH_BYTES,
     RING_BYTES, RING_OFFSET, Word, Words,
 };
-use crate::warmth::{HotPages, ReadyMemory, Warmth};
+use crate::warmth::{HotPages, Inheritance, ReadyMemory, Warmth};
 
 const ALL_WAITERS: u32 = u32::MAX;
 const FIRST_WOKEN: i32 = 3;
@@ -90,17 +90,17 @@ impl Channel {
         self.file.write_all_at(&list, (RING_OFFSET + RING_BYTES) as u64)
     }
 
-    /// Gives the shim, before it starts, the pages to fetch unasked and the memory to begin with.
-    pub fn inherit(&mut self, pages: &HotPages, memory: ReadyMemory) -> io::Result<()> {
-        let chunks = self.warmth.inherit(pages, memory)?;
-        self.words().hot_chunks.set(chunks);
+    /// Gives the shim, before it starts, the pages and the memory to begin with.
+    pub fn inherit(&mut self, pages: Option<Inheritance>, memory: ReadyMemory) -> io::Result<()> {
+        let count = self.warmth.inherit(pages, memory)?;
+        self.words().held_pages.set(count);
         Ok(())
     }
 
     /// Those in shared buffers, as far as they leave a quarter of a cache like this one free.
     pub fn hot_pages(&self) -> io::Result<HotPages> {
         let words = self.words();
-        self.warmth.hot_pages(words.hot_chunks.get(), words.cache_pages_max.get() / 4 * 3)
+        self.warmth.hot_pages(words.held_pages.get(), words.cache_pages_max.get() / 4 * 3)
     }
 
     /// How far PostgreSQL has written its log.

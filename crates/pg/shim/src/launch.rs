@@ -15,8 +15,8 @@ use pgformat::Version;
 
 use crate::Channel;
 use crate::layout::{
-    CACHE_FILE, CHANNEL_FD, DIRECTORY_FD, DOORBELL_FD, HOT_PAGES_FD, LIBRARY_FD, PAGE_SOCKET,
-    PINNED_VARIABLE, READY_MEMORY_FD,
+    CACHE_FILE, CHANNEL_FD, DIRECTORY_FD, DOORBELL_FD, HELD_PAGES_FD, HOT_PAGES_FD, LIBRARY_FD,
+    PAGE_SOCKET, PINNED_VARIABLE, READY_MEMORY_FD,
 };
 
 const LIBRARIES: &[(Version, &[u8])] = include!(concat!(env!("OUT_DIR"), "/libraries.rs"));
@@ -74,6 +74,7 @@ impl ShimDirectory {
             (self.library.as_raw_fd(), LIBRARY_FD),
             (channel.warmth.pages.as_raw_fd(), HOT_PAGES_FD),
             (channel.warmth.memory.0.as_raw_fd(), READY_MEMORY_FD),
+            (channel.warmth.held.as_raw_fd(), HELD_PAGES_FD),
         ];
         // SAFETY: the closure makes only system calls that are allowed between fork and exec.
         unsafe { postgres.pre_exec(move || inherit(inherited)) };
@@ -85,13 +86,13 @@ pub(crate) fn library_for(postgres: &Postgres) -> &'static [u8] {
     found.expect("the shim is built for each PostgreSQL that can be found").1
 }
 
-fn inherit(mut descriptors: [(RawFd, usize); 6]) -> io::Result<()> {
+fn inherit(mut descriptors: [(RawFd, usize); 7]) -> io::Result<()> {
     let checked = |result| if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) };
     // A source may have the number that another is to get, so all move out of the way first.
     for (source, _) in &mut descriptors {
         // SAFETY: duplicating a descriptor touches no memory.
         *source =
-            checked(unsafe { libc::fcntl(*source, libc::F_DUPFD_CLOEXEC, READY_MEMORY_FD + 1) })?;
+            checked(unsafe { libc::fcntl(*source, libc::F_DUPFD_CLOEXEC, HELD_PAGES_FD + 1) })?;
     }
     for (source, target) in descriptors {
         // SAFETY: what this closes belongs to the parent's copy of the process, which exec discards.

@@ -27,9 +27,10 @@ pub const DOORBELL_FD: usize = 5;
 pub const LIBRARY_FD: usize = 6;
 pub const HOT_PAGES_FD: usize = 7;
 pub const READY_MEMORY_FD: usize = 8;
+pub const HELD_PAGES_FD: usize = 9;
 
-/// The file of hot pages has entries with these fields, 32 bits each. First come the chunks to fetch, whose
-/// value has a bit for each block from theirs on. Then the shim keeps one for each shared buffer, with its heat.
+/// The file of hot pages has entries with these fields, 32 bits each. First come the held pages, each
+/// with its place in their file. Then the shim keeps one for each shared buffer, with its heat.
 pub const HOT_FIELDS: [&str; 5] = ["database", "number", "fork", "block", "value"];
 
 /// In the data directory.
@@ -252,8 +253,8 @@ channel_words! {
     unlogged_barred,
     /// 1 once the postmaster has been told to shut down, which it leaves to the supervisor.
     stop_asked,
-    /// How many chunks the file of hot pages begins with.
-    hot_chunks,
+    /// How many of them the file of hot pages begins with.
+    held_pages,
     cache_pages_max,
     /// The pages in the cache, and how many of them cannot be evicted.
     cache_pages,
@@ -264,8 +265,8 @@ const _: () = assert!(size_of::<Words>() <= RING_OFFSET && cfg!(target_endian = 
 
 /// A request on the page socket is these fields, 64 bits each. The answer is the length of an error
 /// message in 32 bits, then that message, or the pages if the length is 0.
-pub const REQUEST_FIELDS: [&str; 7] =
-    ["database", "number", "fork", "first_block", "count", "not_before", "is_warming"];
+pub const REQUEST_FIELDS: [&str; 6] =
+    ["database", "number", "fork", "first_block", "count", "not_before"];
 
 #[allow(dead_code, reason = "the build script calls it")]
 pub fn c_header() -> String {
@@ -288,6 +289,7 @@ pub fn c_header() -> String {
         LIBRARY_FD,
         HOT_PAGES_FD,
         READY_MEMORY_FD,
+        HELD_PAGES_FD,
         PAGE_SOCKET,
         CACHE_FILE,
         LEFT_OUT_FILE,

@@ -22,4 +22,4 @@ pub use layout::{
 };
 pub use request::PageRequest;
 pub use sums::write_sums;
-pub use warmth::{HotPages, ReadyMemory};
+pub use warmth::{HotPages, Inheritance, PageFile, ReadyMemory};

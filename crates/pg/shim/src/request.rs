@@ -15,15 +15,13 @@ pub struct PageRequest {
     pub count: u32,
     /// Every change to a page that has left the cache is in the log before this position.
     pub not_before: Lsn,
-    /// No statement waits for it: the last primary had these pages.
-    pub is_warming: bool,
 }
 
 impl PageRequest {
     pub async fn read(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<PageRequest> {
         let mut fields = [[0; 8]; REQUEST_FIELDS.len()];
         socket.read_exact(fields.as_flattened_mut()).await?;
-        let [database, number, fork, first_block, count, not_before, is_warming] =
+        let [database, number, fork, first_block, count, not_before] =
             fields.map(u64::from_le_bytes);
         let fork = Fork::from_number(fork as u8).filter(|_| count <= REQUEST_PAGES_MAX as u64);
         let fork = fork
@@ -33,7 +31,6 @@ impl PageRequest {
             first_block: first_block as u32,
             count: count as u32,
             not_before: Lsn(not_before),
-            is_warming: is_warming != 0,
         })
     }
 

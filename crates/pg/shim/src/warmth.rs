@@ -10,14 +10,15 @@ use std::sync::Arc;
 
 use memmap2::MmapMut;
 use nix::sys::memfd::{MFdFlags, memfd_create};
+use pgformat::PAGE_BYTES;
+use pgformat::relation::{Fork, PageId, RelFile, RelFork};
 
-use crate::layout::{HOT_FIELDS, REQUEST_PAGES_MAX};
+use crate::layout::HOT_FIELDS;
 
 const ENTRY_BYTES: usize = 4 * HOT_FIELDS.len();
 const HUGE_BYTES: usize = 2 << 20;
 const FIRST_USER_FILE: u32 = 16_384;
 const CHUNK_BLOCKS: u32 = u32::BITS;
-const _: () = assert!(CHUNK_BLOCKS as usize == REQUEST_PAGES_MAX);
 
 type Entry = [u32; HOT_FIELDS.len()];
 
@@ -26,13 +27,24 @@ fn entries(bytes: &[u8]) -> impl Iterator<Item = Entry> {
     entries.iter().map(|entry| entry.map(u32::from_le_bytes))
 }
 
-/// Chunks of pages, the hottest first, as the shim reads them. No list can make a page wrong.
+/// Chunks of pages, the hottest first, with a bit for each block from theirs on. No list can make a page wrong.
 #[derive(Default)]
 pub struct HotPages(pub Vec<u8>);
 
 impl HotPages {
     pub fn count(&self) -> u64 {
         entries(&self.0).map(|[.., blocks]| u64::from(blocks.count_ones())).sum()
+    }
+
+    /// The list has come from another node, so an entry that makes no sense is left out.
+    pub fn pages(&self) -> impl Iterator<Item = PageId> {
+        let chunks = entries(&self.0).filter_map(|[database, number, fork, first, blocks]| {
+            let fork = [Fork::Main, Fork::Visibility].into_iter().find(|it| *it as u32 == fork)?;
+            let relation = RelFile { database, number }.fork(fork);
+            let offsets = (0..CHUNK_BLOCKS).filter(move |offset| blocks >> offset & 1 != 0);
+            Some(offsets.map(move |offset| relation.page(first | offset)))
+        });
+        chunks.flatten()
     }
 
     fn hottest(buffers: impl Iterator<Item = Entry>, pages_max: u64) -> HotPages {
@@ -94,27 +106,78 @@ impl ReadyMemory {
     }
 }
 
+/// Room for pages, in memory that PostgreSQL can be given. A place takes none until it is used.
+pub struct PageFile {
+    file: File,
+    memory: MmapMut,
+}
+
+/// The pages that an incarnation's cache begins with.
+pub struct Inheritance {
+    file: File,
+    list: Vec<u8>,
+}
+
+impl PageFile {
+    pub fn new(places: usize) -> io::Result<PageFile> {
+        let file = held_pages_file()?;
+        file.set_len((places * PAGE_BYTES) as u64)?;
+        // SAFETY: nothing else has the file until `bequeath`, and the memory is not touched after that.
+        Ok(PageFile { memory: unsafe { MmapMut::map_mut(&file) }?, file })
+    }
+
+    pub fn places(&mut self) -> &mut [[u8; PAGE_BYTES]] {
+        self.memory.as_chunks_mut().0
+    }
+
+    /// Takes each page with its place. Also gives the mapping, which takes long to drop.
+    pub fn bequeath(
+        self,
+        pages: impl Iterator<Item = (PageId, u32)>,
+    ) -> (Inheritance, Box<dyn Send>) {
+        let mut list = Vec::new();
+        for (PageId { relation: RelFork { file, fork }, block }, place) in pages {
+            let entry: Entry = [file.database, file.number, fork as u32, block, place];
+            list.extend(entry.map(u32::to_le_bytes).as_flattened());
+        }
+        (Inheritance { file: self.file, list }, Box::new(self.memory))
+    }
+}
+
+impl Inheritance {
+    pub fn count(&self) -> u64 {
+        (self.list.len() / ENTRY_BYTES) as u64
+    }
+}
+
+fn held_pages_file() -> io::Result<File> {
+    Ok(memfd_create(c"tidemark-held-pages", MFdFlags::MFD_CLOEXEC)?.into())
+}
+
 pub(crate) struct Warmth {
-    /// The chunks to fetch, and after them an entry for each of the shared buffers.
+    /// An entry for each of the held pages, and after them one for each of the shared buffers.
     pub pages: File,
+    pub held: File,
     pub memory: ReadyMemory,
 }
 
 impl Warmth {
     pub fn none() -> io::Result<Warmth> {
         let pages = memfd_create(c"tidemark-hot-pages", MFdFlags::MFD_CLOEXEC)?.into();
-        Ok(Warmth { pages, memory: ReadyMemory::new()? })
+        Ok(Warmth { pages, held: held_pages_file()?, memory: ReadyMemory::new()? })
     }
 
-    /// Gives the number of chunks.
-    pub fn inherit(&mut self, pages: &HotPages, memory: ReadyMemory) -> io::Result<u64> {
-        let chunks = pages.0.as_chunks::<ENTRY_BYTES>().0;
+    /// Gives the number of pages.
+    pub fn inherit(&mut self, pages: Option<Inheritance>, memory: ReadyMemory) -> io::Result<u64> {
         self.memory = memory;
-        self.pages.write_all_at(chunks.as_flattened(), 0).map(|()| chunks.len() as u64)
+        let Some(pages) = pages.filter(|it| it.count() > 0) else { return Ok(0) };
+        let count = pages.count();
+        self.held = pages.file;
+        self.pages.write_all_at(&pages.list, 0).map(|()| count)
     }
 
-    pub fn hot_pages(&self, inherited_chunks: u64, pages_max: u64) -> io::Result<HotPages> {
-        let start = inherited_chunks * ENTRY_BYTES as u64;
+    pub fn hot_pages(&self, held_pages: u64, pages_max: u64) -> io::Result<HotPages> {
+        let start = held_pages * ENTRY_BYTES as u64;
         let mut buffers = vec![0; self.pages.metadata()?.len().saturating_sub(start) as usize];
         self.pages.read_exact_at(&mut buffers, start)?;
         Ok(HotPages::hottest(entries(&buffers), pages_max))
