@@ -20,19 +20,52 @@ pub struct ImportOptions {
     jobs: u16,
 }
 
-pub async fn import(dir: &ClusterDir, options: ImportOptions) -> Result<()> {
+#[derive(Clone, Copy)]
+pub enum Step {
+    Copy,
+    Follow,
+    CutOver,
+    Abandon,
+}
+
+pub async fn import(dir: &ClusterDir, options: ImportOptions, step: Step) -> Result<()> {
     let cluster = dir.load()?;
     ensure_dir(&dir.scratch(), PASSABLE)?;
+    let leader = async || anyhow::Ok(operator::url(&operator::on_leader(&cluster).await?));
     let import = Import {
         source_url: &options.url,
-        cluster_url: &operator::url(&operator::on_leader(&cluster).await?),
+        cluster_url: &leader().await?,
         version: pgformat::Version::of(cluster.id)?,
         database: options.database.as_deref(),
         jobs: options.jobs.into(),
         scratch: &dir.scratch(),
         tell: &|news| progress(news),
     };
-    let Imported { database, tables, rows } = import.run(interruption()?).await?;
+    let Imported { database, tables, rows } = match step {
+        Step::Copy => import.run(interruption()?).await?,
+        Step::CutOver => match import.cut_over(leader).await? {
+            Some(imported) => imported,
+            None => {
+                return output(
+                    "The slot is removed. An earlier cutover let writers in, so the rows cannot be compared now.",
+                );
+            }
+        },
+        Step::Follow => {
+            let mut interrupted = std::pin::pin!(interruption()?);
+            import.begin_following(&mut interrupted).await?;
+            return output(tokio::select! {
+                ended = import.follow(leader) => ended.map(|()| "The copy has been cut over.")?,
+                () = interrupted => "The source keeps its WAL until you follow it again, cut over, or run \"tidemark import --abandon\".",
+            });
+        }
+        Step::Abandon => {
+            let database = import.abandon().await?;
+            return output(format_args!(
+                "The source's slot and publication are removed. {database} stays read-only until you drop it."
+            ));
+        }
+    };
     output(format_args!(
         "The database {database} equals its source: {rows} rows in {tables} tables."
     ))?;

@@ -132,7 +132,18 @@ enum Command {
         json: bool,
     },
     /// Copy a PostgreSQL database into the cluster, and check the copy
-    Import(import::ImportOptions),
+    Import {
+        #[command(flatten)]
+        options: import::ImportOptions,
+        /// Then apply the source's changes, until interrupted. It goes on where an earlier one stopped
+        #[arg(long)]
+        follow: bool,
+        /// Remove what --follow keeps at the source, with no cutover
+        #[arg(long, conflicts_with = "follow")]
+        abandon: bool,
+    },
+    /// End an `import --follow`, once the source's writers have stopped, and check the copy
+    Cutover(import::ImportOptions),
     /// Run Kestrel Freight's job, and check every answer
     Bench(bench::BenchOptions),
     /// Change how the local object store misbehaves
@@ -263,7 +274,15 @@ async fn run(arguments: Arguments) -> Result<()> {
         Command::Verify { at } => verify::verify(&dir()?, at, None).await,
         Command::Deploy(step) => deploy::run(&dir()?, step).await,
         Command::Usage { json } => usage::usage(&dir()?, json).await,
-        Command::Import(options) => import::import(&dir()?, options).await,
+        Command::Import { options, follow, abandon } => {
+            let step = match (follow, abandon) {
+                (true, _) => import::Step::Follow,
+                (_, true) => import::Step::Abandon,
+                _ => import::Step::Copy,
+            };
+            import::import(&dir()?, options, step).await
+        }
+        Command::Cutover(options) => import::import(&dir()?, options, import::Step::CutOver).await,
         Command::Completions { shell } => completions(shell),
         Command::Bench(options) => bench::bench(&dir()?, options).await,
         Command::StoreFaults(options) => store_faults(&dir()?, options).await,

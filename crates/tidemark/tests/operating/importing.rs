@@ -6,7 +6,7 @@ use testkit::{Cluster, Ports, connect, postgres_program, psql, run, wait_until};
 
 const PASSWORD: &str = "the-sources-password";
 
-async fn stock_source(ports: &Ports) -> (StockServer, String) {
+pub async fn stock_source(ports: &Ports) -> (StockServer, String) {
     let genesis = genesis::create("postgres", PASSWORD, &InitOptions::default()).unwrap();
     let mut server = StockServer::new("postgres").unwrap().listening_on(ports.base);
     genesis::unpack(&genesis, &server.data()).unwrap();
@@ -14,12 +14,12 @@ async fn stock_source(ports: &Ports) -> (StockServer, String) {
     (server, format!("postgresql://postgres:{PASSWORD}@127.0.0.1:{}/postgres", ports.base))
 }
 
-fn with_database(url: &str, name: &str) -> String {
+pub fn with_database(url: &str, name: &str) -> String {
     format!("{}/{name}", url.strip_suffix("/postgres").unwrap())
 }
 
 /// In no order, since rows move.
-async fn dump(url: &str) -> Vec<String> {
+pub async fn dump(url: &str) -> Vec<String> {
     let mut dump = postgres_program("pg_dump");
     let dump = run(dump.args(["--create", "--exclude-table-data=(debit|credit)", url])).await;
     let is_stable = |line: &&str| !line.contains("restrict ") && !line.starts_with("-- Dumped");

@@ -3,6 +3,7 @@
 mod authority;
 mod deploying;
 mod examples;
+mod following;
 mod formats;
 mod importing;
 mod reference;

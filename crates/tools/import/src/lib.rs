@@ -6,6 +6,7 @@
 
 mod draft;
 mod extensions;
+mod follow;
 mod indexes;
 mod precautions;
 mod roles;
@@ -72,11 +73,32 @@ struct Filled {
 impl Import<'_> {
     /// If it fails, or `interrupted` completes, the cluster's databases are as they were.
     pub async fn run(&self, interrupted: impl Future<Output = ()>) -> Result<Imported> {
-        let cluster = Server::at(self.cluster_url, "the cluster", self.version)?;
-        let draft = Draft::new(&cluster);
+        let cluster = self.cluster()?;
+        let fill = async |draft: &Draft<'_>| {
+            let source = Snapshot::take(self.source()?, self.version, None).await?;
+            self.fill(source, &cluster, draft).await
+        };
+        self.make(&cluster, fill, interrupted).await
+    }
+
+    fn source(&self) -> Result<Server> {
+        Server::at(self.source_url, "the source", self.version)
+    }
+
+    fn cluster(&self) -> Result<Server> {
+        Server::at(self.cluster_url, "the cluster", self.version)
+    }
+
+    async fn make(
+        &self,
+        cluster: &Server,
+        fill: impl AsyncFnOnce(&Draft<'_>) -> Result<Filled>,
+        interrupted: impl Future<Output = ()>,
+    ) -> Result<Imported> {
+        let draft = Draft::new(cluster);
         let outcome = async {
             let Filled { imported, source, replaced } = tokio::select! {
-                outcome = self.fill(&cluster, &draft) => outcome?,
+                outcome = fill(&draft) => outcome?,
                 () = interrupted => anyhow::bail!("the import was interrupted"),
             };
             draft.publish(&imported.database, &source, replaced.as_ref()).await?;
@@ -89,10 +111,7 @@ impl Import<'_> {
         outcome
     }
 
-    async fn fill(&self, cluster: &Server, draft: &Draft<'_>) -> Result<Filled> {
-        let source =
-            Snapshot::take(Server::at(self.source_url, "the source", self.version)?, self.version)
-                .await?;
+    async fn fill(&self, source: Snapshot, cluster: &Server, draft: &Draft<'_>) -> Result<Filled> {
         let name = &self.database.unwrap_or(&source.database).to_owned();
         let replaced = Properties::of(cluster, name, name).await?;
         if replaced.is_some() {
@@ -160,7 +179,7 @@ impl Import<'_> {
         (self.tell)("Reading the rows back.");
         let mut rows = 0;
         for copy in copies {
-            rows += copy.check(&target, self.jobs).await?;
+            rows += copy.check(&target, None, self.jobs).await?;
         }
         precautions.end().await?;
         let imported = Imported { database: name.to_owned(), tables, rows };

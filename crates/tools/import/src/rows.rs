@@ -10,7 +10,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter
 use tokio::process::Child;
 
 use crate::server::{Server, finish, literal};
-use crate::snapshot::{Snapshot, Table};
+use crate::snapshot::{BEGIN, Snapshot, Table};
 
 /// Each piece is a transaction. A large one would pin the primary's cache, and hold up `latest`.
 const PIECE_BYTES: u64 = 128 << 20;
@@ -50,12 +50,8 @@ pub async fn copy(
     jobs: usize,
 ) -> Result<Copy> {
     let (hasher, bar, encoding) = (RandomState::new(), bar(&tables), source.encoding.clone());
-    let pieces = tables.iter().enumerate().flat_map(|(index, table)| {
-        let conditions = conditions(table, source.scans_page_ranges && table.is_safe_to_plan);
-        let bytes = table.bytes / conditions.len() as u64;
-        conditions.into_iter().map(move |condition| (index, table, condition, bytes))
-    });
-    let copy_piece = async |(index, table, condition, bytes): (usize, &Table, String, u64)| {
+    let pieces = pieces(&tables, |table| source.scans_page_ranges && table.is_safe_to_plan);
+    let copy_piece = async |(index, table, condition, bytes): Piece<'_>| {
         let reader = match table.is_view || condition != ALL_ROWS {
             true => source.select(table, &select(table, &table.columns, &condition))?,
             false => source.read(table)?,
@@ -87,33 +83,60 @@ pub async fn copy(
         }
         anyhow::Ok((index, digest))
     };
-    let mut digests = vec![Digest::default(); tables.len()];
-    let mut copied = stream::iter(pieces).map(copy_piece).buffer_unordered(jobs);
-    while let Some((index, digest)) = copied.try_next().await? {
+    let digests = totals(pieces.map(copy_piece), tables.len(), jobs).await?;
+    Ok(Copy { hasher, encoding, tables, digests })
+}
+
+/// As [`copy`], for tables that the cluster should have already.
+pub async fn read(source: &Snapshot, tables: Vec<Table>, jobs: usize) -> Result<Copy> {
+    let (hasher, bar, encoding) = (RandomState::new(), bar(&tables), source.encoding.clone());
+    let pieces = pieces(&tables, |table| source.scans_page_ranges && table.is_safe_to_plan);
+    let read = async |(index, table, condition, bytes): Piece<'_>| {
+        let reader = match checked_columns(table) {
+            columns if columns == table.columns && condition == ALL_ROWS => source.read(table)?,
+            columns => source.select(table, &select(table, columns, &condition))?,
+        };
+        let read = pass(reader, tokio::io::sink(), hasher.clone(), bar.clone(), bytes);
+        let digest = tokio::spawn(read).await?;
+        Ok((index, digest.with_context(|| format!("cannot read {}", table.name))?))
+    };
+    let digests = totals(pieces.map(read), tables.len(), jobs).await?;
+    Ok(Copy { hasher, encoding, tables, digests })
+}
+
+/// Each table's, from those of its pieces.
+async fn totals(
+    pieces: impl Iterator<Item = impl Future<Output = Result<(usize, Digest)>>>,
+    tables: usize,
+    jobs: usize,
+) -> Result<Vec<Digest>> {
+    let mut digests = vec![Digest::default(); tables];
+    let mut pieces = stream::iter(pieces).buffer_unordered(jobs);
+    while let Some((index, digest)) = pieces.try_next().await? {
         digests[index].add(digest);
     }
-    drop(copied);
-    Ok(Copy { hasher, encoding, tables, digests })
+    Ok(digests)
 }
 
 impl Copy {
     /// Gives the number of rows, if each destination has just those that were read from the source.
-    pub async fn check(&self, target: &Server, jobs: usize) -> Result<u64> {
+    pub async fn check(&self, target: &Server, snapshot: Option<&str>, jobs: usize) -> Result<u64> {
         let bar = bar(&self.tables);
-        let check = async |(index, table): (usize, &Table)| {
-            let query = select(table, checked_columns(table), ALL_ROWS);
+        let enter = snapshot.map(|id| format!("SET TRANSACTION SNAPSHOT {}", literal(id)));
+        let enter = format!("{BEGIN}; {}", enter.unwrap_or_default());
+        let check = async |(index, table, condition, bytes): Piece<'_>| {
+            let query = select(table, checked_columns(table), &condition);
             let copy = format!("COPY ({query}) TO STDOUT ENCODING '{}'", self.encoding);
-            let reader = target.psql(&[&copy])?;
-            let read =
-                pass(reader, tokio::io::sink(), self.hasher.clone(), bar.clone(), table.bytes);
+            let reader = target.psql(&[&enter, &copy])?;
+            let read = pass(reader, tokio::io::sink(), self.hasher.clone(), bar.clone(), bytes);
             let found = tokio::spawn(read).await?;
             let found = found.with_context(|| format!("cannot read {} back", table.name))?;
             anyhow::Ok((index, found))
         };
+        let pieces = pieces(&self.tables, |_| true).map(check);
+        let digests = totals(pieces, self.tables.len(), jobs).await?;
         let mut totals = BTreeMap::<&str, (Digest, Digest)>::new();
-        let mut checked =
-            stream::iter(self.tables.iter().enumerate()).map(check).buffer_unordered(jobs);
-        while let Some((index, digest)) = checked.try_next().await? {
+        for (index, digest) in digests.into_iter().enumerate() {
             let (sent, found) = totals.entry(self.tables[index].destination()).or_default();
             sent.add(self.digests[index]);
             found.add(digest);
@@ -128,6 +151,20 @@ impl Copy {
         }
         Ok(totals.values().map(|(_, found)| found.rows).sum())
     }
+}
+
+/// The table's place in its list, the table, a condition on its rows, and their bytes.
+type Piece<'a> = (usize, &'a Table, String, u64);
+
+fn pieces(
+    tables: &[Table],
+    scans_page_ranges: impl Fn(&Table) -> bool,
+) -> impl Iterator<Item = Piece<'_>> {
+    tables.iter().enumerate().flat_map(move |(index, table)| {
+        let conditions = conditions(table, scans_page_ranges(table));
+        let bytes = table.bytes / conditions.len() as u64;
+        conditions.into_iter().map(move |condition| (index, table, condition, bytes))
+    })
 }
 
 /// One for each piece of the table. Together they select every row once.

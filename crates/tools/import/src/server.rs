@@ -18,13 +18,22 @@ use tokio::process::{Child, Command};
 use url::Url;
 
 /// Both servers must print every value alike and without loss, whatever they have stored.
-const SESSION: &str = "SET TimeZone = UTC; SET DateStyle = ISO, MDY; SET IntervalStyle = postgres; \
-    SET extra_float_digits = 3; SET bytea_output = hex; SET xmloption = content; \
-    SET lc_monetary = 'C'; SET search_path = pg_catalog; SET row_security = off; \
+const PRINTING: [(&str, &str); 8] = [
+    ("TimeZone", "UTC"),
+    ("DateStyle", "ISO,MDY"),
+    ("IntervalStyle", "postgres"),
+    ("extra_float_digits", "3"),
+    ("bytea_output", "hex"),
+    ("lc_monetary", "C"),
+    ("search_path", "pg_catalog"),
+    ("quote_all_identifiers", "off"),
+];
+
+const SESSION: &str = "SET xmloption = content; SET row_security = off; \
     SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; \
     SET default_transaction_read_only = off; SET client_min_messages = warning; \
     SET standard_conforming_strings = on; SET array_nulls = on; SET transform_null_equals = off; \
-    SET constraint_exclusion = off; SET quote_all_identifiers = off; \
+    SET constraint_exclusion = off; \
     SELECT WHERE CASE WHEN current_setting('server_version_num')::int >= 170000 \
                       THEN set_config('transaction_timeout', '0', false) = '' END";
 
@@ -72,13 +81,22 @@ impl Server {
 
     /// `pg_dump` and `pg_restore` settle the other settings by which constants are printed and read, but not this.
     pub fn with_plain_money(&self) -> Server {
+        self.with_options("-c lc_monetary=C")
+    }
+
+    /// For a program that runs no [`SESSION`].
+    pub fn with_plain_values(&self) -> Server {
+        self.with_options(&PRINTING.map(|(name, value)| format!("-c {name}={value}")).join(" "))
+    }
+
+    fn with_options(&self, options: &str) -> Server {
         let mut parameters = self.url.query().unwrap_or_default().rsplit('&');
         let given = parameters.find_map(|parameter| parameter.strip_prefix("options="));
         let given = given.map(decoded).or_else(|| std::env::var("PGOPTIONS").ok());
-        self.with_parameter("options", &format!("{} -c lc_monetary=C", given.unwrap_or_default()))
+        self.with_parameter("options", &format!("{} {options}", given.unwrap_or_default()))
     }
 
-    fn with_parameter(&self, name: &str, value: &str) -> Server {
+    pub fn with_parameter(&self, name: &str, value: &str) -> Server {
         let mut server = self.clone();
         let before = self.url.query().map(|query| format!("{query}&")).unwrap_or_default();
         let value = utf8_percent_encode(value, NON_ALPHANUMERIC);
@@ -86,11 +104,23 @@ impl Server {
         server
     }
 
-    /// The oldest that can read that major version. 18.6's `pg_dump` copies an internal option of 15.20's columns.
-    pub fn with_programs_for(self, major: u32) -> Server {
+    /// With the oldest programs that can read it, and its `server_version_num`.
+    /// 18.6's `pg_dump` copies an internal option of 15.20's columns.
+    pub async fn fitted(self, cluster: Version) -> Result<(Server, u32)> {
+        let version = self.text("SELECT current_setting('server_version_num') AS name").await?;
+        let version: u32 = version.parse()?;
+        let major = version / 10000;
+        ensure!(
+            major <= cluster as u32,
+            "the source is PostgreSQL {major}, which is newer than the cluster's {cluster}; \
+             a cluster gets its version from --postgres when it is made"
+        );
         let fitting = Version::ALL.into_iter().filter(|it| *it as u32 >= major);
         let oldest = fitting.flat_map(Postgres::with_version).next();
-        Server { programs: oldest.map_or(self.programs, |it| it.program("")), ..self }
+        Ok((
+            Server { programs: oldest.map_or(self.programs, |it| it.program("")), ..self },
+            version,
+        ))
     }
 
     pub fn with_encoding_of(self, other: &Server) -> Server {
@@ -115,7 +145,8 @@ impl Server {
     pub fn psql(&self, statements: &[&str]) -> Result<Child> {
         let mut psql = self.command("psql");
         psql.args(["--no-psqlrc", "--quiet", "--no-align", "--tuples-only"]);
-        psql.args(["--set=ON_ERROR_STOP=1", "--command", SESSION]);
+        let printing = PRINTING.map(|(name, value)| format!("SET {name} = '{value}'; ")).concat();
+        psql.args(["--set=ON_ERROR_STOP=1", "--command", &(printing + SESSION)]);
         psql.args(statements.iter().flat_map(|statement| ["--command", statement]));
         psql.args(statements.is_empty().then_some("--file=-")).spawn().context("cannot run psql")
     }
@@ -128,6 +159,15 @@ impl Server {
         let write = async move { input.write_all(script.as_bytes()).await };
         let (_, output) = tokio::join!(write, finish(psql));
         output.with_context(|| format!("{} failed", self.title))
+    }
+
+    /// The column `name` of the query's one row.
+    pub async fn text(&self, query: &str) -> Result<String> {
+        Ok(self.one::<crate::Name>(query).await?.name)
+    }
+
+    pub async fn one<Row: DeserializeOwned>(&self, query: &str) -> Result<Row> {
+        self.query(query).await?.pop().context("a query gave no row")
     }
 
     pub async fn query<Row: DeserializeOwned>(&self, query: &str) -> Result<Vec<Row>> {
@@ -152,19 +192,27 @@ pub fn as_json(query: &str) -> String {
 }
 
 /// Runs a script that gives one line of JSON, in a session that stays open.
-pub async fn ask<Row: DeserializeOwned>(
-    mut psql: Child,
-    script: &str,
-) -> Result<(Child, Vec<Row>)> {
-    let mut line = String::new();
-    if psql.stdin.as_mut().expect("it is a pipe").write_all(script.as_bytes()).await.is_ok() {
-        BufReader::new(psql.stdout.as_mut().expect("it is a pipe")).read_line(&mut line).await?;
-    }
-    if line.is_empty() {
-        finish(psql).await.context("a session failed")?;
-        anyhow::bail!("a session gave no answer");
-    }
+pub async fn ask<Row: DeserializeOwned>(psql: Child, script: &str) -> Result<(Child, Vec<Row>)> {
+    let (psql, line) = first_line(psql, script).await?;
     Ok((psql, serde_json::from_str(&line)?))
+}
+
+pub async fn first_line(psql: Child, script: &str) -> Result<(Child, String)> {
+    let (mut psql, mut line) = (send(psql, script).await?, String::new());
+    BufReader::new(psql.stdout.as_mut().expect("it is a pipe")).read_line(&mut line).await?;
+    if line.is_empty() { Err(failure(psql).await) } else { Ok((psql, line)) }
+}
+
+/// Does not wait for the script to run.
+pub async fn send(mut psql: Child, script: &str) -> Result<Child> {
+    match psql.stdin.as_mut().expect("it is a pipe").write_all(script.as_bytes()).await {
+        Ok(()) => Ok(psql),
+        Err(_) => Err(failure(psql).await),
+    }
+}
+
+async fn failure(psql: Child) -> anyhow::Error {
+    finish(psql).await.err().unwrap_or(anyhow!("it gave no answer")).context("a session failed")
 }
 
 /// Waits for a program. Gives the rest of its output, or fails with its complaint.

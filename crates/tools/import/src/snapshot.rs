@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde::Deserialize;
 use tokio::process::Child;
 
@@ -12,7 +12,7 @@ use crate::indexes::{self, Index};
 use crate::sequences::{self, Sequence};
 use crate::server::{Server, as_json, ask, finish, literal};
 
-const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+pub const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
 /// Whether the relation `c` and its schema `n` can be changed only by roles that have the reader's rights anyway.
 pub const IS_READERS: &str = "pg_has_role(relowner, session_user, 'MEMBER') AND pg_has_role(
@@ -35,8 +35,6 @@ const CAN_ACT_AS_OWNER: &str = "(
 const PASS_EVENT_TRIGGERS: &str = "
     SELECT WHERE CASE WHEN (SELECT rolsuper FROM pg_roles WHERE rolname = current_user)
                       THEN set_config('session_replication_role', 'replica', true) = '' END";
-
-const VERSION: &str = "SELECT current_setting('server_version_num')::int AS number";
 
 /// The relations whose planning could run the code of a user other than their owner, by all that their stored
 /// `trees` name. Dependencies would not do: they leave out a column's type, and an operator's negator.
@@ -66,7 +64,7 @@ fn unsafe_to_plan(trees: &str) -> String {
 /// Those differ in the copy, where the rows belong in other partitions.
 ///
 /// Whatever a row meets on its way runs as that table's owner, who must therefore own it all.
-const ROUTER: &str = "
+pub const ROUTER: &str = "
     SELECT p.oid, format('%I.%I', nspname, p.relname)
     FROM pg_partition_ancestors(c.oid) WITH ORDINALITY above (relid, height)
     JOIN pg_partitioned_table ON partrelid = above.relid AND partstrat = 'h'
@@ -185,11 +183,6 @@ struct Facts {
     encoding: String,
 }
 
-#[derive(Deserialize)]
-struct Version {
-    number: u32,
-}
-
 pub struct Snapshot {
     pub server: Server,
     pub database: String,
@@ -207,23 +200,23 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    pub async fn take(server: Server, cluster: pgformat::Version) -> Result<Snapshot> {
-        let version = server.query::<Version>(VERSION).await?.pop();
-        let version = version.context("the source did not describe itself")?.number;
-        let major = version / 10000;
-        ensure!(
-            major <= cluster as u32,
-            "the source is PostgreSQL {major}, which is newer than the cluster's {cluster}; \
-             a cluster gets its version from --postgres when it is made"
-        );
-        let mut server = server.with_programs_for(major);
+    /// As of now, or as of a snapshot that another session has `exported`.
+    pub async fn take(
+        server: Server,
+        cluster: pgformat::Version,
+        exported: Option<&str>,
+    ) -> Result<Snapshot> {
+        let (mut server, version) = server.fitted(cluster).await?;
         let listing = tables_query(version);
         // A table that is truncated or rewritten after a snapshot looks empty to it. So the locks
         // come first, which takes knowing the tables before.
         let known: Vec<Table> = server.query(&listing).await?;
         let lock = |table: &Table| format!("LOCK ONLY {} IN ACCESS SHARE MODE;\n", table.name);
         let locks = String::from_iter(known.iter().filter(|table| !table.is_view).map(lock));
-        let script = format!("{BEGIN};\n{locks}{}", as_json(FACTS));
+        let enter = exported
+            .map(|id| format!("SET TRANSACTION SNAPSHOT {};", literal(id)))
+            .unwrap_or_default();
+        let script = format!("{BEGIN};\n{locks}{enter}{}", as_json(FACTS));
         let (holder, mut facts) = ask::<Facts>(server.psql(&[])?, &script).await?;
         let facts = facts.pop().context("the source did not describe itself")?;
         let (holder, tables) = ask::<Table>(holder, &as_json(&listing)).await?;

@@ -1,0 +1,183 @@
+//! Turns the source's changes into SQL.
+//!
+//! Each form of change is a temporary function, so it is planned once, and runs as its table's owner.
+//! One statement calls those for many rows, in the source's order.
+
+use std::collections::{BTreeSet, HashMap};
+use std::mem::take;
+
+use anyhow::{Context, Result};
+
+use super::messages::{Change, Value, Verb};
+use super::tables::{Column, Key, Table};
+use crate::server::literal;
+
+/// For one session.
+#[derive(Default)]
+pub struct Script {
+    tables: HashMap<u32, Table>,
+    /// The number of each function that it has, by its body.
+    functions: HashMap<String, usize>,
+    statements: String,
+    /// The rows of the next statement, and the functions that they call.
+    calls: Vec<String>,
+    called: BTreeSet<usize>,
+    pub bytes: usize,
+}
+
+impl Script {
+    pub fn new(tables: Vec<Table>) -> Script {
+        Script { tables: tables.into_iter().map(|it| (it.oid, it)).collect(), ..Script::default() }
+    }
+
+    pub fn change(&mut self, change: &Change) -> Result<()> {
+        let table = self.tables.get(&change.table).context("a change is of an unknown table")?;
+        let mut arguments = Arguments::default();
+        let body = body(table, change, &mut arguments);
+        let next = self.functions.len();
+        let function = *self.functions.entry(body).or_insert_with_key(|body| {
+            self.statements += &format!(
+                "CREATE FUNCTION pg_temp.change{next}(text[]) RETURNS bool SECURITY DEFINER LANGUAGE plpgsql AS {};
+                 ALTER FUNCTION pg_temp.change{next} OWNER TO {};
+                 REVOKE ALL ON FUNCTION pg_temp.change{next} FROM PUBLIC;\n",
+                literal(body),
+                table.owner
+            );
+            next
+        });
+        let call = format!("({function},'{}')", hex::encode(arguments.elements));
+        self.bytes += call.len();
+        self.calls.push(call);
+        self.called.insert(function);
+        Ok(())
+    }
+
+    /// The source has emptied every table that refers to these, but names no partitioned one.
+    pub fn truncate(&mut self, tables: &[u32]) -> Result<()> {
+        self.end_calls();
+        let names = tables.iter().map(|oid| Some(&*self.tables.get(oid)?.name));
+        let names = names.collect::<Option<Vec<_>>>().context("an unknown table is truncated")?;
+        self.statements += &format!("TRUNCATE ONLY {} CASCADE;\n", names.join(", ONLY "));
+        Ok(())
+    }
+
+    pub fn take(&mut self) -> String {
+        self.end_calls();
+        self.bytes = 0;
+        take(&mut self.statements)
+    }
+
+    /// Values travel as hexadecimal, so that no encoding is converted and `psql` reads nothing into them.
+    fn end_calls(&mut self) {
+        if self.calls.is_empty() {
+            return;
+        }
+        let branch = |number| format!(" WHEN {number} THEN pg_temp.change{number}(arguments)");
+        self.statements += &format!(
+            "SELECT FROM (SELECT number, ('{{' || convert_from(decode(elements, 'hex'), getdatabaseencoding()) || '}}')::text[] COLLATE \"default\"
+                          FROM (VALUES {}) sent (number, elements)) calls (number, arguments)
+             WHERE CASE number{} END;\n",
+            take(&mut self.calls).join(","),
+            String::from_iter(take(&mut self.called).into_iter().map(branch))
+        );
+    }
+}
+
+/// An array of text, without its braces.
+#[derive(Default)]
+struct Arguments {
+    elements: Vec<u8>,
+    count: usize,
+}
+
+impl Arguments {
+    /// Gives the expression by which a function reads it.
+    fn text(&mut self, value: &Value) -> String {
+        self.elements.extend((self.count > 0).then_some(b','));
+        self.count += 1;
+        if let Value::Text(text) = value {
+            self.elements.push(b'"');
+            for &byte in text {
+                self.elements.extend(matches!(byte, b'"' | b'\\').then_some(b'\\'));
+                self.elements.push(byte);
+            }
+            self.elements.push(b'"');
+        } else {
+            self.elements.extend(b"NULL");
+        }
+        format!("$1[{}]", self.count)
+    }
+
+    fn typed(&mut self, column: &Column, value: &Value) -> String {
+        format!("{}::{}", self.text(value), column.r#type)
+    }
+}
+
+fn body(table: &Table, change: &Change, arguments: &mut Arguments) -> String {
+    let name = &table.name;
+    let (mut columns, mut values) = (Vec::new(), Vec::new());
+    let (mut settings, mut same_identities) = (Vec::new(), String::new());
+    for (column, value) in table.columns.iter().zip(&change.new) {
+        columns.push(&*column.name);
+        if let Value::Unchanged = value {
+            values.push(format!("tidemark_old.{}", column.name));
+            continue;
+        }
+        let value = arguments.typed(column, value);
+        match column.is_always_identity {
+            true => same_identities += &format!(" AND {} = {value}", column.name),
+            false => settings.push(format!("{} = {value}", column.name)),
+        }
+        values.push(value);
+    }
+    let insert = match (columns.join(", "), values.join(", ")) {
+        (columns, _) if columns.is_empty() => format!("INSERT INTO {name} SELECT"),
+        (columns, values) => {
+            format!("INSERT INTO {name} ({columns}) OVERRIDING SYSTEM VALUE SELECT {values}")
+        }
+    };
+    let mut row = || one_row(table, change.old.as_ref().unwrap_or(&change.new), arguments);
+    let attempts = match change.verb {
+        Verb::Insert => vec![insert],
+        Verb::Delete => vec![format!("DELETE FROM ONLY {name} WHERE {}", row())],
+        Verb::Update => {
+            let (row, settings) = (row(), settings.join(", "));
+            let update = format!("UPDATE ONLY {name} SET {settings} WHERE {row}{same_identities}");
+            let replace = format!(
+                "WITH tidemark_old AS (DELETE FROM ONLY {name} WHERE {row} RETURNING *) {insert} FROM tidemark_old"
+            );
+            Vec::from_iter((!settings.is_empty()).then_some(update).into_iter().chain([replace]))
+        }
+    };
+    let attempt = |it| format!("{it}; IF FOUND THEN RETURN false; END IF;\n");
+    format!(
+        "#variable_conflict use_column
+         BEGIN {} RAISE 'the copy of % lacks a row that the source has changed', {}; END",
+        String::from_iter(attempts.iter().map(attempt)),
+        literal(name)
+    )
+}
+
+/// With no key, a row is compared by its text: some types have no `=`, and some take other values for equal.
+fn one_row(table: &Table, old: &[Value], arguments: &mut Arguments) -> String {
+    let has_key = table.columns.iter().any(|column| column.key.is_some());
+    let mut conditions = "true".to_owned();
+    for (column, value) in table.columns.iter().zip(old) {
+        let name = &column.name;
+        if let Some(Key { equals, cast }) = &column.key {
+            let value = arguments.typed(column, value);
+            conditions += &format!(" AND {name}{cast} {equals} {value}{cast}");
+        } else if !has_key {
+            conditions += &format!(
+                " AND CASE WHEN num_nulls({name}) = 0 THEN concat({name}) END IS NOT DISTINCT FROM {} COLLATE \"C\"",
+                arguments.text(value)
+            );
+        }
+    }
+    match has_key {
+        true => conditions,
+        false => {
+            format!("ctid = (SELECT ctid FROM ONLY {} WHERE {conditions} LIMIT 1)", table.name)
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! The source's tables, as following needs to know them.
+
+use anyhow::{Result, ensure};
+use serde::Deserialize;
+
+use crate::Name;
+use crate::server::Server;
+use crate::snapshot::ROUTER;
+
+const USERS_TABLES: &str = "
+    pg_class c WHERE relkind = 'r' AND relpersistence <> 't' AND c.oid >= 16384
+    AND relnamespace <> 'information_schema'::regnamespace AND NOT EXISTS (
+        SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')";
+
+/// Why the table `c` cannot be followed. Publishing one that lacks an identity would make the source's own updates fail.
+fn obstacle() -> String {
+    format!(
+        "CASE
+        WHEN relpersistence = 'u' THEN 'is unlogged'
+        WHEN NOT pg_has_role(relowner, 'USAGE') THEN 'belongs to a role whose rights this one lacks'
+        WHEN relreplident <> 'f' AND pg_get_replica_identity_index(c.oid) IS NULL
+            THEN 'needs a primary key that is not deferrable, or REPLICA IDENTITY FULL'
+        WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND (
+                relreplident = 'f' AND current_setting('server_version_num')::int >= 180000 OR attnum IN (
+                    SELECT unnest(indkey) FROM pg_index WHERE indexrelid = pg_get_replica_identity_index(c.oid))))
+            THEN 'has a generated column in its replica identity'
+        WHEN relrowsecurity AND relforcerowsecurity AND relowner NOT IN (SELECT oid FROM pg_roles WHERE rolsuper OR rolbypassrls)
+            THEN 'forces row security on its owner'
+        WHEN NOT has_schema_privilege(relowner, relnamespace, 'USAGE') OR EXISTS (
+                SELECT FROM unnest('{{SELECT,INSERT,UPDATE,DELETE}}'::text[]) it WHERE NOT has_table_privilege(relowner, c.oid, it))
+            THEN 'may not be read and changed by its owner'
+        WHEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgenabled IN ('A', 'R'))
+          OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid AND ev_enabled IN ('A', 'R'))
+            THEN 'has a trigger or a rule that is enabled for replicas'
+        WHEN EXISTS ({ROUTER}) THEN 'is a partition by the hash of an enum, or of a type that may hold one' END"
+    )
+}
+
+/// Names all that is in the way at once.
+pub async fn require_followable(source: &Server) -> Result<()> {
+    let obstacles = format!(
+        "SELECT * FROM (SELECT c.oid::regclass || ' ' || {} AS name FROM {USERS_TABLES} OFFSET 0) it WHERE name <> ''
+         UNION ALL SELECT format('the event trigger %I is enabled for replicas', evtname)
+                   FROM pg_event_trigger WHERE evtenabled IN ('A', 'R')
+         UNION ALL SELECT 'it has large objects' WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
+         UNION ALL SELECT 'it is a standby' WHERE pg_is_in_recovery()
+         UNION ALL SELECT 'its wal_level must be logical' WHERE current_setting('wal_level') <> 'logical'",
+        obstacle()
+    );
+    let obstacles = source.query::<Name>(&obstacles).await?;
+    let listed = String::from_iter(obstacles.iter().map(|it| format!("\n  {}", it.name)));
+    ensure!(obstacles.is_empty(), "the source cannot be followed:{listed}");
+    Ok(())
+}
+
+/// A query for the end of `CREATE PUBLICATION`.
+pub fn to_publish() -> String {
+    format!(
+        "SELECT coalesce('FOR TABLE ' || string_agg('ONLY ' || c.oid::regclass, ', ') FILTER (WHERE ({}) IS NULL), '') AS name
+         FROM {USERS_TABLES}",
+        obstacle()
+    )
+}
+
+fn members(publication: &str) -> String {
+    format!(
+        "pg_publication p JOIN pg_publication_rel member ON prpubid = p.oid AND pubname = '{publication}'
+         JOIN pg_class c ON c.oid = prrelid JOIN pg_namespace n ON n.oid = relnamespace"
+    )
+}
+
+/// A query for a digest of all that decides which changes are sent, and what they mean. It is cheap enough to
+/// run before each commit. A rewrite by `USING` sends no change, and shows only in a column's `xmin`.
+pub fn shape(publication: &str) -> String {
+    format!(
+        "SELECT md5(concat(string_agg(concat_ws(' ', p.xmin, member.oid, nspname, relname, relreplident,
+                    (SELECT indkey FROM pg_index WHERE indrelid = c.oid AND indisvalid
+                     AND CASE relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END LIMIT 1),
+                    array(SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum)),
+                ' ' ORDER BY c.oid))) AS name
+         FROM {}",
+        members(publication)
+    )
+}
+
+/// A query for each [`Table`]. A key is compared as its index compares it, which the path would not find.
+pub fn descriptions(publication: &str) -> String {
+    format!(
+        "SELECT c.oid::bigint, format('%I.%I', n.nspname, relname) AS name, quote_ident(pg_get_userbyid(relowner)) AS owner,
+            (SELECT coalesce(jsonb_agg(it ORDER BY attnum), '[]') FROM (
+                SELECT attnum, quote_ident(attname) AS name, format_type(atttypid, atttypmod) AS type,
+                       attidentity = 'a' AS is_always_identity, (
+                    SELECT jsonb_build_object('equals', format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname),
+                               'cast', CASE WHEN typtype = 'p' THEN '' ELSE '::' || format_type(opcintype, -1) END)
+                    FROM generate_subscripts(indclass, 1) place JOIN pg_opclass class ON class.oid = indclass[place]
+                    JOIN pg_type input ON input.oid = opcintype
+                    JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)
+                    JOIN pg_operator o ON o.oid = amopopr WHERE indkey[place] = attnum LIMIT 1) AS key
+                FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') it) AS columns
+         FROM {} LEFT JOIN pg_index ON indrelid = c.oid AND indisvalid
+              AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary AND indimmediate END
+              AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (indkey) AND attgenerated <> '')",
+        members(publication)
+    )
+}
+
+#[derive(Deserialize)]
+pub struct Table {
+    pub oid: u32,
+    pub name: String,
+    pub owner: String,
+    /// Those that the source sends, in its order.
+    pub columns: Vec<Column>,
+}
+
+#[derive(Deserialize)]
+pub struct Column {
+    pub name: String,
+    pub r#type: String,
+    /// No `UPDATE` may set it.
+    pub is_always_identity: bool,
+    pub key: Option<Key>,
+}
+
+#[derive(Deserialize)]
+pub struct Key {
+    pub equals: String,
+    pub cast: String,
+}
