@@ -269,6 +269,12 @@ bench-suites: build
 	dir=$$(mktemp -d); trap 'rm -rf $$dir' EXIT; chmod a+x $$dir; \
 	scripts/python crates/test/benchmarks/suites.py target/release/tidemark $$dir $(ARGS)
 
+# The same suites on 1, 2 and 4 query nodes. ARGS is as above, and takes --nodes and --cores too.
+.PHONY: bench-scatter
+bench-scatter: build
+	dir=$$(mktemp -d); trap 'rm -rf $$dir' EXIT; chmod a+x $$dir; \
+	scripts/python crates/test/benchmarks/scatter.py target/release/tidemark $$dir $(ARGS)
+
 # What grows with a database's size, on real rows, thin tables and sparse ones. About a quarter of an hour.
 # ARGS picks kinds and sizes: ARGS="real=12GB thin=128GB sparse=12TB --seconds 600 -- --shards 8".
 .PHONY: bench-size

@@ -16,8 +16,9 @@ import statistics
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -50,6 +51,12 @@ class Suite:
     def connect(self, endpoint: str) -> psycopg.Connection:
         url = json.loads(self.tidemark("status", "--json"))[endpoint]
         return psycopg.connect(url, autocommit=True, prepare_threshold=None)
+
+    def analyst(self) -> psycopg.Connection:
+        session = self.connect("olap_url")
+        session.execute("""SET tidemark.keep_totals = off; SET tidemark.max_wait = '5min'; SET TimeZone = 'UTC';
+                           SET statement_timeout = '5min'""")
+        return session
 
     def duck(self) -> duckdb.DuckDBPyConnection:
         duck = duckdb.connect(config={"threads": len(os.sched_getaffinity(0))})
@@ -110,6 +117,16 @@ class Suite:
                 first = duckdb.execute(f"DESCRIBE FROM '{file}'").fetchall()[0][0]
                 rows.execute(f"UPDATE {file.stem} SET {first} = {first} WHERE random() < 0.01")
 
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        try:
+            self.start()
+            yield
+        finally:
+            self.tidemark("down")
+            if not self.options.keep:
+                shutil.rmtree(self.home)
+
     def queries(self) -> list[tuple[str, str]]:
         if self.name == "ordinary":
             found = re.findall(r"-- (\w+)\n(.*?);", (BENCH / "suites/ordinary.sql").read_text(), re.DOTALL)
@@ -127,9 +144,7 @@ class Suite:
         """Also gives the queries that failed or gave another answer."""
         nodes = json.loads(self.tidemark("status", "--json"))["nodes"]
         (pid,) = [node["pids"][0] for node in nodes if node["role"] == "query"]
-        ours, parquet, own = self.connect("olap_url"), self.duck(), self.duck()
-        ours.execute("""SET tidemark.keep_totals = off; SET tidemark.max_wait = '5min'; SET TimeZone = 'UTC';
-                        SET statement_timeout = '5min'""")
+        ours, parquet, own = self.analyst(), self.duck(), self.duck()
         for file in self.home.glob("*.parquet"):
             parquet.execute(f"CREATE VIEW {file.stem} AS FROM '{file}'")
             own.execute(f"CREATE TABLE {file.stem} AS FROM '{file}'")
@@ -205,26 +220,25 @@ def summary(suite: str, results: Results) -> list[str]:
     return lines
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def arguments(description: str, suites: list[str]) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("tidemark")
     parser.add_argument("dir")
-    parser.add_argument("suites", nargs="*", default=["tpch=10", "tpcds=3", "ordinary=10"], metavar="SUITE=SCALE")
+    parser.add_argument("suites", nargs="*", default=suites, metavar="SUITE=SCALE")
     parser.add_argument("--only", help="these queries, with commas between them")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--query-memory", default="16GiB")
     parser.add_argument("--port", default="7400")
     parser.add_argument("--keep", action="store_true", help="leave each suite's files for the next run")
-    options = parser.parse_intermixed_args()
+    return parser
+
+
+def main() -> None:
+    options = arguments(__doc__, ["tpch=10", "tpcds=3", "ordinary=10"]).parse_intermixed_args()
     lines, bad = ["\nTidemark over DuckDB: geometric mean; totals; queries over twice; the worst"], []
     for suite in (Suite(options, spec) for spec in options.suites):
-        try:
-            suite.start()
+        with suite.running():
             results, wrong = suite.measure()
-        finally:
-            suite.tidemark("down")
-            if not options.keep:
-                shutil.rmtree(suite.home)
         lines += summary(suite.home.name, results)
         bad += [f"{suite.name} {name}" for name in wrong]
     print(*lines, sep="\n")

@@ -14,6 +14,7 @@ mod options;
 mod password;
 mod positions;
 mod preflight;
+mod query_nodes;
 #[cfg(test)]
 mod reference;
 mod restore;

@@ -51,9 +51,9 @@ pub struct UpOptions {
     /// How many shards the pages are spread over, each on two pageservers [default: 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=64))]
     shards: Option<u32>,
-    /// How many query nodes serve the analytic endpoint [default: 1]
+    /// How many query nodes serve the analytic endpoint. It can be changed while the cluster runs [default: 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(0..=32))]
-    query_nodes: Option<u32>,
+    pub query_nodes: Option<u32>,
     /// Use this bucket, with credentials from the AWS_ variables [default: a local store]
     #[arg(long, value_name = "s3://BUCKET/PREFIX")]
     store: Option<BucketUrl>,
@@ -281,7 +281,6 @@ impl UpOptions {
         for (option, asked, actual) in [
             ("postgres", self.postgres.map(Version::major), Version::of(cluster.id)?.major()),
             ("shards", self.shards, cluster.shards),
-            ("query-nodes", self.query_nodes, count(Role::Query)),
             ("primaries", self.primaries, count(Role::Primary)),
             ("replicas", self.replicas, count(Role::Pageserver) / cluster.shards.max(1)),
         ] {
@@ -376,7 +375,9 @@ fn port_base(cluster: &ClusterConfig) -> Result<u32> {
 /// For a new member.
 pub fn free_addresses(cluster: &ClusterConfig) -> Result<(String, String)> {
     let mut pairs = (port_base(cluster)?..).take(PORTS).step_by(2).map(addresses);
-    let free = pairs.find(|(address, _)| cluster.members.iter().all(|it| it.address != *address));
+    let for_analysts = cluster.analysts_address(&cluster.members[0]);
+    let taken = || cluster.members.iter().map(|it| &it.address).chain(&for_analysts);
+    let free = pairs.find(|(address, _)| taken().all(|it| it != address));
     free.with_context(|| format!("another node does not fit in the cluster's {PORTS} ports"))
 }
 

@@ -33,6 +33,7 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
     let (name, configured) = (config.name.clone(), config.me()?.role);
     anyhow::ensure!(configured == role, "{name} is a {configured}, not a {role}");
     tracing::info!("{name} starts, version {}", env!("CARGO_PKG_VERSION"));
+    node::roster::follow(std::path::absolute(options.config)?, &config.cluster);
     node::cores::follow_claims(&config)?;
     if matches!(role, Role::Primary | Role::Pageserver | Role::Query) {
         node::disk::write_behind(config.dir.clone())?;

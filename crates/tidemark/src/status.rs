@@ -22,6 +22,8 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 struct Report {
     oltp_url: String,
     olap_url: Option<String>,
+    /// By way of the gateway, to any query node.
+    analysts_url: Option<String>,
     catalog_url: Option<String>,
     catalog_token: String,
     /// For status and metrics.
@@ -129,6 +131,8 @@ impl Report {
         Ok(Report {
             oltp_url: oltp_url(cluster)?,
             olap_url: analytic.map(|member| cluster.postgres.url(&member.address)),
+            analysts_url: analytic
+                .and_then(|_| Some(cluster.postgres.url(&cluster.analysts_address(gateway?)?))),
             catalog_url: analytic.map(|member| query::catalog_url(cluster, member)),
             catalog_token: query::catalog_token(cluster),
             admin_token: node::admin::token(cluster).reveal().to_owned(),
@@ -157,9 +161,13 @@ impl fmt::Display for Report {
         };
         let leads =
             |leader: &Sighting| Some(format!("{}, in term {}", leader.name, leader.status.term?));
+        let has_several = survey.nodes.iter().filter(|it| it.role == Role::Query).count() > 1;
         for (title, fact) in [
             ("Transactions", Some(self.oltp_url.clone())),
-            ("Analytics", self.olap_url.clone()),
+            (
+                "Analytics",
+                self.analysts_url.clone().filter(|_| has_several).or(self.olap_url.clone()),
+            ),
             ("Dashboard", self.dashboard_url.clone()),
             ("Leader", survey.leader().and_then(leads)),
             ("Committed", survey.commit_lsn.map(|position| position.to_string())),

@@ -94,6 +94,9 @@ async fn bring_up(
         }
     };
     remove_dir(&dir.creating())?;
+    if let Some(count) = options.query_nodes {
+        crate::query_nodes::resize(dir, &mut cluster, count as usize).await?;
+    }
 
     restore::restore_if_lost(dir, &mut cluster, started).await?;
     nodes::start_missing(dir, &cluster, cluster.members.iter(), started).await?;

@@ -87,6 +87,19 @@ impl AddressMap {
         stripes.map(|runs| (runs[0].stripe(), runs[0].first_row..runs[runs.len() - 1].end_row()))
     }
 
+    /// Cuts these rows wherever a span of so many blocks ends. Gives each span's number, and how many of them it has.
+    pub fn spans(&self, rows: Range<usize>, blocks: u32) -> impl Iterator<Item = (u32, usize)> {
+        let (mut start, end) = (rows.start as u32, rows.end as u32);
+        let mut runs = &self.runs[self.runs.partition_point(|run| run.end_row() <= start)..];
+        let span_of = move |run: &Run| HeapAddress::from_bits(run.first).block / blocks;
+        std::iter::from_fn(move || {
+            let span = span_of(runs.first().filter(|_| start < end)?);
+            runs = skip_while(runs, |run| span_of(run) == span);
+            let next = runs.first().map_or(end, |run| run.first_row.min(end));
+            Some((span, (next - std::mem::replace(&mut start, next)) as usize))
+        })
+    }
+
     /// Calls `found` for each of `rows` that came from one of the ascending `addresses`. The time
     /// follows the smaller of the two.
     pub fn find(&self, rows: Range<u32>, addresses: &[HeapAddress], mut found: impl FnMut(u32)) {

@@ -31,6 +31,7 @@ pub mod sealed;
 mod statistics;
 mod tiers;
 
+pub use addresses::AddressMap;
 pub use bucket::{Lost, Request, Unavailable, Uploads, stuck_request, unreadable_object};
 pub use cut::{Cut, DataFile, Shown, Stamp, StoredFile, Table, Unfinished};
 pub use data_file::{ColumnChunk, FileReader, FileWriter, Forms, LiveRows, ROW_GROUP_ROWS, Values};

@@ -14,6 +14,7 @@ pub mod memory;
 pub mod postgres;
 pub mod processes;
 pub mod roles_lease;
+pub mod roster;
 pub mod sql;
 pub mod testimony;
 pub mod vitals;

@@ -16,6 +16,7 @@ use std::time::Duration;
 use base::{ClusterId, Epoch};
 use hmac::{Hmac, Mac};
 use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 
 pub use frame::{Receiver, Sender, take_frame};
@@ -105,8 +106,21 @@ pub async fn connect(
     credentials: &Credentials,
     protocol: Protocol,
 ) -> Result<(Sender, Receiver), Error> {
+    connect_after(&[], address, credentials, protocol).await
+}
+
+/// For a listener that serves clients too, and tells a node by its first bytes.
+pub async fn connect_after(
+    greeting: &[u8],
+    address: &str,
+    credentials: &Credentials,
+    protocol: Protocol,
+) -> Result<(Sender, Receiver), Error> {
     let connecting = async {
-        let stream = credentials.tls.connect_node(TcpStream::connect(address).await?).await?;
+        let mut socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        socket.write_all(greeting).await?;
+        let stream = credentials.tls.connect_node(socket).await?;
         handshake::shake(stream, handshake::Side::Client, credentials, &[protocol]).await
     };
     tokio::time::timeout(HANDSHAKE_TIMEOUT, connecting)

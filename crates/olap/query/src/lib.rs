@@ -17,6 +17,7 @@ mod protocol;
 mod reading;
 mod rights;
 mod scan;
+mod scatter;
 mod serializable;
 mod server;
 mod session;
@@ -109,6 +110,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
         outcome = serving => outcome,
         outcome = tokio::spawn(follower::follow(positions.clone())) => outcome,
         outcome = watch => outcome,
+        never = server.peers.watch(&config) => match never {},
         never = positions.lease.keep(&config, &positions) => match never {},
     }?
 }

@@ -26,6 +26,7 @@ pub struct Metrics {
     pub totals_bytes: IntGauge,
     pub columns_decoded: IntCounter,
     pub damaged_spills: IntCounter,
+    pub shares: IntCounterVec,
 }
 
 pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| register().expect("the names are unique"));
@@ -77,6 +78,11 @@ fn register() -> prometheus::Result<Metrics> {
         columns_decoded: register_int_counter!(
             name("columns_decoded_total"),
             "Columns of row groups that were not in memory"
+        )?,
+        shares: register_int_counter_vec!(
+            name("shares_total"),
+            "Shares of queries that were given to other nodes, or received from them, or that failed there, or were taken back",
+            &["outcome"]
         )?,
         damaged_spills: register_int_counter!(
             name("damaged_spills_total"),

@@ -39,6 +39,10 @@ const FIRST_ROLES_WAIT: Duration = Duration::from_secs(5);
 /// Snapshots are kept this far apart, so that a recent position is a short way from one.
 const LANDMARK_INTERVAL: Duration = Duration::from_secs(1);
 const LANDMARKS_MAX: usize = 8;
+/// Nodes mostly take the same steps, so one of the last is likely to be where another's statement reads.
+const RECENT_KEPT: Duration = Duration::from_millis(500);
+const RECENT_MAX: usize = 32;
+const ASKED_LATELY: Duration = Duration::from_secs(600);
 
 /// A position in the past is kept for the next statements that ask for it. After that the
 /// pageservers decide again whether it is retained.
@@ -73,6 +77,9 @@ pub struct Positions {
     /// The greatest committed position that anything has waited for.
     wanted: watch::Sender<Lsn>,
     landmarks: Mutex<VecDeque<(Instant, Arc<View>)>>,
+    recent: Mutex<VecDeque<(Instant, Arc<View>)>>,
+    /// Those are kept only while other nodes ask.
+    asked_at: Mutex<Option<Instant>>,
     pasts: Mutex<VecDeque<(Instant, Arc<View>)>>,
     /// The last that were asked for. Finding one takes as long as opening a past position.
     times: Mutex<VecDeque<(Timestamp, Lsn)>>,
@@ -106,6 +113,8 @@ impl Positions {
             newest: Default::default(),
             wanted: Default::default(),
             landmarks: Default::default(),
+            recent: Default::default(),
+            asked_at: Default::default(),
             pasts: Default::default(),
             times: Default::default(),
             health: Default::default(),
@@ -125,6 +134,16 @@ impl Positions {
         };
         self.check_history()?;
         Ok(Reading::new(view, &self.holder))
+    }
+
+    /// The position at which another node's statement reads.
+    pub async fn anothers(&self, position: Lsn, deadline: Instant) -> Result<Reading> {
+        *self.asked_at.lock() = Some(Instant::now());
+        if self.available()?.position < position {
+            // The next step is then taken at once.
+            self.latest(deadline).await?;
+        }
+        self.read(Choice::Exactly(position), deadline).await
     }
 
     /// Finds out whether a cut that this node's own steps have not reached was made from the log.
@@ -396,8 +415,9 @@ impl Positions {
             let problem = "is not committed, or has not reached this node";
             return Err(not_now(format!("position {position} {problem}; {range}")));
         };
-        let kept =
-            self.pasts.lock().iter().map(|it| &it.1).find(|it| it.position == position).cloned();
+        let kept = [&self.pasts, &self.recent].into_iter().find_map(|views| {
+            views.lock().iter().map(|it| &it.1).find(|it| it.position == position).cloned()
+        });
         let known = kept.or_else(|| (newest.position == position).then(|| newest.clone()));
         let view = match known.clone() {
             Some(view) => view,
@@ -424,8 +444,8 @@ impl Positions {
 
     async fn open_past(&self, position: Lsn, newest: Arc<View>) -> anyhow::Result<View> {
         let _hold = self.holder.lasting(position);
-        let landmarks = self.landmarks.lock().clone();
-        let start = match landmarks.into_iter().find(|(_, it)| it.position <= position) {
+        let landmarks = [&self.recent, &self.landmarks].map(|views| views.lock().clone());
+        let start = match landmarks.into_iter().flatten().find(|(_, it)| it.position <= position) {
             Some((_, landmark)) => Ok(landmark),
             None if newest.start.cut.position <= position => {
                 Ok(self.view_of(newest.start.cut.clone()))
@@ -498,6 +518,11 @@ impl Positions {
         METRICS.foreseen_rows.set(snapshots.iter().map(|it| it.foreseen_rows() as i64).sum());
         METRICS.tables_behind.set(view.laggards.len() as i64);
 
+        if self.asked_at.lock().is_some_and(|at| at.elapsed() < ASKED_LATELY) {
+            let mut recent = self.recent.lock();
+            before.iter().for_each(|it| recent.push_front((Instant::now(), it.clone())));
+            recent.truncate(RECENT_MAX);
+        }
         let mut landmarks = self.landmarks.lock();
         match before {
             Some(before) if before.start.cut.stamp != view.start.cut.stamp => landmarks.clear(),
@@ -515,6 +540,7 @@ impl Positions {
 
     pub fn forget_landmarks(&self) {
         self.landmarks.lock().clear();
+        self.recent.lock().clear();
         self.pasts.lock().clear();
     }
 
@@ -543,6 +569,7 @@ impl Positions {
         };
         tokio::join!(compare, check);
         self.pasts.lock().retain(|(at, _)| at.elapsed() < PAST_KEPT);
+        self.recent.lock().retain(|(at, _)| at.elapsed() < RECENT_KEPT);
         sleep(PROBE_INTERVAL).await;
     }
 

@@ -19,12 +19,13 @@ use crate::choice::Choice;
 use crate::engine::Engine;
 use crate::metrics::METRICS;
 use crate::positions::Positions;
-use crate::protocol::arrival::{Arrival, Request};
+use crate::protocol::arrival::{Arrival, Client, Request};
 use crate::protocol::backend::{Authentication, Output, Severity};
 use crate::protocol::frontend::{Body, Input, LOGIN_BYTES_MAX, violation};
 use crate::protocol::scram::{self, Exchange, Verifier};
 use crate::reading::{Reading, View};
 use crate::scan::Files;
+use crate::scatter::{self, Peers};
 use crate::session::{Session, Settings, Stored};
 use crate::sessions::{Limits, Sessions};
 use crate::system_catalogs::SystemCatalogs;
@@ -41,12 +42,13 @@ pub struct Server {
     pub catalogs: SystemCatalogs,
     pub cluster: ClusterConfig,
     /// Major and minor, of the PostgreSQL that is installed.
-    version: (pgformat::Version, u32),
+    pub version: (pgformat::Version, u32),
     /// Of the key that the `tidemark` command gives as any role's password.
     operators_verifier: String,
     /// Of the cluster's secret, which stands for the founder's password once that is too old to trust.
     secrets_verifier: String,
     pub sessions: Arc<Sessions>,
+    pub peers: Peers,
 }
 
 impl Server {
@@ -70,6 +72,7 @@ impl Server {
             cluster,
             version,
             sessions: Arc::default(),
+            peers: Peers::default(),
         })
     }
 
@@ -89,7 +92,10 @@ impl Server {
         else {
             return;
         };
-        let Arrival { mut input, mut output, opening } = arrival;
+        let Client { mut input, mut output, opening } = match arrival {
+            Arrival::Client(client) => client,
+            Arrival::Node(socket) => return Box::pin(scatter::serve(self, socket, visitor)).await,
+        };
         let login = async {
             match opening? {
                 Request::Cancel(key) => {

@@ -1,7 +1,6 @@
 //! One table's own rows as one statement reads them: behind its role's privileges, and perhaps
 //! only once they have been brought to its position.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
@@ -10,14 +9,13 @@ use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::{Constraint, Constraints, DataFusionError};
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
-use parking_lot::Mutex;
 use rows::{Column, Table, TableKind};
-use sql::{KeptTotals, Sieve, Storage};
+use sql::{Estimates, KeptTotals, Part, Replicated, Share, Sieve, Storage};
 use types::{Error, Result, SqlState};
 
 use crate::reading::Reading;
 use crate::rights::Rights;
-use crate::scan::TableScan;
+use crate::scan::{Stripes, TableScan};
 
 /// Grouping by a primary key lets a query name the other columns too. Tables that inherit may repeat it.
 pub fn primary_key(table: &Table) -> Constraints {
@@ -34,7 +32,7 @@ pub struct Source {
     /// It has the columns, which is all that resolving a statement needs.
     pub empty: TableScan,
     pub loaded: OnceLock<TableScan>,
-    pub estimates: Arc<Estimates>,
+    pub estimates: Estimates,
     pub key: Constraints,
     pub table: Arc<Table>,
     /// The table itself, or the partition or heir whose rows these are.
@@ -44,13 +42,6 @@ pub struct Source {
     pub reader: u32,
     /// The statement's id, unless it is to do without kept totals.
     pub keeping_statement: Option<u64>,
-}
-
-/// What the planner has asked about the rows. It asks again and again, and a table may have many files.
-#[derive(Debug, Default)]
-pub struct Estimates {
-    rows: OnceLock<usize>,
-    ranges: Mutex<BTreeMap<usize, Option<(i128, i128)>>>,
 }
 
 impl Source {
@@ -68,12 +59,14 @@ impl Source {
 
 impl Storage for Source {
     fn rows(&self) -> usize {
-        self.loaded.get().map_or(0, |all| *self.estimates.rows.get_or_init(|| all.rows()))
+        let Some(all) = self.loaded.get() else { return 0 };
+        let nodes = all.only.as_ref().map_or(1, |own| own.share.present.len());
+        self.estimates.rows(|| all.rows()) / nodes
     }
 
     fn range(&self, column: usize) -> Option<(i128, i128)> {
         let all = self.loaded.get()?;
-        *self.estimates.ranges.lock().entry(column).or_insert_with(|| all.range(column))
+        self.estimates.range(column, || all.range(column))
     }
 
     fn sifted(&self, sieves: Vec<(usize, Arc<Sieve>)>) -> Arc<dyn TableProvider> {
@@ -91,6 +84,29 @@ impl Storage for Source {
 
     fn kept_totals(&self, signature: String) -> Option<Arc<dyn KeptTotals>> {
         self.loaded.get()?.kept_totals(self.member.id, signature, self.keeping_statement?)
+    }
+
+    fn replicated(&self) -> Option<&dyn Replicated> {
+        Some(self)
+    }
+}
+
+impl Replicated for Source {
+    fn identity(&self) -> String {
+        format!("{:?} as {:?}", self.member.id, self.table.id)
+    }
+
+    fn estimates(&self) -> &Estimates {
+        &self.estimates
+    }
+
+    fn share(&self, share: &Share) -> Part {
+        let mut source = self.clone();
+        if let Some(all) = source.loaded.get_mut() {
+            all.only = Some(Stripes::new(share, self.member.id));
+        }
+        let rows = Arc::new(source);
+        Part { oid: self.member.id.oid, rows: rows.clone(), storage: Some(rows) }
     }
 }
 

@@ -20,15 +20,17 @@ use crate::source::{Source, primary_key};
 const BOOTSTRAP_ROLE: u32 = 10;
 
 /// Whose session it is, and on which database. The numbers outlive a renaming.
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Identity {
     pub role: u32,
     pub database: u32,
     pub user_name: String,
     pub database_name: String,
     /// The password's verifier, if it was accepted while the node was not known to be current.
+    #[serde(skip)]
     pub unconfirmed: Option<String>,
     /// The stored settings that the session began with, if the node may have missed a change of them by then.
+    #[serde(skip)]
     pub doubtful_settings: Option<Arc<Stored>>,
 }
 
@@ -228,6 +230,10 @@ impl Tables {
         Ok(())
     }
 
+    pub fn identity(&self) -> &Identity {
+        &self.neighbours.viewer
+    }
+
     pub fn reader(&self) -> u32 {
         self.reader
     }
@@ -285,7 +291,7 @@ impl Tables {
         let source = Arc::new(Source {
             empty,
             loaded: Default::default(),
-            estimates: Arc::default(),
+            estimates: Default::default(),
             key: primary_key(head),
             table: head.clone(),
             member: member.clone(),

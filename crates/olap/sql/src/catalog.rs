@@ -1,14 +1,16 @@
 //! The tables that a query may name. Where their rows come from is the caller's business.
 
+use std::collections::BTreeMap;
 use std::fmt::Debug;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use datafusion::catalog::TableProvider;
 use datafusion::logical_expr::Expr;
 use datafusion::physical_plan::ExecutionPlan;
+use serde::{Deserialize, Serialize};
 use types::{Collation, Definitions, PgType, Result};
 
-use crate::{Recipe, Sieve};
+use crate::{Recipe, Share, Sieve};
 
 /// A relation's definition. It is the same object for as long as nothing in it has changed.
 pub type Definition = Arc<dyn Send + Sync + std::fmt::Debug>;
@@ -110,6 +112,56 @@ pub trait Storage: Debug + Send + Sync {
     /// Hears that a statement aggregates the rows in the way that `signature` spells out. `None` if
     /// that is better done the plain way.
     fn kept_totals(&self, signature: String) -> Option<Arc<dyn KeptTotals>>;
+
+    /// Without this, whatever reads the table is computed by the session's own node.
+    fn replicated(&self) -> Option<&dyn Replicated> {
+        None
+    }
+}
+
+/// A table that has the same rows on every node, at one position.
+pub trait Replicated {
+    /// The same on two nodes only for the same columns of the same table.
+    fn identity(&self) -> String;
+
+    /// Those that [`Storage::rows`] and [`Storage::range`] go by.
+    fn estimates(&self) -> &Estimates;
+
+    /// Which share a row is in must depend on nothing that differs between nodes.
+    fn share(&self, share: &Share) -> Part;
+}
+
+/// What the planner has been told of a table's rows. It asks again and again, and a table may have many files.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Estimates(Arc<Mutex<Told>>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Told {
+    rows: Option<usize>,
+    ranges: BTreeMap<usize, Option<(i128, i128)>>,
+}
+
+impl Estimates {
+    pub fn rows(&self, count: impl FnOnce() -> usize) -> usize {
+        *self.told().rows.get_or_insert_with(count)
+    }
+
+    pub fn range(
+        &self,
+        column: usize,
+        find: impl FnOnce() -> Option<(i128, i128)>,
+    ) -> Option<(i128, i128)> {
+        *self.told().ranges.entry(column).or_insert_with(find)
+    }
+
+    pub(crate) fn adopt(&self, other: &Estimates) {
+        let told = other.told().clone();
+        *self.told() = told;
+    }
+
+    fn told(&self) -> MutexGuard<'_, Told> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 /// One table's totals of one signature, which outlive the statement.

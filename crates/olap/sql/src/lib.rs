@@ -19,12 +19,14 @@ mod physical;
 mod plan;
 mod prepared;
 mod query;
+mod scatter;
 mod session;
 mod statement;
 mod totals;
 
 pub use catalog::{
-    Catalog, Definition, KeptTotals, Part, Relation, Storage, TableColumn, VirtualColumn,
+    Catalog, Definition, Estimates, KeptTotals, Part, Relation, Replicated, Storage, TableColumn,
+    VirtualColumn,
 };
 pub use copy::CopyFormat;
 pub use encode::{Format, decode, encode};
@@ -33,6 +35,7 @@ pub use functions::signature::{Signature, signatures};
 pub use introspection::Introspection;
 pub use physical::{EXACT_CONSUMER, Sieve, explained, planner};
 pub use query::{Description, Field, Plan, Query, Resolved};
+pub use scatter::{Errand, Helpers, Scatter, Share};
 pub use session::{Backends, Session};
 pub use statement::{CopiedTable, Statement, parse, parse_as};
 pub use totals::{Recipe, Subtotals, Totals};

@@ -15,9 +15,9 @@ use crate::error::from_planning;
 use crate::functions::aggregate::is_row;
 use crate::introspection::has_system_schema;
 use crate::lower::{Lowering, OwnPlanner};
-use crate::plan::{Named, Rel, bounds};
+use crate::plan::{Named, Optimized, Rel, bounds, totals};
 use crate::prepared::LastAnalysis;
-use crate::{Catalog, Session};
+use crate::{Catalog, Scatter, Session};
 
 /// What turning a tree into text needs, for each byte of the encoded tree. The library copies it.
 const DEPARSING_BYTES_PER_BYTE: usize = 250;
@@ -67,6 +67,8 @@ pub struct Plan {
 pub struct Resolved {
     columns: Vec<Field>,
     rel: Rel,
+    /// With its parameters.
+    query: (Query, Vec<(PgType, Value)>),
 }
 
 impl Query {
@@ -90,6 +92,16 @@ impl Query {
 
     pub(crate) fn for_set_config(self, may_be_users: bool) -> Query {
         Query(self.0, Purpose::SetConfig { may_be_users }, None)
+    }
+
+    /// For another node.
+    pub(crate) fn encode(&self) -> Option<Vec<u8>> {
+        let is_select = matches!(self.1, Purpose::Plain | Purpose::WithSystemType);
+        is_select.then(|| prost::Message::encode_to_vec(self.tree()))
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Query> {
+        prost::Message::decode(bytes).map(Query::new).map_err(Error::internal)
     }
 
     pub(crate) fn tree(&self) -> &SelectStmt {
@@ -136,7 +148,8 @@ impl Query {
                 (bound, columns)
             };
             let outputs = bound.fields.into_iter().map(|field| Named::fresh(field.value)).collect();
-            Ok(Resolved { columns, rel: bound.rel.sort(bound.order).project(outputs) })
+            let rel = bound.rel.sort(bound.order).project(outputs);
+            Ok(Resolved { columns, rel, query: (self.clone(), parameters.to_vec()) })
         })
     }
 
@@ -200,16 +213,37 @@ fn fields(bound: &Bound, binder: &Binder) -> Vec<Field> {
 
 impl Resolved {
     pub fn plan(self, session: &Arc<Session>) -> Result<Plan> {
+        self.plan_among(None, session)
+    }
+
+    pub fn plan_among(self, nodes: Option<Scatter>, session: &Arc<Session>) -> Result<Plan> {
         bounds::enforced(|| {
-            let (plan, mut lowering) =
-                (self.rel.optimize(session)?, Lowering::new(session.clone()));
-            let logical = lowering.plan(&plan).map_err(from_planning)?;
-            Ok(Plan { columns: self.columns, logical, rows: lowering.rows })
+            let optimized = match nodes {
+                Some(nodes) => nodes.optimize(self.rel, self.query, session)?,
+                None => self.rel.optimize(session)?,
+            };
+            Plan::of(optimized, self.columns, session)
         })
+    }
+
+    pub(crate) fn into_rel(self) -> Rel {
+        self.rel
     }
 }
 
 impl Plan {
+    /// Which totals are kept differs from node to node, so they come in only here.
+    pub(crate) fn of(
+        mut optimized: Optimized,
+        columns: Vec<Field>,
+        session: &Arc<Session>,
+    ) -> Result<Plan> {
+        optimized.plans().for_each(|plan| totals::push(plan, session));
+        let mut lowering = Lowering::new(session.clone());
+        let logical = lowering.plan(&optimized).map_err(from_planning)?;
+        Ok(Plan { columns, logical, rows: lowering.rows })
+    }
+
     /// `state` must come from [`planner`](crate::planner).
     pub async fn physical(&self, state: &SessionState) -> Result<Arc<dyn ExecutionPlan>> {
         physical(&self.logical, state).await.map_err(from_planning)

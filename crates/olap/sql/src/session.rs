@@ -30,7 +30,14 @@ pub struct Session {
     /// For `current_setting`, by lower-case name.
     pub settings: BTreeMap<String, String>,
     /// Set once a kernel has looked at [the whole](Circumstances::whole).
-    pub consulted: Arc<AtomicBool>,
+    pub consulted: Arc<Consulted>,
+}
+
+#[derive(Debug, Default)]
+pub struct Consulted {
+    is_set: AtomicBool,
+    /// That of the session that this one is a copy of, which is set with it.
+    original: Option<Arc<Consulted>>,
 }
 
 impl Session {
@@ -40,12 +47,13 @@ impl Session {
     }
 
     /// A copy that notes for itself whether it is consulted.
-    pub(crate) fn unconsulted(&self) -> Session {
-        Session { consulted: Arc::default(), ..self.clone() }
+    pub fn unconsulted(&self) -> Session {
+        let consulted = Consulted { is_set: false.into(), original: Some(self.consulted.clone()) };
+        Session { consulted: consulted.into(), ..self.clone() }
     }
 
-    pub(crate) fn was_consulted(&self) -> bool {
-        self.consulted.load(Ordering::Relaxed)
+    pub fn was_consulted(&self) -> bool {
+        self.consulted.is_set.load(Ordering::Relaxed)
     }
 }
 
@@ -78,7 +86,8 @@ impl<'a> Circumstances<'a> {
     pub fn whole(self) -> &'a Session {
         // Threads would fight over a flag that each row writes.
         if !self.whole.was_consulted() {
-            self.whole.consulted.store(true, Ordering::Relaxed);
+            std::iter::successors(Some(&self.whole.consulted), |it| it.original.as_ref())
+                .for_each(|it| it.is_set.store(true, Ordering::Relaxed));
         }
         self.whole
     }

@@ -99,6 +99,10 @@ impl Dialer {
     }
 
     async fn connect(&self, address: &str) -> io::Result<Link> {
+        self.dial(address).await.map(Link::new)
+    }
+
+    pub async fn dial(&self, address: &str) -> io::Result<node::Stream> {
         let mut socket = TcpStream::connect(address).await?;
         link::tune(&socket)?;
         if self.tls.is_required_on(&socket) {
@@ -108,7 +112,7 @@ impl Dialer {
                 return Err(io::Error::other("it declines TLS"));
             }
         }
-        self.tls.connect_node(socket).await.map(Link::new)
+        self.tls.connect_node(socket).await
     }
 
     /// Sends a startup packet, and returns once the primary has begun to answer it. Our `purpose`

@@ -4,6 +4,7 @@
 //! as far as the bytes are marked. A wrong idea of who leads costs time, never a right answer. The
 //! README beside this crate has that argument, and why sharing cannot be noticed.
 
+mod analysts;
 mod backend;
 mod cancel;
 mod control;
@@ -101,6 +102,10 @@ pub async fn run(
     let workers = Workers::start(&config, &dialer).context(no_threads)?;
     let gate_thread = workers::start_thread("gate").context(no_threads)?;
     let leader = leader::follow(config.cluster.clone(), gate_thread);
+    if let Some(address) = config.cluster.analysts_address(config.me()?) {
+        let serving = analysts::serve(address, config.cluster.clone(), dialer.clone());
+        workers::start_thread("analysts").context(no_threads)?.spawn(serving);
+    }
 
     let known = leader.clone();
     let status = move || {

@@ -50,7 +50,7 @@ pub async fn serve(
     gateway: Arc<Gateway>,
     pool: Arc<Pool>,
 ) -> Option<()> {
-    let opening = timeout(OPENING_WITHIN, Box::pin(read_opening(socket, &gateway)));
+    let opening = timeout(OPENING_WITHIN, Box::pin(read_opening(socket, &gateway.dialer.tls)));
     let (stream, packet) = visitor.clone().unless_thrown_out(opening).await?.ok()?.ok()?;
     let needs_tls =
         !stream.is_encrypted() && gateway.dialer.tls.is_required_of_client(stream.socket());
@@ -91,13 +91,13 @@ async fn cancel_anywhere(gateway: &Gateway, key: &[u8]) {
 }
 
 /// Reads a client's first packet, after the two kinds of encryption that it may ask for.
-async fn read_opening(
+pub async fn read_opening(
     socket: std::net::TcpStream,
-    gateway: &Gateway,
+    tls: &node::Tls,
 ) -> io::Result<(Stream, io::Result<Packet>)> {
     let socket = TcpStream::from_std(socket)?;
     link::tune(&socket)?;
-    let (mut stream, tls) = (Stream::Plain(socket), &gateway.dialer.tls);
+    let mut stream = Stream::Plain(socket);
     for _ in 0..3 {
         let packet = Packet::read(&mut stream).await;
         stream = match (packet.as_ref().map(|packet| packet.code), stream) {

@@ -12,11 +12,12 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use base::Lsn;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use logclient::Progress;
 use node::clock::BootTime;
 use node::roles_lease::{LAPSE, RENEW_PATH, Renewal, WATCH_PATH, WATCH_TIME};
-use node::{ClusterConfig, Member, Role, State};
+use node::{ClusterConfig, Member, State};
 use parking_lot::Mutex;
 use shim::Channel;
 use tokio::net::TcpSocket;
@@ -77,20 +78,34 @@ impl Leases {
     ) {
         channel.set_withdrawals_known(inherited_end);
         let led_until = Mutex::new(progress.borrow().lease_until);
-        // An earlier primary may have granted any of them one, but only before this term was won.
-        let inherited = Lease { confirmed: Lsn::ZERO, until: end_of(cluster.query.roles_age_max) };
-        let nodes = cluster.with_role(Role::Query).map(|it| (it.name.clone(), inherited)).collect();
-        let (nodes, withdrawn) = (Mutex::new(nodes), watch::Sender::default());
-        let addresses = Mutex::default();
+        let (nodes, withdrawn, addresses) = Default::default();
         let term =
             Arc::new(OfTerm { cluster, channel, progress, withdrawn, nodes, addresses, led_until });
+        let newcomers = || term.meet_newcomers().into_iter().map(|it| term.look_after(it));
+        let mut looked_after = FuturesUnordered::from_iter(newcomers());
         *self.0.lock() = Arc::downgrade(&term);
-        let queries = term.cluster.with_role(Role::Query);
-        tokio::join!(term.follow_shim(), join_all(queries.map(|it| term.look_after(it))));
+        let look_after_all = async {
+            loop {
+                tokio::select! {
+                    Some(()) = looked_after.next() => {}
+                    () = sleep(LOOK_INTERVAL) => looked_after.extend(newcomers()),
+                }
+            }
+        };
+        tokio::join!(term.follow_shim(), look_after_all);
     }
 }
 
 impl OfTerm {
+    /// An earlier primary may have granted any of them a lease, but only before this term was won.
+    fn meet_newcomers(&self) -> Vec<Member> {
+        let (mut all, mut nodes) = (node::roster::query_nodes(&self.cluster), self.nodes.lock());
+        all.retain(|member| !nodes.contains_key(&member.name));
+        let until = end_of(self.cluster.query.roles_age_max);
+        nodes.extend(all.iter().map(|it| (it.name.clone(), Lease { confirmed: Lsn::ZERO, until })));
+        all
+    }
+
     fn renew(&self, renewal: &Renewal) -> Option<Duration> {
         let mut nodes = self.nodes.lock();
         let Renewal { name, address, .. } = renewal;
@@ -147,7 +162,7 @@ impl OfTerm {
     }
 
     /// Ends the lease of a node that holds up a withdrawal, if the process that had it is surely gone.
-    async fn look_after(&self, node: &Member) {
+    async fn look_after(&self, node: Member) {
         let mut complained_of = None;
         loop {
             let withdrawn = *self.withdrawn.borrow();
@@ -158,10 +173,13 @@ impl OfTerm {
                 continue;
             }
             // A process that is catching up has never asked for a lease.
-            let status = || node::admin::status_of(&self.cluster, node, STATUS_WAIT_MAX);
+            let status = || node::admin::status_of(&self.cluster, &node, STATUS_WAIT_MAX);
             let has_none = is_vacant(&node.address) && is_vacant(&node.admin_address)
                 || status().await.is_ok_and(|it| it.state == State::CatchingUp);
-            if has_none {
+            // It may have been removed, and added again elsewhere.
+            let has_moved =
+                self.addresses.lock().get(&node.name).is_some_and(|it| *it != node.address);
+            if has_none && !has_moved {
                 let mut nodes = self.nodes.lock();
                 // Unless a new process has been granted one meanwhile.
                 if let Some(same) = nodes.get_mut(&node.name).filter(|it| **it == lease) {

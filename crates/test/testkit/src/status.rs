@@ -10,6 +10,7 @@ use serde::Deserialize;
 pub struct Status {
     pub oltp_url: String,
     pub olap_url: Option<String>,
+    pub analysts_url: Option<String>,
     pub catalog_url: Option<String>,
     pub catalog_token: String,
     pub dashboard_url: String,

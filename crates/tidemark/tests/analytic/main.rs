@@ -13,6 +13,7 @@ mod past_privileges;
 mod plans;
 mod positions;
 mod protocol;
+mod scatter;
 mod serializable;
 mod settings;
 mod statements;

@@ -16,9 +16,8 @@ fn rows(from: u32, to: u32) -> String {
     )
 }
 
-#[tokio::test]
-async fn generated_joins_subqueries_and_groupings_get_the_row_stores_answers() {
-    let cluster = Cluster::start().await;
+/// Makes the tables of `plans.txt`, and gives a session on the row store that is quick with its queries.
+pub async fn load(cluster: &Cluster) -> tokio_postgres::Client {
     let tables = format!(
         "CREATE TABLE fact AS {}; CREATE TABLE dim AS {};
          CREATE TABLE parted (LIKE fact) PARTITION BY RANGE (j);
@@ -34,8 +33,15 @@ async fn generated_joins_subqueries_and_groupings_get_the_row_stores_answers() {
     let changes = "UPDATE fact SET k = k + 1 WHERE j % 311 = 0; DELETE FROM fact WHERE j % 997 = 0;
         UPDATE fact SET n = 'NaN' WHERE j = 400001; UPDATE dim SET j = -j WHERE k % 100 = 1";
     cluster.psql(changes).await;
-    let (oracle, reader) = (cluster.connect().await, cluster.connect_olap().await);
+    let oracle = cluster.connect().await;
     answer(&oracle, "SET jit = off; SET work_mem = '200MB'; SET enable_nestloop = off").await;
+    oracle
+}
+
+#[tokio::test]
+async fn generated_joins_subqueries_and_groupings_get_the_row_stores_answers() {
+    let cluster = Cluster::start().await;
+    let (oracle, reader) = (load(&cluster).await, cluster.connect_olap().await);
     answer(&reader, "SET tidemark.max_wait = '2min'").await;
     let grammar = Grammar::new(include_str!("plans.txt"));
     for seed in seeds(80) {

@@ -72,6 +72,10 @@ impl FileReader {
         &self.index.columns
     }
 
+    pub fn addresses(&self) -> &crate::AddressMap {
+        &self.index.addresses
+    }
+
     pub fn row_groups(&self) -> &[Statistics] {
         &self.index.row_groups
     }
@@ -199,7 +203,7 @@ impl FileReader {
         self.ended.iter().map(|ended| &ended.rows).chain([&*self.deleted])
     }
 
-    fn rows_of(&self, row_group: usize) -> Range<u32> {
+    pub fn rows_of(&self, row_group: usize) -> Range<u32> {
         let start = self.row_groups()[..row_group].iter().map(|it| it.rows as u32).sum();
         start..start + self.row_groups()[row_group].rows as u32
     }

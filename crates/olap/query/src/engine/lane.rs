@@ -25,7 +25,7 @@ const WHOLE_POOLS_MAX: usize = 8;
 pub struct Lane {
     name: &'static str,
     niceness: i32,
-    pools: Mutex<Vec<Pool>>,
+    pools: Arc<Mutex<Vec<Pool>>>,
     /// Beyond this, roles share them.
     pools_max: usize,
     shares: Shares,
@@ -64,12 +64,19 @@ impl Lane {
         Lane {
             name,
             niceness,
-            pools: Mutex::new(vec![Pool { threads: threads.into(), role: 0 }]),
+            pools: Mutex::new(vec![Pool { threads: threads.into(), role: 0 }]).into(),
             pools_max,
             shares: Shares::new(share),
             waiting: METRICS.waiting.with_label_values(&[name]),
             running: METRICS.running.with_label_values(&[name]),
         }
+    }
+
+    /// Another queue, with turns of its own, for the same threads.
+    pub fn beside(&self, name: &'static str, share: usize) -> Lane {
+        let threads = Handle::clone(&self.pools.lock()[0].threads);
+        let own = Lane::new(name, threads, self.niceness, share, self.pools_max);
+        Lane { pools: self.pools.clone(), ..own }
     }
 
     /// For a query that has yet to begin.

@@ -71,6 +71,13 @@ const CLIENT_WAIT: Duration = Duration::from_millis(100);
 
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Queue {
+    OfQueries,
+    /// Queries keep their turns while they wait for other nodes' shares, so those need turns of their own.
+    OfShares,
+}
+
 pub struct Engine {
     /// Threads that run no SQL.
     pub alarms: Handle,
@@ -79,6 +86,7 @@ pub struct Engine {
 
     small: Arc<Lane>,
     large: Arc<Lane>,
+    shares: Arc<Lane>,
     /// Bounds how fast queries can pour from the small lane into the large one.
     moved: Arc<Shares>,
 }
@@ -145,6 +153,8 @@ impl Engine {
             cores.min((limits.memory_bytes / MEMORY_BYTES_PER_THREAD).max(1) as usize);
         let pools = (limits.memory_bytes / MEMORY_BYTES_PER_POOL).clamp(16, 256) as usize;
         let small_turns = (4 * cores).max(16);
+        let large_turns = (cores / 2).max(4);
+        let large = Lane::new("large", threads.large.clone(), LARGE_NICENESS, large_turns, pools);
         set_join_set_tracer(&Inheritance)?;
         sql::initialize();
         Ok(Engine {
@@ -152,14 +162,8 @@ impl Engine {
             planners: (1..=threads_max).map(planner).collect(),
             small: Lane::new("small", threads.small.clone(), 0, small_turns, pools).into(),
             moved: Shares::new(MOVED_PER_TURN * small_turns).into(),
-            large: Lane::new(
-                "large",
-                threads.large.clone(),
-                LARGE_NICENESS,
-                (cores / 2).max(4),
-                pools,
-            )
-            .into(),
+            shares: large.beside("shares", large_turns).into(),
+            large: large.into(),
         })
     }
 
@@ -178,7 +182,7 @@ impl Engine {
         &self,
         plan: Arc<dyn ExecutionPlan>,
         rows: usize,
-        role: u32,
+        (role, queue): (u32, Queue),
         holder: Arc<Holder>,
         on_turn: impl FnOnce(Duration) + Send + 'static,
     ) -> Batches {
@@ -195,9 +199,13 @@ impl Engine {
         let awaited = Awaited(Work::new(holder));
         let mut job =
             Job { batches, output, role, rows, work: awaited.0.clone(), threads: Vec::new() };
-        let (small, large, moved) = (self.small.clone(), self.large.clone(), self.moved.clone());
+        let (large, is_small) = match queue {
+            Queue::OfQueries => (self.large.clone(), rows <= SMALL_ROWS_MAX),
+            Queue::OfShares => (self.shares.clone(), false),
+        };
+        let (small, moved) = (self.small.clone(), self.moved.clone());
         let started = async move {
-            let (is_small, arrival) = (rows <= SMALL_ROWS_MAX, Instant::now());
+            let arrival = Instant::now();
             let lane = if is_small { &small } else { &large };
             let turn = lane.admit(role, rows).await?;
             let threads = job.borrow_threads(lane).await;

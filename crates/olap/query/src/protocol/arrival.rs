@@ -11,7 +11,13 @@ use types::{Result, SqlState};
 use super::backend::Output;
 use super::frontend::{CancelKey, Input, Opening, violation};
 
-pub struct Arrival {
+pub enum Arrival {
+    Client(Client),
+    /// It claims to be another node, which has a share of a query for this one.
+    Node(TcpStream),
+}
+
+pub struct Client {
     pub input: Input,
     pub output: Output,
     /// An error is for the client to be told.
@@ -39,6 +45,7 @@ impl Arrival {
                     socket.write_all(b"N").await?;
                     Stream::Plain(socket)
                 }
+                (Ok(Opening::Share), Stream::Plain(socket)) => return Ok(Arrival::Node(socket)),
                 (_, settled) => {
                     stream = settled;
                     break;
@@ -52,6 +59,7 @@ impl Arrival {
         let mut output = Output::new(writing);
         let opening = opening.and_then(|opening| match opening {
             Opening::Tls | Opening::Gss => Err(violation("encryption was asked for again")),
+            Opening::Share => Err(violation("a node must say so first")),
             // Clients send these in the clear.
             Opening::Cancel(key) => Ok(Request::Cancel(key)),
             Opening::Startup { .. } if is_exposed => Err(SqlState::INVALID_AUTHORIZATION
@@ -66,6 +74,6 @@ impl Arrival {
                 Ok(Request::Startup(parameters))
             }
         });
-        Ok(Arrival { input: Input::new(reading), output, opening })
+        Ok(Arrival::Client(Client { input: Input::new(reading), output, opening }))
     }
 }

@@ -22,11 +22,15 @@ const READ_AHEAD_BYTES_MAX: usize = 64 << 10;
 const CANCEL_REQUEST: u32 = 80_877_102;
 const SSL_REQUEST: u32 = 80_877_103;
 const GSS_REQUEST: u32 = 80_877_104;
+/// With which another query node begins. No version of PostgreSQL's protocol has this number.
+pub const SHARE_PACKET: &[u8] = b"\0\0\0\x08TMSH";
+const SHARE_REQUEST: u32 = u32::from_be_bytes(*b"TMSH");
 
 /// A connection's first packet.
 pub enum Opening {
     Tls,
     Gss,
+    Share,
     Cancel(CancelKey),
     Startup { minor_version: u16, parameters: BTreeMap<String, String> },
 }
@@ -168,6 +172,7 @@ impl Body {
         match version {
             SSL_REQUEST => Ok(Opening::Tls),
             GSS_REQUEST => Ok(Opening::Gss),
+            SHARE_REQUEST => Ok(Opening::Share),
             CANCEL_REQUEST => {
                 Ok(Opening::Cancel(CancelKey { process: self.u32()?, secret: self.u32()? }))
             }

@@ -42,9 +42,17 @@ struct Loaded {
 
 impl Block {
     pub fn live(&self, table: &TableScan) -> BooleanBuffer {
-        match self {
+        let live = match self {
             Block::RowGroup(file, row_group) => file.live_rows(*row_group, &table.ended),
             Block::Tail(part) => part.live(),
+        };
+        match (&table.only, self) {
+            (None, _) => live,
+            (Some(own), Block::RowGroup(file, row_group)) => {
+                let rows = file.rows_of(*row_group);
+                &live & &own.among(file.addresses(), rows.start as usize..rows.end as usize)
+            }
+            (Some(own), Block::Tail(part)) => &live & &own.in_tail(part),
         }
     }
 

@@ -1,4 +1,4 @@
-//! Chooses the shares of files and tail batches that a scan must read, and streams their rows.
+//! Chooses the pieces of files and tail batches that a scan must read, and streams their rows.
 //!
 //! Planning needs only the cut, so it never waits for the store.
 
@@ -13,7 +13,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use lake::{Condition, DataFile, FileReader, Lake, ROW_GROUP_ROWS, Values};
+use lake::{AddressMap, Condition, DataFile, FileReader, ROW_GROUP_ROWS, Values};
 
 use super::block::Block;
 use super::filter::RowFilter;
@@ -22,26 +22,32 @@ use super::{Conditions, TableScan, Tally, batch_of};
 use crate::engine::storage_failure;
 use crate::tail::Part;
 
-/// Shares that a partition opens ahead, so that cold ones come from the store side by side.
+/// Pieces that a partition opens ahead, so that cold ones come from the store side by side.
 pub const OPEN_AHEAD: usize = 16;
+
+/// Of so few files, each node opens even those outside its share. Without their indexes it would never
+/// learn that a scan reads only a little of them, and would go on scattering it.
+const OPENED_BY_ALL_MAX: usize = 16;
 
 /// Of the withheld values of one row, once they are decoded. That takes about a second, in which
 /// the query cannot be stopped.
 const ROW_BYTES_MAX: usize = 512 << 20;
 
 #[derive(Clone)]
-pub enum Share {
+pub enum Piece {
     /// The row groups that begin among these rows.
     File(Arc<DataFile>, Range<usize>),
     Tail(Part),
 }
 
-impl Share {
+impl Piece {
     /// Those that statistics do not rule out.
-    pub fn all(table: &TableScan, conditions: &Conditions) -> (Vec<Share>, Tally) {
-        let (mut shares, mut tally) = (Vec::new(), Tally::default());
-        for file in table.data_files() {
-            let ranges = rows_to_read(file, &conditions.files, &table.files_from.lake);
+    pub fn all(table: &TableScan, conditions: &Conditions) -> (Vec<Piece>, Tally) {
+        let (mut pieces, mut tally) = (Vec::new(), Tally::default());
+        let mut wanted = table.data_files().filter(|it| it.statistics.may_meet(&conditions.files));
+        let own = table.only.as_ref().filter(|_| wanted.nth(OPENED_BY_ALL_MAX).is_some());
+        for file in table.data_files().filter(|file| own.is_none_or(|own| own.may_be_in(file))) {
+            let ranges = rows_to_read(file, &conditions.files, table);
             if ranges.is_empty() {
                 tally.files_pruned += 1;
                 continue;
@@ -49,23 +55,23 @@ impl Share {
             tally.files += 1;
             tally.file_rows += ranges.iter().map(Range::len).sum::<usize>();
             let file = Arc::new(file.clone());
-            shares.extend(ranges.into_iter().map(|rows| Share::File(file.clone(), rows)));
+            pieces.extend(ranges.into_iter().map(|rows| Piece::File(file.clone(), rows)));
         }
         for part in &table.tail {
             if part.statistics().may_meet(&conditions.tail) {
                 tally.tail_rows += part.live_rows();
-                shares.push(Share::Tail(part.clone()));
+                pieces.push(Piece::Tail(part.clone()));
             } else {
                 tally.tail_rows_pruned += part.live_rows();
             }
         }
-        (shares, tally)
+        (pieces, tally)
     }
 
     pub fn rows(&self) -> usize {
         match self {
-            Share::File(_, rows) => rows.len(),
-            Share::Tail(part) => part.live_rows(),
+            Piece::File(_, rows) => rows.len(),
+            Piece::Tail(part) => part.live_rows(),
         }
     }
 }
@@ -75,7 +81,7 @@ pub struct Scanning {
     pub condition: Arc<Condition>,
     pub filters: Arc<[RowFilter]>,
     /// Those of one file are neighbours.
-    pub shares: Vec<Share>,
+    pub pieces: Vec<Piece>,
     tally: Tally,
 }
 
@@ -86,12 +92,12 @@ impl Scanning {
         filters: Arc<[RowFilter]>,
         threads: usize,
     ) -> LeafExec<Scanning> {
-        let (shares, tally) = Share::all(&table, &conditions);
+        let (pieces, tally) = Piece::all(&table, &conditions);
         table.tally.lock().add(tally);
         let (schema, work) =
-            (table.arrow(), shares.iter().map(|it| (it.clone(), it.rows())).collect());
+            (table.arrow(), pieces.iter().map(|it| (it.clone(), it.rows())).collect());
         let (table, condition) = (Arc::new(table), Arc::new(conditions.files));
-        LeafExec::new(Scanning { table, condition, filters, shares, tally }, schema, work, threads)
+        LeafExec::new(Scanning { table, condition, filters, pieces, tally }, schema, work, threads)
     }
 }
 
@@ -103,13 +109,14 @@ pub fn row_bytes_max(context: &TaskContext) -> usize {
 }
 
 /// Exactly the row groups that may meet the condition, if the file's index is at hand.
-fn rows_to_read(file: &DataFile, condition: &Condition, lake: &Lake) -> Vec<Range<usize>> {
+fn rows_to_read(file: &DataFile, condition: &Condition, table: &TableScan) -> Vec<Range<usize>> {
     if !file.statistics.may_meet(condition) {
         return Vec::new();
     }
-    match (lake.index_in_memory(file), file.rows() as usize) {
+    match (table.files_from.lake.index_in_memory(file), file.rows() as usize) {
         (Some(index), _) => {
-            candidates(&index.row_groups, condition).map(|(_, rows)| rows).collect()
+            let own = candidates(&index.row_groups, &index.addresses, condition, table);
+            own.map(|(_, rows)| rows).collect()
         }
         (None, rows) => {
             (0..rows).step_by(ROW_GROUP_ROWS).map(|at| at..rows.min(at + ROW_GROUP_ROWS)).collect()
@@ -117,16 +124,19 @@ fn rows_to_read(file: &DataFile, condition: &Condition, lake: &Lake) -> Vec<Rang
     }
 }
 
-/// The number and the rows of each row group that may meet the condition.
+/// The number and the rows of each row group that may meet the condition, and has rows of the scan's share.
 pub fn candidates(
     row_groups: &[lake::Statistics],
+    addresses: &AddressMap,
     condition: &Condition,
+    table: &TableScan,
 ) -> impl Iterator<Item = (usize, Range<usize>)> {
     let mut end = 0;
     row_groups.iter().enumerate().filter_map(move |(number, statistics)| {
         let rows = end..end + statistics.rows as usize;
         end = rows.end;
-        statistics.may_meet(condition).then_some((number, rows))
+        let is_own = || table.only.iter().all(|own| own.are_among(addresses, &rows));
+        (statistics.may_meet(condition) && is_own()).then_some((number, rows))
     })
 }
 
@@ -147,8 +157,8 @@ pub async fn prefetch(
     quota::shared(join_all(row_groups.iter().copied().map(of_one))).await;
 }
 
-/// What one partition reads its shares with.
-struct ShareReader {
+/// What one partition reads its pieces with.
+struct PieceReader {
     table: Arc<TableScan>,
     condition: Arc<Condition>,
     filters: Arc<[RowFilter]>,
@@ -156,22 +166,23 @@ struct ShareReader {
     row_bytes_max: usize,
 }
 
-impl ShareReader {
-    async fn open(self: Arc<Self>, share: Share) -> anyhow::Result<Vec<Block>> {
-        Ok(match share {
-            Share::File(file, _) if !self.table.may_pass(&file.statistics) => vec![],
-            Share::File(file, share) => {
+impl PieceReader {
+    async fn open(self: Arc<Self>, piece: Piece) -> anyhow::Result<Vec<Block>> {
+        Ok(match piece {
+            Piece::File(file, _) if !self.table.may_pass(&file.statistics) => vec![],
+            Piece::File(file, piece) => {
                 let file =
                     Arc::new(quota::shared(self.table.files_from.lake.open_file(&file)).await?);
-                let own = candidates(file.row_groups(), &self.condition);
-                let own = own.filter(|(_, rows)| share.contains(&rows.start));
+                let own =
+                    candidates(file.row_groups(), file.addresses(), &self.condition, &self.table);
+                let own = own.filter(|(_, rows)| piece.contains(&rows.start));
                 let own =
                     own.filter(|(number, _)| self.table.may_pass(&file.row_groups()[*number]));
                 let own = Vec::from_iter(own.map(|(number, _)| number));
                 prefetch(&self.table, &self.filters, &file, &own).await;
                 own.into_iter().map(|number| Block::RowGroup(file.clone(), number)).collect()
             }
-            Share::Tail(part) => vec![Block::Tail(part)],
+            Piece::Tail(part) => vec![Block::Tail(part)],
         })
     }
 
@@ -182,7 +193,7 @@ impl ShareReader {
         self.row_groups_read.add(matches!(block, Block::RowGroup(..)).into());
         // A block that gives no rows must still let the query be stopped, and others run.
         tokio::task::yield_now().await;
-        let ShareReader { table, filters, row_bytes_max, .. } = &*self;
+        let PieceReader { table, filters, row_bytes_max, .. } = &*self;
         let rows = block.sift(block.live(table), table).await?;
         let rows = block.narrow(rows, table, filters, *row_bytes_max).await?;
         Ok(stream::iter(block.read(rows, table, *row_bytes_max).await?).boxed())
@@ -194,21 +205,21 @@ impl Leaf for Scanning {
 
     fn stream(
         &self,
-        shares: Vec<Share>,
+        pieces: Vec<Piece>,
         Place { partition, metrics, .. }: Place,
         context: &TaskContext,
     ) -> SendableRecordBatchStream {
         let counter = |name| MetricBuilder::new(metrics).counter(name, partition);
-        let reader = Arc::new(ShareReader {
+        let reader = Arc::new(PieceReader {
             table: self.table.clone(),
             condition: self.condition.clone(),
             filters: self.filters.clone(),
             row_groups_read: counter("row_groups_read"),
             row_bytes_max: row_bytes_max(context),
         });
-        let shares = stream::iter(shares);
+        let pieces = stream::iter(pieces);
         let opener = reader.clone();
-        let opened = shares.map(move |it| opener.clone().open(it)).buffered(OPEN_AHEAD);
+        let opened = pieces.map(move |it| opener.clone().open(it)).buffered(OPEN_AHEAD);
         let blocks = opened.map_ok(|blocks| stream::iter(blocks).map(anyhow::Ok)).try_flatten();
         let values = blocks.and_then(move |block| reader.clone().read(block)).try_flatten();
 

@@ -1,4 +1,4 @@
-//! The node of a physical plan that reads a table. Each partition streams the shares that it was dealt.
+//! The node of a physical plan that reads a table. Each partition streams the pieces that it was dealt.
 
 use std::fmt;
 use std::sync::Arc;
@@ -14,18 +14,18 @@ use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
 };
 
-use super::exec::Share;
+use super::exec::Piece;
 
 /// Fewer rows than this are not worth another thread.
 const PARTITION_ROWS_MIN: usize = 64 << 10;
 
-/// What is made of the shares. It is displayed as its line of `EXPLAIN`.
+/// What is made of the pieces. It is displayed as its line of `EXPLAIN`.
 pub trait Leaf: fmt::Display + Send + Sync + 'static {
     const NAME: &str;
 
     fn stream(
         &self,
-        shares: Vec<Share>,
+        pieces: Vec<Piece>,
         place: Place,
         context: &TaskContext,
     ) -> SendableRecordBatchStream;
@@ -40,15 +40,15 @@ pub struct Place<'a> {
 
 pub struct LeafExec<L> {
     pub leaf: L,
-    partitions: Vec<Vec<Share>>,
+    partitions: Vec<Vec<Piece>>,
     properties: Arc<PlanProperties>,
     metrics: ExecutionPlanMetricsSet,
 }
 
 impl<L> LeafExec<L> {
-    /// Each share comes with as many rows as would take as long to scan.
-    pub fn new(leaf: L, schema: SchemaRef, shares: Vec<(Share, usize)>, threads: usize) -> Self {
-        let partitions = deal(shares, threads);
+    /// Each piece comes with as many rows as would take as long to scan.
+    pub fn new(leaf: L, schema: SchemaRef, pieces: Vec<(Piece, usize)>, threads: usize) -> Self {
+        let partitions = deal(pieces, threads);
         let properties = Arc::new(PlanProperties::new(
             EquivalenceProperties::new(schema),
             Partitioning::UnknownPartitioning(partitions.len()),
@@ -59,19 +59,19 @@ impl<L> LeafExec<L> {
     }
 }
 
-/// Each share, of so many rows, goes to whoever has least. Neighbours, which a condition tends to select together,
+/// Each piece, of so many rows, goes to whoever has least. Neighbours, which a condition tends to select together,
 /// so go to different partitions.
-fn deal(shares: Vec<(Share, usize)>, threads: usize) -> Vec<Vec<Share>> {
-    let rows: usize = shares.iter().map(|(_, rows)| rows).sum();
-    let count = (rows / PARTITION_ROWS_MIN).min(threads).min(shares.len()).max(1);
+fn deal(pieces: Vec<(Piece, usize)>, threads: usize) -> Vec<Vec<Piece>> {
+    let rows: usize = pieces.iter().map(|(_, rows)| rows).sum();
+    let count = (rows / PARTITION_ROWS_MIN).min(threads).min(pieces.len()).max(1);
     let mut partitions = vec![(0, Vec::new()); count];
-    for (share, more) in shares {
+    for (piece, more) in pieces {
         let least = partitions.iter_mut().min_by_key(|(rows, _)| *rows);
         let (rows, own) = least.expect("there is at least one");
         *rows += more;
-        own.push(share);
+        own.push(piece);
     }
-    partitions.into_iter().map(|(_, shares)| shares).collect()
+    partitions.into_iter().map(|(_, pieces)| pieces).collect()
 }
 
 impl<L: Leaf> ExecutionPlan for LeafExec<L> {

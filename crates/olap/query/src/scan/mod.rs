@@ -11,6 +11,7 @@ mod exec;
 mod filter;
 mod kept;
 mod leaf;
+mod stripes;
 mod totaller;
 mod totals;
 mod withheld;
@@ -37,10 +38,11 @@ use sql::{KeptTotals, Sieve};
 
 use crate::tail::Part;
 use decoded::Decoded;
-use exec::{Scanning, Share};
+use exec::{Piece, Scanning};
 use filter::RowFilter;
 use kept::Kept;
 pub use kept::fresh_id;
+pub use stripes::Stripes;
 use totals::TableTotals;
 
 const BATCH_ROWS: usize = 8192;
@@ -124,6 +126,8 @@ pub struct TableScan {
     pub tail: Vec<Part>,
     /// Each with the one column that it tests.
     pub sieves: Vec<(Arc<[Column]>, Arc<Sieve>)>,
+    /// If other nodes read the rest.
+    pub only: Option<Stripes>,
 }
 
 impl TableScan {
@@ -133,8 +137,8 @@ impl TableScan {
         tally: Arc<Mutex<Tally>>,
         columns: Arc<[Column]>,
     ) -> TableScan {
-        let (files, ended, tail, sieves) = Default::default();
-        TableScan { files_from, tally, columns, files, ended, tail, sieves }
+        let (files, ended, tail, sieves, only) = Default::default();
+        TableScan { files_from, tally, columns, files, ended, tail, sieves, only }
     }
 
     /// About so many.
@@ -162,7 +166,7 @@ impl TableScan {
     }
 
     pub fn rows_to_read(&self, filters: &[Expr]) -> usize {
-        Share::all(self, &self.conditions(filters)).1.rows()
+        Piece::all(self, &self.conditions(filters)).1.rows()
     }
 
     /// See [`sql::Storage::kept_totals`].

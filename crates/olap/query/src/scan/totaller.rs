@@ -43,8 +43,8 @@ impl Totalling {
         let Files { lake, kept, .. } = &*self.table.files_from;
         let file = quota::shared(lake.open_file(file)).await?;
         if self.aggregate.as_ref().and_then(|it| kept.of_file(it, file.key())).is_none() {
-            let wanted =
-                Vec::from_iter(candidates(file.row_groups(), &self.condition).map(|it| it.0));
+            let own = candidates(file.row_groups(), file.addresses(), &self.condition, &self.table);
+            let wanted = Vec::from_iter(own.map(|it| it.0));
             prefetch(&self.table, &[&*self.sliding, &*self.fixed].concat(), &file, &wanted).await;
         }
         Ok(file)

@@ -15,7 +15,7 @@ use itertools::{Either, Itertools};
 use sql::{KeptTotals, Recipe, Totals};
 
 use super::TableScan;
-use super::exec::{OPEN_AHEAD, Scanning, Share, row_bytes_max};
+use super::exec::{OPEN_AHEAD, Piece, Scanning, row_bytes_max};
 use super::kept::Aggregate;
 use super::leaf::{Leaf, LeafExec, Place};
 use super::totaller::{Totaller, Totalling};
@@ -38,22 +38,22 @@ pub struct TableTotals {
 
 impl TableTotals {
     /// Whole files and parts of the tail, each with as many rows as would take as long to scan.
-    fn work(&self, shares: &[Share]) -> Vec<(Share, usize)> {
-        let of_one_file = |a: &Share, b: &Share| matches!((a, b), (Share::File(a, _), Share::File(b, _)) if Arc::ptr_eq(a, b));
-        let when_kept = |share: &Share| {
-            let (Share::File(file, _), Some(aggregate)) = (share, &self.aggregate) else {
+    fn work(&self, pieces: &[Piece]) -> Vec<(Piece, usize)> {
+        let of_one_file = |a: &Piece, b: &Piece| matches!((a, b), (Piece::File(a, _), Piece::File(b, _)) if Arc::ptr_eq(a, b));
+        let when_kept = |piece: &Piece| {
+            let (Piece::File(file, _), Some(aggregate)) = (piece, &self.aggregate) else {
                 return None;
             };
             let known = self.table.files_from.kept.of_file(aggregate, &file.contents.key)?;
             Some(known.totals.groups() + file.rows() as usize / ROWS_COMPARED_FOR_ONE)
         };
-        let weighed = |all: &[Share]| {
+        let weighed = |all: &[Piece]| {
             (
                 all[0].clone(),
-                when_kept(&all[0]).unwrap_or_else(|| all.iter().map(Share::rows).sum()),
+                when_kept(&all[0]).unwrap_or_else(|| all.iter().map(Piece::rows).sum()),
             )
         };
-        shares.chunk_by(of_one_file).map(weighed).collect()
+        pieces.chunk_by(of_one_file).map(weighed).collect()
     }
 }
 
@@ -63,8 +63,8 @@ impl KeptTotals for TableTotals {
     }
 
     fn rows_to_read(&self, filters: &[Expr]) -> usize {
-        let (shares, _) = Share::all(&self.table, &self.table.conditions(filters));
-        self.work(&shares).iter().map(|(_, rows)| rows).sum()
+        let (pieces, _) = Piece::all(&self.table, &self.table.conditions(filters));
+        self.work(&pieces).iter().map(|(_, rows)| rows).sum()
     }
 
     fn plan(
@@ -84,32 +84,32 @@ impl KeptTotals for TableTotals {
         let (schema, aggregate) = (recipe.schema.clone(), self.aggregate.clone());
         let totalling = Totalling { table, condition, sliding, fixed, recipe, aggregate }.into();
         let leaf = TotalsLeaf { totalling, shown: scan.to_string() };
-        Ok(Arc::new(LeafExec::new(leaf, schema, self.work(&scan.shares), threads)))
+        Ok(Arc::new(LeafExec::new(leaf, schema, self.work(&scan.pieces), threads)))
     }
 }
 
-/// A share of a file stands for all of it.
+/// A piece of a file stands for all of it.
 struct TotalsLeaf {
     totalling: Arc<Totalling>,
     /// The scan that it stands for.
     shown: String,
 }
 
-async fn total(totaller: Totaller, shares: Vec<Share>) -> anyhow::Result<()> {
+async fn total(totaller: Totaller, pieces: Vec<Piece>) -> anyhow::Result<()> {
     let of = totaller.of.clone();
-    let open = move |share| {
+    let open = move |piece| {
         let of = of.clone();
         async move {
-            anyhow::Ok(match share {
-                Share::File(file, _) => Either::Left(of.open(&file).await?),
-                Share::Tail(part) => Either::Right(part),
+            anyhow::Ok(match piece {
+                Piece::File(file, _) => Either::Left(of.open(&file).await?),
+                Piece::Tail(part) => Either::Right(part),
             })
         }
     };
-    let mut opened = stream::iter(shares).map(open).buffered(OPEN_AHEAD).boxed();
+    let mut opened = stream::iter(pieces).map(open).buffered(OPEN_AHEAD).boxed();
     let mut totals = Totals::new(&totaller.of.recipe)?;
-    while let Some(share) = opened.next().await {
-        match share? {
+    while let Some(piece) = opened.next().await {
+        match piece? {
             Either::Left(file) => totaller.add_file(&mut totals, file.into()).await?,
             Either::Right(part) => totaller.add_tail(&mut totals, part).await?,
         }
@@ -123,7 +123,7 @@ impl Leaf for TotalsLeaf {
 
     fn stream(
         &self,
-        shares: Vec<Share>,
+        pieces: Vec<Piece>,
         Place { partition, partitions, metrics }: Place,
         context: &TaskContext,
     ) -> SendableRecordBatchStream {
@@ -142,7 +142,7 @@ impl Leaf for TotalsLeaf {
             rows_totalled: counter("rows_totalled"),
             files_kept: counter("files_kept"),
         };
-        let totalled = total(totaller, shares);
+        let totalled = total(totaller, pieces);
         batches.spawn(async move {
             totalled.await.map_err(|error| error.downcast().unwrap_or_else(storage_failure))
         });

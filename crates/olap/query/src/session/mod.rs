@@ -32,7 +32,7 @@ use crate::server::Server;
 use crate::sessions::{Seat, shortened};
 use extended::Prepared;
 use portal::Portal;
-pub use settings::Settings;
+pub use settings::{Scattering, Settings};
 pub use stored::Stored;
 use transaction::Transaction;
 

@@ -19,10 +19,12 @@ use super::portal::{Rows, text_column};
 use super::transaction::Progress;
 use super::{Session, Stored};
 use crate::choice::Choice;
+use crate::engine::Queue;
 use crate::engine::work::apart;
 use crate::metrics::METRICS;
 use crate::reading::Reading;
 use crate::scan::Tally;
+use crate::scatter::Asking;
 use crate::server::Server;
 use crate::sessions::Neighbours;
 use crate::system_catalogs::blames_query;
@@ -182,11 +184,16 @@ impl Session {
     ) -> Rows {
         let (occupant, role) = (self.seat.occupant.clone(), self.seat.occupant.identity.role);
         occupant.activity.lock().wait = Some("Queue");
-        let batches =
-            self.server.engine.run(plan, rows, role, occupant.memory.clone(), move |wait| {
+        let batches = self.server.engine.run(
+            plan,
+            rows,
+            (role, Queue::OfQueries),
+            occupant.memory.clone(),
+            move |wait| {
                 occupant.activity.lock().wait = None;
                 on_turn(wait)
-            });
+            },
+        );
         let batches = reading.hold_during(batches, self.server.positions.clone()).boxed();
         let mut rows = Rows::new(columns, batches);
         rows.computed_in = Some(self.settings.zone().clone());
@@ -431,12 +438,12 @@ impl Server {
 
     /// All its tables must be at the position.
     fn finish(
-        &self,
+        self: &Arc<Self>,
         resolved: Resolved,
         Context { tables, session, .. }: &Context,
     ) -> Result<Planned> {
         tables.take_in_missing()?;
-        let logical = resolved.plan(session)?;
+        let logical = resolved.plan_among(Asking::scatter(self, tables, session), session)?;
         let planner = self.engine.planner(self.engine.threads_for(logical.rows));
         let plan = Handle::current().block_on(logical.physical(planner))?;
         Ok(Planned {

@@ -19,6 +19,7 @@ pub const LAST_WAIT: &str = "tidemark.last_wait";
 pub const ISOLATION: &str = "transaction_isolation";
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 const KEEP_TOTALS: &str = "tidemark.keep_totals";
+const SCATTER: &str = "tidemark.scatter";
 const MAX_WAIT: &str = "tidemark.max_wait";
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
@@ -38,6 +39,8 @@ enum Kind {
     Exceeded,
     Isolation,
     Switch,
+    /// Or this word.
+    SwitchOr(&'static str),
     Text,
     Names,
     Time,
@@ -59,6 +62,7 @@ static KNOWN: &[(&str, &str, Kind)] = &[
     (READ_AT, "latest", Kind::Position),
     (MAX_WAIT, "5s", Kind::Time),
     (KEEP_TOTALS, "on", Kind::Switch),
+    (SCATTER, "on", Kind::SwitchOr("always")),
     (LAST_POSITION, "", Kind::Fixed),
     (LAST_WAIT, "", Kind::Fixed),
     (STATEMENT_TIMEOUT, "0", Kind::Time),
@@ -149,6 +153,24 @@ const TIME_UNITS: [(&str, u64); 5] =
 
 type Values = BTreeMap<String, String>;
 
+/// Whether a statement may use the other query nodes.
+pub enum Scattering {
+    Off,
+    On,
+    /// Even for a table of a few pages. That only costs time, so it is for tests. See journal/197.
+    Always,
+}
+
+impl Scattering {
+    pub fn of(settings: &Values) -> Scattering {
+        match settings.get(SCATTER).map(String::as_str) {
+            Some("on") => Scattering::On,
+            Some("always") => Scattering::Always,
+            _ => Scattering::Off,
+        }
+    }
+}
+
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct Settings {
@@ -218,6 +240,17 @@ impl Settings {
         let (at_login, unhonoured_at_login) =
             (settings.values.clone(), settings.unhonoured.clone());
         Ok(Settings { at_login, unhonoured_at_login, ..settings })
+    }
+
+    /// From [all](Settings::all) that a session has there.
+    pub fn of_another_node(values: Values, version: Version) -> Result<Settings> {
+        let mut zone = Zone::from_setting(&values[TIME_ZONE])?;
+        zone.style.version = version;
+        for (name, value) in &values {
+            restyle(&mut zone.style, name, value.clone())?;
+        }
+        let (at_login, unhonoured, unhonoured_at_login) = Default::default();
+        Ok(Settings { values: values.into(), at_login, zone, unhonoured, unhonoured_at_login })
     }
 
     /// `None` resets it.
@@ -390,7 +423,8 @@ fn checked(name: &str, value: &str, current: Option<&String>, zone: &Zone) -> Re
             let level = levels.find(|level| level.eq_ignore_ascii_case(value));
             level.map(|level| (*level).to_owned()).ok_or_else(invalid)
         }
-        Kind::Switch => {
+        Kind::SwitchOr(word) if word.eq_ignore_ascii_case(value) => Ok((*word).to_owned()),
+        Kind::Switch | Kind::SwitchOr(_) => {
             let truth = TRUTHS.iter().find(|spellings| spellings.contains(&&*value.to_lowercase()));
             truth.map(|spellings| spellings[0].to_owned()).ok_or_else(invalid)
         }

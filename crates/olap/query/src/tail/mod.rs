@@ -19,7 +19,7 @@ use itertools::Itertools;
 use rows::{Batch, Changes, HeapAddress};
 
 use ended::{ENTRY_BYTES, Ended};
-pub use part::Part;
+pub use part::{Part, without_dead_bytes};
 pub use space::Space;
 
 #[derive(Clone, Default)]

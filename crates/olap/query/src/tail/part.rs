@@ -103,7 +103,7 @@ impl Part {
         &self.rows.statistics
     }
 
-    pub(super) fn addresses(&self) -> &[u64] {
+    pub fn addresses(&self) -> &[u64] {
         &self.rows.addresses
     }
 
@@ -192,7 +192,7 @@ impl Part {
 }
 
 /// A selection of views still holds the buffers of all the values that it was selected from.
-fn without_dead_bytes(array: ArrayRef) -> ArrayRef {
+pub fn without_dead_bytes(array: ArrayRef) -> ArrayRef {
     match array.data_type() {
         DataType::Utf8View => Arc::new(array.as_string_view().gc()),
         DataType::BinaryView => Arc::new(array.as_binary_view().gc()),

@@ -49,19 +49,34 @@ pub trait Fold:
 pub struct AnyFold {
     pub name: &'static str,
     pub depends_on_order: bool,
-    pub function: fn(Vec<PgType>, PgType, Arc<Session>) -> AggregateUDF,
+    pub keeps_rows: bool,
+    pub phase: Phase,
+    pub function: fn(Vec<PgType>, PgType, Phase, Arc<Session>) -> AggregateUDF,
+}
+
+/// A fold can be done in two steps, on different nodes. The states go from one to the other as `bytea`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Phase {
+    Whole,
+    ToStates,
+    FromStates,
 }
 
 impl AnyFold {
     pub fn of<F: Fold>() -> AnyFold {
-        let function = crate::lower::fold_function::<F>;
-        AnyFold { name: F::NAME, depends_on_order: F::DEPENDS_ON_ORDER, function }
+        AnyFold {
+            name: F::NAME,
+            depends_on_order: F::DEPENDS_ON_ORDER,
+            keeps_rows: F::KEEPS_ROWS,
+            phase: Phase::Whole,
+            function: crate::lower::fold_function::<F>,
+        }
     }
 }
 
 impl PartialEq for AnyFold {
     fn eq(&self, other: &AnyFold) -> bool {
-        self.name == other.name
+        (self.name, self.phase) == (other.name, other.phase)
     }
 }
 

@@ -6,6 +6,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray, LargeBinaryBuilder};
+use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
@@ -17,15 +18,16 @@ use types::{Error, PgType};
 use crate::Session;
 use crate::error::external;
 use crate::functions::Call;
-use crate::functions::folds::Fold;
+use crate::functions::folds::{Fold, Phase};
 
 pub fn fold_function<F: Fold>(
     types: Vec<PgType>,
     result: PgType,
+    phase: Phase,
     session: Arc<Session>,
 ) -> AggregateUDF {
     let signature = Signature::exact(types.iter().map(PgType::arrow).collect(), Volatility::Stable);
-    let context = Arc::new(Context { types, result, session });
+    let context = Arc::new(Context { types, result, phase, session });
     AggregateUDF::new_from_impl(FoldFunction::<F> { signature, context, fold: PhantomData })
 }
 
@@ -33,6 +35,7 @@ pub fn fold_function<F: Fold>(
 struct Context {
     types: Vec<PgType>,
     result: PgType,
+    phase: Phase,
     session: Arc<Session>,
 }
 
@@ -109,12 +112,29 @@ impl<F: Fold> Groups<F> {
     }
 
     fn results(&self, states: &[F]) -> Result<ArrayRef> {
-        F::finish_all(states, &self.context.result).map_err(external)
+        match self.context.phase {
+            Phase::ToStates => Ok(cast(&encode(states)?, &self.context.result.arrow())?),
+            _ => F::finish_all(states, &self.context.result).map_err(external),
+        }
     }
 
     /// As they go from the first phase to the second.
     fn in_transit(&self, states: &[F]) -> Result<ArrayRef> {
         if F::FOLDS_RESULTS { self.results(states) } else { encode(states) }
+    }
+
+    fn merge<'a>(
+        &mut self,
+        encoded: impl Iterator<Item = Option<&'a [u8]>>,
+        groups: &[usize],
+    ) -> Result<()> {
+        for (bytes, group) in encoded.zip(groups) {
+            let Some(bytes) = bytes else { continue };
+            self.held_bytes += if F::KEEPS_ROWS { 4 * bytes.len() } else { 0 };
+            let other = postcard::from_bytes(bytes).map_err(Error::internal);
+            other.and_then(|other| self.states[*group].merge(other)).map_err(external)?;
+        }
+        Ok(())
     }
 
     fn take(&mut self, emit_to: EmitTo) -> Vec<F> {
@@ -150,11 +170,14 @@ impl<F: Fold> GroupsAccumulator for Groups<F> {
             return internal_err!("an aggregate's filter belongs in its arguments");
         }
         self.states.resize_with(total, F::default);
+        if self.context.phase == Phase::FromStates {
+            return self.merge(arguments[0].as_binary_view().iter(), groups);
+        }
         if F::KEEPS_ROWS {
             let sizes = arguments.iter().map(|a| a.to_data().get_slice_memory_size().unwrap_or(0));
             self.held_bytes += sizes.sum::<usize>() + groups.len() * 2 * size_of::<types::Value>();
         }
-        let Context { types, result, session } = &*self.context;
+        let Context { types, result, session, .. } = &*self.context;
         let call =
             Call { arguments, types, result, rows: groups.len(), session: (&**session).into() };
         F::update(&mut self.states, groups, &call).map_err(external)
@@ -165,13 +188,7 @@ impl<F: Fold> GroupsAccumulator for Groups<F> {
             return self.update_batch(states, groups, None, total);
         }
         self.states.resize_with(total, F::default);
-        for (bytes, group) in states[0].as_binary::<i64>().iter().zip(groups) {
-            let Some(bytes) = bytes else { continue };
-            self.held_bytes += if F::KEEPS_ROWS { 4 * bytes.len() } else { 0 };
-            let other = postcard::from_bytes(bytes).map_err(Error::internal);
-            other.and_then(|other| self.states[*group].merge(other)).map_err(external)?;
-        }
-        Ok(())
+        self.merge(states[0].as_binary::<i64>().iter(), groups)
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {

@@ -11,7 +11,7 @@ use super::Lowering;
 use super::own::own;
 use super::sieves::{self, Sifting};
 use crate::physical::join::{Join, JoinExec, Lone, Origin, PairFilter};
-use crate::plan::{Column, Comparison, JoinKind, Node, Op, Rel, Scalar, estimate_rows};
+use crate::plan::{Column, Comparison, JoinKind, Op, Rel, Scalar, held_side};
 
 impl Lowering {
     /// It gives only the `wanted` columns.
@@ -22,8 +22,8 @@ impl Lowering {
         wanted: Vec<Column>,
         from_above: &[Sifting],
     ) -> Result<LogicalPlan> {
-        let holds_left = cost_of_holding(&rel.inputs[0]) <= cost_of_holding(&rel.inputs[1]);
-        let (held, streamed) = if holds_left { (0, 1) } else { (1, 0) };
+        let held = held_side(rel);
+        let streamed = 1 - held;
         let (gives_pairs, lone) = match kind {
             JoinKind::Inner => (true, [Lone::Never; 2]),
             JoinKind::Left => (true, [Lone::Unmatched, Lone::Never]),
@@ -96,17 +96,6 @@ impl Lowering {
             place(0).map(Origin::Held).or(place(1).map(Origin::Streamed)).unwrap_or(Origin::Mark)
         };
         columns.iter().map(origin).collect()
-    }
-}
-
-/// In rows. Groups that are held must all be made, where a sieve would have spared most of their input.
-fn cost_of_holding(rel: &Rel) -> f64 {
-    match &rel.node {
-        Node::Project(_) => cost_of_holding(&rel.inputs[0]),
-        Node::Aggregate { keys, .. } if !keys.is_empty() => {
-            (estimate_rows(rel) * estimate_rows(&rel.inputs[0])).sqrt()
-        }
-        _ => estimate_rows(rel),
     }
 }
 

@@ -35,7 +35,7 @@ pub use window::window_call;
 
 use crate::Session;
 use crate::error::external;
-use crate::physical::recursion_name;
+use crate::physical::{GatherExec, recursion_name};
 use crate::plan::{Column, Id, Named, Node, Optimized, Rel, Scalar, Scan, estimate_rows, filters};
 
 pub struct Lowering {
@@ -111,6 +111,20 @@ impl Lowering {
                 )?)
             }
             Node::Totals(totalling) => self.totals(rel, totalling)?,
+            Node::Gather(gathering) => {
+                let (before, columns) = (self.rows, rel.columns());
+                let input = self.rel(&rel.inputs[0])?;
+                if !rel.any(&|node| matches!(node, Node::Totals(_))) {
+                    // Another's share may come back, however small this node's own is.
+                    self.rows = self.rows.max(before + gathering.rows_read);
+                }
+                let input = self.reorder(input, &columns, &columns)?;
+                let (of, schema) = (gathering.clone(), self.schema(&columns));
+                let session = self.session.clone();
+                own::own(vec![input], schema.clone(), move |inputs| {
+                    GatherExec::over(inputs[0].clone(), of.clone(), schema.clone(), session.clone())
+                })?
+            }
             Node::Window(calls) => {
                 let input = self.input(rel)?;
                 let window = LogicalPlan::Window(Window::try_new(self.named(calls)?, input)?);
@@ -256,6 +270,11 @@ impl Lowering {
             .zip(support)
             .filter(|(_, s)| *s != TableProviderFilterPushDown::Unsupported);
         Ok(usable.map(|(hint, _)| hint).collect())
+    }
+
+    pub fn rows_to_read(&self, scan: &Scan) -> Result<usize> {
+        let hints = self.hints(scan)?;
+        Ok(scan.storage.as_ref().map_or(0, |storage| storage.rows_to_read(&hints)))
     }
 
     fn scan(&mut self, scan: &Scan, siftings: &[Sifting]) -> Result<LogicalPlan> {

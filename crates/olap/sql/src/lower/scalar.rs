@@ -157,7 +157,7 @@ impl Lowering {
             Aggregator::Max => min_max::max_udaf(),
             Aggregator::Fold(fold) => {
                 let types = args.iter().map(|arg| arg.ty.clone()).collect();
-                Arc::new((fold.function)(types, ty.clone(), self.session.clone()))
+                Arc::new((fold.function)(types, ty.clone(), fold.phase, self.session.clone()))
             }
             other => return internal_err!("{other:?} was left in a plan"),
         })

@@ -4,6 +4,7 @@
 //! constants, uniqueness and statistics, and many of those beliefs are false. So only the rules
 //! that are named here run, and none of them lets a belief decide an answer.
 
+mod gather;
 mod grouping;
 pub mod join;
 mod limits;
@@ -25,6 +26,7 @@ use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::prelude::SessionConfig;
 
+pub use gather::GatherExec;
 pub use opaque::explained;
 pub use recursion::recursion_name;
 pub use sieve::Sieve;
@@ -45,6 +47,7 @@ pub fn planner(mut config: SessionConfig) -> SessionStateBuilder {
     SessionStateBuilder::new().with_config(config).with_physical_optimizer_rules(vec![
         Arc::new(FromTheLeaves("Recursion", recursion::complete)),
         Arc::new(FromTheLeaves("Limits", limits::stop_early)),
+        Arc::new(FromTheLeaves("Gathered", gather::spread)),
         Arc::new(FromTheLeaves("Requirements", requirements::meet)),
         Arc::new(FromTheLeaves("Grouping", grouping::replace)),
         Arc::new(EnsureCooperative::new()),

@@ -181,6 +181,31 @@ pub fn join_rows(kind: &JoinKind, a: &Side, b: &Side, key_values: Option<f64>) -
     rows.clamp(1.0, ROWS_MAX)
 }
 
+/// The input of a join that goes into its table.
+pub fn held_side(join: &Rel) -> usize {
+    usize::from(cost_of_holding(&join.inputs[0]) > cost_of_holding(&join.inputs[1]))
+}
+
+/// In rows. Groups that are held must all be made, where a sieve would have spared most of their input.
+fn cost_of_holding(rel: &Rel) -> f64 {
+    match &rel.node {
+        Node::Project(_) => cost_of_holding(&rel.inputs[0]),
+        Node::Aggregate { keys, .. } if !keys.is_empty() => {
+            (estimate_rows(rel) * estimate_rows(&rel.inputs[0])).sqrt()
+        }
+        _ => estimate_rows(rel),
+    }
+}
+
+/// How many groups there is reason to expect. A key of which nothing is known is taken to have few values.
+pub fn least_groups(input: &Rel, keys: &[Named]) -> f64 {
+    let values = |key: &Named| {
+        let is_telling = |it: &Source| it.range.is_some() || key.value.ty == PgType::Uuid;
+        Some(source(input, &key.value).filter(is_telling)?.distinct)
+    };
+    keys.iter().filter_map(values).fold(1.0, f64::max)
+}
+
 fn drops_rows(node: &Node) -> bool {
     !matches!(node, Node::Project(_) | Node::WorkTable { .. })
 }
@@ -220,6 +245,7 @@ pub fn estimate_rows(rel: &Rel) -> f64 {
             keys.iter().map(values).product::<f64>().min(inputs[0] / 4.0)
         }
         Node::Totals(_) => inputs[0] / 10.0,
+        Node::Gather(gathering) => inputs[0] * gathering.own.present.len() as f64,
         Node::Limit { fetch: Some(fetch), .. } => inputs[0].min(*fetch as f64),
         Node::Unnest(_) => inputs[0] * 100.0,
         // It must be the side of a join that is read bit by bit, so that a limit can end it.

@@ -28,7 +28,7 @@ use datafusion::catalog::TableProvider;
 use types::{Result, Value};
 
 pub use collation::Collated;
-pub use estimate::{estimate_rows, is_endless};
+pub use estimate::{estimate_rows, held_side, is_endless, least_groups};
 pub use scalar::*;
 pub use sharing::Optimized;
 pub use window::*;
@@ -62,6 +62,8 @@ pub enum Node {
     },
     /// Only the last rewrite makes it.
     Totals(totals::Totalling),
+    /// Its input's rows, and then those that other nodes compute for their shares.
+    Gather(Arc<crate::scatter::Gathering>),
     /// Adds columns, whose windows have the same keys.
     Window(Vec<Named>),
     /// Adds columns that run through their arrays side by side.
@@ -294,7 +296,11 @@ impl Rel {
                 [input(0), vec![added.clone()]].concat()
             }
             Node::Join { .. } => [input(0), input(1)].concat(),
-            Node::Filter(_) | Node::Sort(_) | Node::Limit { .. } | Node::Shared(_) => input(0),
+            Node::Filter(_)
+            | Node::Sort(_)
+            | Node::Limit { .. }
+            | Node::Shared(_)
+            | Node::Gather(_) => input(0),
         }
     }
 

@@ -267,6 +267,11 @@ impl Scalar {
         })
     }
 
+    /// Whether it is an aggregate whose state grows with its rows.
+    pub fn keeps_rows(&self) -> bool {
+        matches!(self.op, Op::Aggregate(Aggregator::Fold(fold)) if fold.keeps_rows)
+    }
+
     pub fn may_fail(&self) -> bool {
         self.has(|op| matches!(op, Op::Call(callee) if !callee.traits.total))
     }

@@ -4,9 +4,7 @@
 use std::collections::HashSet;
 
 use super::estimate::{Source, with_sources};
-use super::{
-    Column, Id, Named, Node, Rel, Scalar, estimate_rows, filters, prune, totals, whole_groups,
-};
+use super::{Column, Id, Named, Node, Rel, Scalar, estimate_rows, filters, prune, whole_groups};
 use crate::Session;
 
 #[derive(Clone, Debug)]
@@ -22,11 +20,17 @@ pub struct Optimized {
     pub shared: Vec<(Id, Rel)>,
 }
 
+impl Optimized {
+    pub fn plans(&mut self) -> impl Iterator<Item = &mut Rel> {
+        self.shared.iter_mut().map(|(_, plan)| plan).chain([&mut self.rel])
+    }
+}
+
 pub fn optimize(mut rel: Rel, session: &Session) -> Optimized {
     let mut taken = vec![];
     take_out(&mut rel, &mut taken, session);
     let wanted = rel.columns().iter().map(|column| column.id).collect();
-    let mut rel = prune::keep(filters::push(rel, vec![], session), &wanted);
+    let rel = prune::keep(filters::push(rel, vec![], session), &wanted);
     let mut shared: Vec<(Id, Rel)> = vec![];
     for (Reader { id, .. }, mut plan) in taken.into_iter().rev() {
         let (mut tests, mut wanted) = (vec![], HashSet::new());
@@ -44,11 +48,9 @@ pub fn optimize(mut rel: Rel, session: &Session) -> Optimized {
         shared.push((id, prune::keep(plan, &wanted)));
     }
     shared.reverse();
-    for plan in shared.iter_mut().map(|(_, plan)| plan).chain([&mut rel]) {
-        totals::push(plan, session);
-        whole_groups::rewrite(plan);
-    }
-    Optimized { rel, shared }
+    let mut optimized = Optimized { rel, shared };
+    optimized.plans().for_each(whole_groups::rewrite);
+    optimized
 }
 
 fn take_out(rel: &mut Rel, taken: &mut Vec<(Reader, Rel)>, session: &Session) {

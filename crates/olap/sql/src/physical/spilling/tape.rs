@@ -11,7 +11,7 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_plan::SpillManager;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::room::{File, Room, batch_bytes, read};
+use super::room::{File, Room, batch_bytes, keeping, read};
 use super::{Batches, Expr, evaluate};
 
 /// A reader holds one file at a time.
@@ -84,6 +84,10 @@ impl Tape {
         let held = self.held.iter().skip(number).step_by(of);
         let held = Vec::from_iter(held.map(|page| Ok(page.batch.clone())));
         stream::iter(spilled).try_flatten().chain(stream::iter(held)).boxed()
+    }
+
+    pub fn into_batches(self) -> Batches {
+        keeping(self.share(0, 1), self.memory)
     }
 
     /// The page that has `row`. `loaded` has the pages of the file that this reader last needed.

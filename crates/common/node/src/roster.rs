@@ -1,0 +1,88 @@
+//! The cluster's query nodes, which may come and go while the other nodes run.
+//!
+//! They are the one part of its configuration file that a node reads again.
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use futures::future::join_all;
+
+use crate::admin::status_of;
+use crate::{ClusterConfig, Member, NodeConfig, Role, Status};
+
+const CALL_INTERVAL: Duration = Duration::from_millis(500);
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// Counted from the gateway's own. It is among a local cluster's hundred, and no role's in a deployment.
+const ANALYSTS_PORT: u16 = 94;
+
+static FOLLOWED: Mutex<Option<Followed>> = Mutex::new(None);
+
+struct Followed {
+    file: PathBuf,
+    /// As it was last read.
+    text: String,
+    members: Vec<Member>,
+}
+
+/// The query nodes, and by their places among those, how they answered.
+#[derive(Clone, Default)]
+pub struct Roll {
+    pub members: Vec<Member>,
+    pub answering: Vec<usize>,
+    /// They serve, and have no problem.
+    pub fit: Vec<usize>,
+}
+
+/// Names the file that this process's `cluster` was read from.
+pub fn follow(file: PathBuf, cluster: &ClusterConfig) {
+    let followed = Followed { file, text: String::new(), members: listed_in(cluster) };
+    *FOLLOWED.lock().expect("a panic ends the process") = Some(followed);
+}
+
+/// As the file has them at this moment. One that is missing, damaged or another cluster's changes nothing.
+pub fn query_nodes(cluster: &ClusterConfig) -> Vec<Member> {
+    let mut followed = FOLLOWED.lock().expect("a panic ends the process");
+    let Some(Followed { file, text, members }) = &mut *followed else { return listed_in(cluster) };
+    if let Some(changed) = std::fs::read_to_string(file).ok().filter(|now| now != text) {
+        *text = changed;
+        if let Ok(NodeConfig { cluster: now, .. }) = NodeConfig::parse(text)
+            && now.identity() == cluster.identity()
+        {
+            *members = listed_in(&now);
+        }
+    }
+    members.clone()
+}
+
+/// Calls the roll again and again.
+pub async fn watch(cluster: &ClusterConfig, mut tell: impl FnMut(Roll)) -> Infallible {
+    loop {
+        let members = query_nodes(cluster);
+        let all = join_all(members.iter().map(|it| status_of(cluster, it, ANSWER_WAIT_MAX))).await;
+        let those = |test: fn(&Status) -> bool| {
+            (0..all.len()).filter(|place| all[*place].as_ref().is_ok_and(test)).collect()
+        };
+        let fit = those(|status| status.is_serving() && status.problem.is_none());
+        tell(Roll { answering: those(|_| true), fit, members });
+        tokio::time::sleep(CALL_INTERVAL).await;
+    }
+}
+
+impl ClusterConfig {
+    /// Where a gateway passes analysts on to the query nodes. `None` if a node has that port.
+    pub fn analysts_address(&self, gateway: &Member) -> Option<String> {
+        let (host, port) = gateway.address.rsplit_once(':')?;
+        let address = format!("{host}:{}", port.parse::<u16>().ok()?.checked_add(ANALYSTS_PORT)?);
+        self.members.iter().all(|member| member.address != address).then_some(address)
+    }
+}
+
+/// With `query-10` after `query-9`, so that a new node is the last.
+fn listed_in(cluster: &ClusterConfig) -> Vec<Member> {
+    let mut members = Vec::from_iter(cluster.with_role(Role::Query).cloned());
+    members.sort_by_key(|member| (member.name.len(), member.name.clone()));
+    members
+}

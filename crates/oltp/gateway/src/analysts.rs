@@ -1,0 +1,179 @@
+//! One address for analysts. Each session goes to the fit query node that has the fewest from here.
+//!
+//! Only the opening is read, so that a cancel request finds its node. That node checks the login.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use node::lobby::{self, Visitor};
+use node::roster::{self, Roll};
+use node::{ClusterConfig, Stream};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional_with_sizes};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::backend::Dialer;
+use crate::login::read_opening;
+use crate::protocol::{self, HEADER_BYTES, Header, Packet, STARTUP_BYTES_MAX, fatal, violation};
+
+const LOGIN_WITHIN: Duration = Duration::from_secs(60);
+const CANCEL_WITHIN: Duration = Duration::from_secs(2);
+/// A node that has answered no roll call for this long loses its sessions.
+const ABSENCE_MAX: Duration = Duration::from_secs(10);
+const LISTEN_AGAIN_AFTER: Duration = Duration::from_secs(10);
+const AUTHENTICATION_OK: &[u8] = b"R\0\0\0\x08\0\0\0\0";
+const QUERY_BUFFER_BYTES: usize = 8 << 10;
+const RESULT_BUFFER_BYTES: usize = 64 << 10;
+
+struct Analysts {
+    dialer: Arc<Dialer>,
+    roll: watch::Sender<Roll>,
+    /// By a node's address. Each of its sessions has a clone.
+    sessions: Mutex<BTreeMap<String, Arc<()>>>,
+}
+
+/// Applications do not depend on this port, so one that is taken is only waited for.
+pub async fn serve(address: String, cluster: ClusterConfig, dialer: Arc<Dialer>) {
+    let listener = loop {
+        match crate::listen(&address).await {
+            Ok(listener) => break listener,
+            Err(error) => tracing::warn!("cannot listen for analysts on {address}: {error}"),
+        }
+        sleep(LISTEN_AGAIN_AFTER).await;
+    };
+    let roll =
+        watch::Sender::new(Roll { members: roster::query_nodes(&cluster), ..Roll::default() });
+    let analysts = Arc::new(Analysts { dialer, roll, sessions: Mutex::default() });
+    tokio::select! {
+        () = lobby::serve(listener, |socket, visitor| analysts.clone().attend(socket, visitor)) => {}
+        never = roster::watch(&cluster, |roll| drop(analysts.roll.send_replace(roll))) => match never {},
+    }
+}
+
+struct Session {
+    client: Stream,
+    node: Stream,
+    address: String,
+    _counted: Arc<()>,
+}
+
+impl Analysts {
+    async fn attend(self: Arc<Self>, socket: TcpStream, visitor: Visitor) {
+        let Ok(Ok(Some(mut session))) = timeout(LOGIN_WITHIN, self.open(socket)).await else {
+            return;
+        };
+        visitor.admit();
+        let Session { client, node, address, .. } = &mut session;
+        tokio::select! {
+            _ = copy_bidirectional_with_sizes(client, node, QUERY_BUFFER_BYTES, RESULT_BUFFER_BYTES) => {}
+            () = self.is_absent_for(address, ABSENCE_MAX) => {}
+        }
+    }
+
+    /// `None` unless the client has logged in.
+    async fn open(&self, socket: TcpStream) -> io::Result<Option<Session>> {
+        let tls = &self.dialer.tls;
+        let (mut client, packet) = read_opening(socket.into_std()?, tls).await?;
+        let packet = packet?;
+        let refusal = if packet.code == protocol::CANCEL_REQUEST {
+            self.cancel(&packet).await;
+            return Ok(None);
+        } else if packet.code >> 16 != protocol::VERSION_3 >> 16 {
+            fatal(protocol::PROTOCOL_VIOLATION, "this address is for PostgreSQL's clients")
+        } else if !client.is_encrypted() && tls.is_required_of_client(client.socket()) {
+            let text = "this gateway takes only encrypted connections; use sslmode=require";
+            fatal(protocol::INVALID_AUTHORIZATION, text)
+        } else {
+            let mut tried = Vec::new();
+            while let Some((address, _counted)) = self.choose(&tried) {
+                let greeted = tokio::select! {
+                    greeted = self.greet(&address, &packet) => greeted.ok(),
+                    () = self.is_absent_for(&address, CANCEL_WITHIN) => None,
+                };
+                let Some((node, reply)) = greeted else {
+                    tried.push(address);
+                    continue;
+                };
+                let mut session = Session { client, node, address, _counted };
+                return session.log_in(reply).await.map(|is_in| is_in.then_some(session));
+            }
+            fatal(protocol::CANNOT_CONNECT_NOW, "no query node answers")
+        };
+        client.write_all(&refusal).await?;
+        client.shutdown().await.map(|()| None)
+    }
+
+    fn choose(&self, tried: &[String]) -> Option<(String, Arc<()>)> {
+        let (roll, mut sessions) = (self.roll.borrow(), self.sessions.lock());
+        sessions.retain(|_, open| Arc::strong_count(open) > 1);
+        let untried =
+            roll.members.iter().enumerate().filter(|(_, it)| !tried.contains(&it.address));
+        let (_, best) = untried.min_by_key(|(place, member)| {
+            let open = sessions.get(&member.address).map(Arc::strong_count);
+            (!roll.fit.contains(place), !roll.answering.contains(place), open)
+        })?;
+        Some((best.address.clone(), sessions.entry(best.address.clone()).or_default().clone()))
+    }
+
+    /// Also gives the node's first message.
+    async fn greet(&self, address: &str, packet: &Packet) -> io::Result<(Stream, Vec<u8>)> {
+        let mut node = self.dialer.dial(address).await?;
+        pass(&packet.encode(), &mut node).await?;
+        let reply = read_message(&mut node).await?;
+        Ok((node, reply))
+    }
+
+    /// Only the node that has the session knows the key. Each closes the connection when it is done.
+    async fn cancel(&self, packet: &Packet) {
+        let members = self.roll.borrow().members.clone();
+        let all = join_all(members.iter().map(|member| self.greet(&member.address, packet)));
+        timeout(CANCEL_WITHIN, all).await.ok();
+    }
+
+    async fn is_absent_for(&self, address: &str, time: Duration) {
+        let answers =
+            |roll: &Roll| roll.answering.iter().any(|at| roll.members[*at].address == address);
+        let mut roll = self.roll.subscribe();
+        while roll.wait_for(|roll| !answers(roll)).await.is_ok()
+            && timeout(time, roll.wait_for(answers)).await.is_ok()
+        {}
+    }
+}
+
+impl Session {
+    /// Passes messages to and fro until the node has decided, so that a stranger stays in the lobby.
+    async fn log_in(&mut self, mut message: Vec<u8>) -> io::Result<bool> {
+        const SASL_FINAL: u8 = 12;
+        loop {
+            pass(&message, &mut self.client).await?;
+            match message[..] {
+                _ if message == AUTHENTICATION_OK => return Ok(true),
+                [b'E', ..] => return self.client.shutdown().await.map(|()| false),
+                [b'R', _, _, _, _, _, _, _, step, ..] if step != SASL_FINAL => {
+                    pass(&read_message(&mut self.client).await?, &mut self.node).await?
+                }
+                _ => {}
+            }
+            message = read_message(&mut self.node).await?;
+        }
+    }
+}
+
+async fn read_message(from: &mut Stream) -> io::Result<Vec<u8>> {
+    let mut message = vec![0; HEADER_BYTES];
+    from.read_exact(&mut message).await?;
+    let header = Header::read(&message)?.filter(|header| header.bytes <= STARTUP_BYTES_MAX);
+    message.resize(header.ok_or_else(|| violation("a login's message is too long"))?.bytes, 0);
+    from.read_exact(&mut message[HEADER_BYTES..]).await?;
+    Ok(message)
+}
+
+async fn pass(bytes: &[u8], to: &mut Stream) -> io::Result<()> {
+    to.write_all(bytes).await?;
+    to.flush().await
+}
