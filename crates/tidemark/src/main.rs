@@ -215,6 +215,8 @@ fn main() -> ExitCode {
         }
         let runtime = tokio::runtime::Runtime::new().context("cannot start threads")?;
         let outcome = runtime.block_on(run(arguments));
+        let mut runtime = Some(runtime);
+        gateway::linger(&mut runtime);
         // A role that has failed must not linger for a thread that is stuck on its disk. Nor is the
         // runtime shut down in the background: glibc can crash in detaching a thread that is just ending.
         std::mem::forget(runtime);

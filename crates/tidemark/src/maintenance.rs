@@ -200,18 +200,20 @@ pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
         {
             hand_over(&cluster, unlogged, &bars).await?;
         }
-        restart_node(dir, &member.name).await?;
+        restart_node(dir, &member.name, true).await?;
         await_caught_up(&cluster, member).await?;
     }
     progress("Restarted every node.");
     Ok(())
 }
 
-async fn restart_node(dir: &ClusterDir, name: &str) -> Result<()> {
+async fn restart_node(dir: &ClusterDir, name: &str, answers: bool) -> Result<()> {
     write_private(&dir.restarting_file(), name.as_bytes())?;
-    ask_to_stop(dir, name).await;
-    nodes::stop(dir, name).await?;
-    nodes::start(dir, name).await?;
+    if !(answers && nodes::renew_gateway(dir, name).await?) {
+        ask_to_stop(dir, name).await;
+        nodes::stop(dir, name).await?;
+        nodes::start(dir, name).await?;
+    }
     remove_file(&dir.restarting_file())
 }
 
@@ -237,7 +239,7 @@ async fn resume_restart(
     let down = nodes.filter(|(_, status)| status.state == State::Down);
     if down.map(|(member, _)| &member.name).eq([&name]) {
         let _bars = unlogged.check(dir, cluster, Some(&name)).await?;
-        restart_node(dir, &name).await?;
+        restart_node(dir, &name, false).await?;
     }
     Ok(())
 }

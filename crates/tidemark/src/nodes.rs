@@ -45,7 +45,16 @@ impl Started {
         if member.role == Role::Safekeeper {
             clean_stop::withdraw(dir)?;
         }
+        Started::launch(dir, cluster, member, &[])
+    }
 
+    fn launch(
+        dir: &ClusterDir,
+        cluster: &ClusterConfig,
+        member: &Member,
+        options: &[&str],
+    ) -> Result<Started> {
+        let name = &member.name;
         ensure_dir(&dir.configs(), PRIVATE)?;
         ensure_dir(&dir.logs(), PRIVATE)?;
         ensure_node_dir(dir, member)?;
@@ -60,6 +69,7 @@ impl Started {
             .args([&member.role.to_string(), "--config"])
             .arg(config_file)
             .arg("--own-session")
+            .args(options)
             .current_dir("/")
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
@@ -196,6 +206,25 @@ pub async fn start(dir: &ClusterDir, name: &str) -> Result<()> {
     }
     progress(format_args!("Started {name}."));
     Ok(())
+}
+
+/// Has a new process take over a gateway's port and sessions. False if this is no gateway that can give them.
+pub async fn renew_gateway(dir: &ClusterDir, name: &str) -> Result<bool> {
+    let (cluster, _lock) = (dir.load()?, dir.lock().await?);
+    if gateway::Predecessor::find(&dir.node_config(&cluster, name)).is_none() {
+        return Ok(false);
+    }
+    let mut heir = Started::launch(dir, &cluster, cluster.member(name)?, &["--take-over"])?;
+    let own = || Processes::scan().started_with(&dir.config_file(name)).map(|it| it.pid);
+    let deadline = Instant::now() + ANSWER_WITHIN;
+    while own() != Some(heir.child.id()) {
+        heir.check()?;
+        ensure!(Instant::now() < deadline, "{name} does not make way for its new process");
+        tokio::time::sleep(POLL_EVERY).await;
+    }
+    heir.await_answer(&cluster).await?;
+    progress(format_args!("Restarted {name}, with its sessions."));
+    Ok(true)
 }
 
 /// `tidemark node stop`.

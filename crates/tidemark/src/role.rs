@@ -18,6 +18,9 @@ pub struct RoleOptions {
     /// Leave the terminal's session, and with it the terminal's signals
     #[arg(long, hide = true)]
     own_session: bool,
+    /// Take the port and the sessions of the gateway that runs with this configuration
+    #[arg(long, hide = true)]
+    take_over: bool,
 }
 
 pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
@@ -39,15 +42,15 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
         node::disk::write_behind(config.dir.clone())?;
     }
     if role == Role::Store {
-        return serve(role, config).await;
+        return serve(role, config, false).await;
     }
     tokio::select! {
-        outcome = crate::preflight::guard(&config, serve(role, config.clone())) => outcome,
+        outcome = crate::preflight::guard(&config, serve(role, config.clone(), options.take_over)) => outcome,
         superseded = epoch::until_superseded(&config.cluster, role) => Err(superseded),
     }
 }
 
-async fn serve(role: Role, config: NodeConfig) -> Result<()> {
+async fn serve(role: Role, config: NodeConfig, takes_over: bool) -> Result<()> {
     match role {
         Role::Store => store::run(config).await,
         Role::Safekeeper => {
@@ -63,7 +66,8 @@ async fn serve(role: Role, config: NodeConfig) -> Result<()> {
         Role::Primary => primary::run(config, check_bucket).await,
         Role::Gateway => {
             let dashboard = monitor::dashboard::start(&config.cluster);
-            gateway::run(config, dashboard, crate::interruption()?).await
+            let predecessor = takes_over.then(|| gateway::Predecessor::find(&config)).flatten();
+            gateway::run(config, dashboard, predecessor, crate::interruption()?).await
         }
         Role::Query => query::run(config).await,
     }

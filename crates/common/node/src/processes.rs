@@ -27,6 +27,13 @@ const QUIT_WITHIN: Duration = Duration::from_secs(2);
 /// A killed process still finishes the disk write that it is in.
 const DIE_WITHIN: Duration = Duration::from_secs(60);
 
+const RETIRED_NAME: &std::ffi::CStr = c"tidemark (tls)";
+
+/// From now on this process belongs to its node, but is not the node's own. For the main thread.
+pub fn retire_this_one() {
+    prctl::set_name(RETIRED_NAME).expect("the name is valid");
+}
+
 #[derive(Clone)]
 pub struct Process {
     pub pid: u32,
@@ -34,6 +41,7 @@ pub struct Process {
     /// Tells this process from a later one with the same pid.
     started_at_tick: u64,
     is_postgres: bool,
+    is_retired: bool,
     pub is_paused: bool,
 }
 
@@ -54,6 +62,7 @@ impl Process {
             parent: field(4)?.parse().ok()?,
             started_at_tick: field(22)?.parse().ok()?,
             is_postgres: head.ends_with("(postgres"),
+            is_retired: head.as_bytes().ends_with(RETIRED_NAME.to_bytes()),
             is_paused: state == "T",
         })
     }
@@ -137,7 +146,10 @@ impl Processes {
     pub fn started_with(&self, config_file: &Path) -> Option<&Process> {
         let matching = self.0.iter().filter(|(_, path)| path.as_deref() == Some(config_file));
         // A child looks like its parent between fork and exec.
-        matching.map(|(process, _)| process).min_by_key(|process| process.started_at_tick)
+        matching
+            .map(|(process, _)| process)
+            .filter(|process| !process.is_retired)
+            .min_by_key(|process| process.started_at_tick)
     }
 
     pub fn postmaster_of(&self, node: &Process) -> Option<&Process> {

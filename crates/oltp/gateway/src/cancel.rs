@@ -10,7 +10,6 @@ use std::sync::Arc;
 
 use bytes::{BufMut, BytesMut};
 use parking_lot::Mutex;
-use rand::Rng;
 use rustc_hash::FxHashMap;
 use shim::pooling::POOLED_ID_MIN;
 use tokio::sync::{mpsc, oneshot};
@@ -27,6 +26,8 @@ pub enum Request {
     Cancel(oneshot::Sender<()>),
     /// The session ends once it is in no backend. If it is in one, it names that.
     Terminate(oneshot::Sender<ProcessId>),
+    /// Only so that an idle session notices the gateway's heir.
+    Wake,
 }
 
 /// What a connection limit can be set on.
@@ -75,6 +76,10 @@ pub struct Entry<'a> {
 }
 
 impl Entry<'_> {
+    pub fn id(&self) -> ProcessId {
+        self.name.id
+    }
+
     /// For a session that is pooled from now on. Gives the id that it goes by.
     pub fn list(&mut self, identity: &Identity, origin: Origin) -> ProcessId {
         let (role, database, idle_since) = (identity.role(), identity.database(), Instant::now());
@@ -97,14 +102,17 @@ impl<'a> Name<'a> {
     /// The client is `told` this name's id, or that of a backend which is its own. A session has an
     /// `identity` if its replies are in frames. Otherwise the primary needs no help with it.
     pub fn enter(self, told: ProcessId, identity: Option<&Identity>) -> Entry<'a> {
+        let mut key: CancelKey = rand::random();
+        key[..4].copy_from_slice(&told.0.to_be_bytes());
+        self.enter_with(key, identity)
+    }
+
+    /// With this key, unless another session has it.
+    pub fn enter_with(self, mut key: CancelKey, identity: Option<&Identity>) -> Entry<'a> {
         let mut sessions = self.directory.sessions.lock();
-        let key = loop {
-            let mut key: CancelKey = rand::random();
-            key[..4].copy_from_slice(&told.0.to_be_bytes());
-            if !sessions.by_key.contains_key(&key) {
-                break key;
-            }
-        };
+        while sessions.by_key.contains_key(&key) {
+            rand::fill(&mut key[4..]);
+        }
         let (sender, requests) = mpsc::channel(1);
         sessions.by_key.insert(key, sender);
         sessions.by_id.insert(self.id, identity.map(|it| (it.role(), key)));
@@ -126,14 +134,18 @@ impl Directory {
     }
 
     pub fn new_name(&self) -> Name<'_> {
-        let (mut sessions, mut rng) = (self.sessions.lock(), rand::rng());
         loop {
-            let id = ProcessId(rng.random_range(self.ids.clone()));
-            if let hash_map::Entry::Vacant(place) = sessions.by_id.entry(id) {
-                place.insert(None);
-                return Name { directory: self, id };
+            if let Some(name) = self.claim(ProcessId(rand::random_range(self.ids.clone()))) {
+                return name;
             }
         }
+    }
+
+    pub fn claim(&self, id: ProcessId) -> Option<Name<'_>> {
+        let mut sessions = self.sessions.lock();
+        let hash_map::Entry::Vacant(place) = sessions.by_id.entry(id) else { return None };
+        place.insert(None);
+        Some(Name { directory: self, id })
     }
 
     pub fn find(&self, id: ProcessId) -> Option<(RoleId, CancelKey)> {
@@ -179,9 +191,9 @@ impl Directory {
     }
 
     /// It misses a session that has yet to deal with another request.
-    pub fn terminate_all(&self) {
+    pub fn tell_all(&self, request: impl Fn() -> Request) {
         for session in self.sessions.lock().by_key.values() {
-            let _ = session.try_send(Request::Terminate(oneshot::channel().0));
+            let _ = session.try_send(request());
         }
     }
 

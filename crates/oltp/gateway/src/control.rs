@@ -167,7 +167,11 @@ async fn answer(gateway: &Gateway, term: Term, question: BytesMut) -> io::Result
             (role.0, 0)
         }
         (VERB_TERMINATE, Some((role, key))) => {
-            (role.0, sessions.terminate(ProcessId(id), key).await.map_or(0, |it| it.0 as u32))
+            match sessions.terminate(ProcessId(id), key).await {
+                // It may have left just before it was told.
+                None if gateway.heir.get().is_some() => (0, 0),
+                backend => (role.0, backend.map_or(0, |it| it.0 as u32)),
+            }
         }
         (_, Some((role, _))) => (role.0, 0),
     };

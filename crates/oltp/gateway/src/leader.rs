@@ -82,6 +82,12 @@ pub fn follow(cluster: ClusterConfig, gate_thread: Handle) -> LeaderWatch {
     for primary in cluster.with_role(Role::Primary) {
         tokio::spawn(keep_calling(cluster.clone(), primary.clone(), receiver.clone()));
     }
+    // The gate's thread outlives the rest in a process that has given way to an heir.
+    let mut last = receiver.clone();
+    gate_thread.spawn(async move {
+        while last.changed().await.is_ok() {}
+        last.borrow().iter().for_each(|leader| leader.gate.shut());
+    });
     tokio::spawn(async move {
         let primaries = cluster.with_role(Role::Primary);
         let mut claims = futures::stream::select_all(primaries.map(|primary| {

@@ -12,6 +12,7 @@ mod drain;
 #[doc(hidden)]
 pub mod fuzz;
 mod gate;
+mod heir;
 mod leader;
 mod link;
 mod login;
@@ -31,12 +32,13 @@ mod workers;
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use nix::sys::resource::{Resource, getrlimit};
 use node::lobby::Lobby;
 use node::{NodeConfig, Role, State, Status};
@@ -44,9 +46,13 @@ use shim::pooling::{DRAIN_TIME_MAX, GATEWAY_SESSIONS_MAX};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use crate::backend::Dialer;
+use crate::cancel::Request;
 use crate::control::Control;
+use crate::heir::Heir;
+pub use crate::heir::{Predecessor, linger};
 use crate::leader::LeaderWatch;
 use crate::turns::CrowdTurns;
 use crate::workers::Workers;
@@ -59,6 +65,7 @@ const LOGINS_MAX: usize = 256;
 const LOGIN_STAY_MIN: Duration = Duration::from_secs(5);
 /// Every application server reconnects at once after a failover. The kernel may cap this.
 const LISTEN_BACKLOG: u32 = 16_384;
+const PREDECESSOR_GONE_WITHIN: Duration = Duration::from_secs(30);
 const STOP_LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// What all sessions share.
@@ -80,6 +87,7 @@ struct Gateway {
     others: Vec<String>,
     control: Control,
     sessions_numbered: AtomicU64,
+    heir: OnceLock<Heir>,
 }
 
 impl Gateway {
@@ -92,10 +100,15 @@ impl Gateway {
 pub async fn run(
     config: NodeConfig,
     pages: axum::Router,
+    mut predecessor: Option<Predecessor>,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
     let address = &config.me()?.address;
-    let listener = listen(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    let listener = match &mut predecessor {
+        Some(predecessor) => predecessor.take_port(),
+        None => listen(address).await,
+    };
+    let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
     let limits = &config.cluster.gateway;
     let no_threads = "cannot start the gateway's threads";
     let dialer = Arc::new(Dialer::new(&config.cluster));
@@ -115,7 +128,6 @@ pub async fn run(
         Status { state: State::Up, term, problem, acknowledged, ..Status::default() }
     };
     let routes = node::testimony::routes(config.cluster.epoch, leader::furthest_commit);
-    node::admin::serve_with_outsiders(&config, status, routes, pages).await?;
 
     // A session takes two descriptors.
     let (files_max, _) = getrlimit(Resource::RLIMIT_NOFILE)?;
@@ -143,29 +155,71 @@ pub async fn run(
         others: others.map(|it| it.address.clone()).collect(),
         control,
         sessions_numbered: AtomicU64::new(0),
+        heir: OnceLock::new(),
     });
     tokio::spawn(control::keep_connected(gateway.clone(), questions));
 
     let newcomers = Lobby::new(newcomers_max as usize, NEWCOMER_STAY_MIN);
     let (mut stop, connections) = (std::pin::pin!(stop), Arc::new(()));
+    // The process may outlive the gateway, and its sessions must not.
+    let cut_off = CancellationToken::new();
+    let spawn = |number, serving: BoxFuture<'static, Option<()>>| {
+        let (open, cut_off) = (connections.clone(), cut_off.child_token());
+        let serving = cut_off.run_until_cancelled_owned(serving);
+        workers
+            .clone()
+            .spawn(number, serving.map(Option::flatten).inspect(move |_| drop(open)).boxed());
+    };
+    if let Some(predecessor) = predecessor {
+        let sessions = std::iter::from_fn(|| predecessor.next_session());
+        for ((client, papers), (number, worker)) in
+            sessions.zip(workers.all.iter().enumerate().cycle())
+        {
+            let serving = login::take_over(client, papers, gateway.clone(), worker.pool.clone());
+            spawn(number, serving.boxed());
+        }
+        let (since, admin_address) = (Instant::now(), &config.me()?.admin_address);
+        while listen(admin_address).await.is_err() && since.elapsed() < PREDECESSOR_GONE_WITHIN {
+            sleep(STOP_LOOK_EVERY).await;
+        }
+        tracing::info!("has taken over {} sessions", Arc::strong_count(&connections) - 1);
+    }
+    node::admin::serve_with_outsiders(&config, status, routes, pages).await?;
+
+    let mut succeeded = Box::pin(Heir::await_one(&config, &listener).fuse());
     for (number, worker) in workers.all.iter().enumerate().cycle() {
         let (client, visitor) = tokio::select! {
             accepted = newcomers.accept(&listener) => accepted,
             () = &mut stop => break,
+            heir = &mut succeeded => match heir {
+                Ok(heir) => {
+                    gateway.heir.get_or_init(|| heir);
+                    break;
+                }
+                Err(error) => {
+                    tracing::warn!("a restart will end this gateway's sessions: {error:#}");
+                    continue;
+                }
+            },
         };
         if let Ok(client) = client.into_std() {
             let serving = login::serve(client, visitor, gateway.clone(), worker.pool.clone());
-            let open = connections.clone();
-            workers.clone().spawn(number, Box::pin(serving.inspect(move |_| drop(open))));
+            spawn(number, serving.boxed());
         }
     }
-    // Each session ends between two transactions, so that no commit is left in doubt.
+    // Each session ends or leaves between two transactions, so that no commit is left in doubt.
+    drop(succeeded);
     drop(listener);
     let stopped_at = Instant::now();
     while Arc::strong_count(&connections) > 1 && stopped_at.elapsed() < DRAIN_TIME_MAX {
-        gateway.cancels.terminate_all();
+        gateway.cancels.tell_all(|| match gateway.heir.get() {
+            Some(_) => Request::Wake,
+            None => Request::Terminate(oneshot::channel().0),
+        });
         sleep(STOP_LOOK_EVERY).await;
     }
+    gateway.heir.get().inspect(|heir| heir.say_that_is_all());
+    cut_off.cancel();
     Ok(())
 }
 

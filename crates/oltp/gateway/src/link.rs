@@ -71,6 +71,10 @@ impl Link {
         }
     }
 
+    pub fn into_stream(self) -> Stream {
+        self.stream
+    }
+
     pub fn is_holding(&self) -> bool {
         !self.marks.is_empty()
     }

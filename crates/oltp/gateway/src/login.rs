@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::Gateway;
 use crate::backend::{Backend, Step, Welcome, first_of_tries};
 use crate::drain::{self, InFlight};
+use crate::heir::Papers;
 use crate::leader::{self, HOLD_MAX, LeaderWatch};
 use crate::link::{self, Link};
 use crate::metrics::{self, Counted};
@@ -72,7 +73,26 @@ pub async fn serve(
         }
         Ok(startup) => run_session(&mut client, startup, &visitor, &gateway, &pool).await,
     };
+    part_with(client, end, &gateway).await
+}
+
+/// Serves a session that the gateway's predecessor has logged in.
+pub async fn take_over(
+    socket: std::net::TcpStream,
+    papers: Papers,
+    gateway: Arc<Gateway>,
+    pool: Arc<Pool>,
+) -> Option<()> {
+    let mut client = Link::new(Stream::Plain(TcpStream::from_std(socket).ok()?));
+    client.input.extend_from_slice(&papers.input);
+    let (_slot, _open) = (gateway.sessions.try_acquire().ok()?, Counted::new(&metrics::SESSIONS));
+    let Err(end) = Session::resume(&mut client, papers, &gateway, &pool).await;
+    part_with(client, end, &gateway).await
+}
+
+async fn part_with(mut client: Link, end: End, gateway: &Gateway) -> Option<()> {
     let (words, within) = match end {
+        End::Leaving(papers) => return gateway.heir.get()?.give(client, *papers).ok(),
         End::Saying(words) => (words, FAREWELL_WITHIN),
         // The backend's own last words may be waiting.
         End::Quietly => (BytesMut::new(), OPENING_WITHIN),

@@ -85,6 +85,12 @@ impl<'a> Report<'a> {
 
 pub type Origin = [u8; ORIGIN_BYTES];
 
+fn put_section(output: &mut BytesMut, tag: u8, section: &[u8]) {
+    output.put_u8(tag);
+    output.put_u32(section.len() as u32);
+    output.put_slice(section);
+}
+
 fn malformed<T>(_: T) -> io::Error {
     violation("the primary's report on a session is malformed")
 }
@@ -277,7 +283,8 @@ impl Luggage {
         let known: FxHashMap<_, _> =
             self.definitions.iter().chain(new).map(|it| (it.id, it)).collect();
         let mut rest = section;
-        let count = rest.try_get_u32().map_err(malformed)? as usize;
+        let count =
+            if rest.is_empty() { 0 } else { rest.try_get_u32().map_err(malformed)? as usize };
         let ids = rest.as_chunks().0.get(..count).ok_or_else(|| malformed(()))?;
         let named = ids.iter().map(|id| known.get(id).map(|it| Arc::clone(it)));
         self.definitions = named.collect::<Option<_>>().ok_or_else(|| malformed(()))?;
@@ -285,14 +292,25 @@ impl Luggage {
         Ok(())
     }
 
+    /// A report from which [`Luggage::pack`] makes all of it again.
+    pub fn report(&self, identity: &Identity) -> Vec<u8> {
+        let (mut report, mut moving_in) = (BytesMut::new(), BytesMut::new());
+        self.unpack(&mut Furnishing::default(), &mut moving_in);
+        protocol::put_message(&mut report, MESSAGE_SESSION, |output| {
+            output.put_u64(0);
+            output.put_slice(&[POOLING_VERSION, FLAG_MAY_LEAVE]);
+            put_section(output, SECTION_IDENTITY, &identity.0);
+            put_section(output, SECTION_LIKENESS, &self.likeness.0);
+            put_section(output, SECTION_TIMEOUTS, &self.timeouts.section());
+            output.put_slice(&moving_in[HEADER_BYTES..]);
+        });
+        report.into()
+    }
+
     /// Appends the message that moves this session into the backend that has `furnishing`.
     pub fn unpack(&self, furnishing: &mut Furnishing, output: &mut BytesMut) {
         protocol::put_message(output, MESSAGE_SESSION, |output| {
-            let mut put = |tag, section: &[u8]| {
-                output.put_u8(tag);
-                output.put_u32(section.len() as u32);
-                output.put_slice(section);
-            };
+            let mut put = |tag, section: &[u8]| put_section(output, tag, section);
             if let Some(mark) = &furnishing.old_password {
                 put(SECTION_OLD_PASSWORD, mark);
             }

@@ -144,6 +144,8 @@ pub enum End {
     Quietly,
     /// With this ErrorResponse.
     Saying(BytesMut),
+    /// It goes on in the gateway's heir.
+    Leaving(Box<crate::heir::Papers>),
 }
 
 impl End {

@@ -13,9 +13,10 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::backend::{Backend, Welcome};
 use crate::cancel::{Name, Request};
 use crate::drain::{self, InFlight};
+use crate::heir::Papers;
 use crate::leader::{self, Leader, LeaderWatch};
 use crate::link::Link;
-use crate::luggage::{Luggage, Report};
+use crate::luggage::{Identity, Luggage, Report};
 use crate::pool::{Pool, Seat};
 use crate::protocol::{self, End, ProcessId};
 use crate::relay::{Event, Relay};
@@ -40,6 +41,8 @@ pub struct Session<'a> {
     leaders: LeaderWatch,
     cancels: cancel::Entry<'a>,
     luggage: Luggage,
+    /// As it logged in. There is none if it can never leave its backend.
+    identity: Option<Identity>,
     is_terminated: bool,
     /// Whether the request that waits has been cancelled.
     is_cancelled: bool,
@@ -77,19 +80,7 @@ impl<'a> Session<'a> {
         let cancels = name.enter(told, identity.as_ref());
         client.output.extend_from_slice(&protocol::message(b'K', &cancels.key));
         client.output.extend_from_slice(&protocol::message(b'Z', b"I"));
-        let (leaders, mut luggage) = (gateway.leaders.clone(), Luggage::default());
-        luggage.habit = identity.map(|it| Habit::of(it.role())).unwrap_or_default();
-        let mut session = Session {
-            client,
-            gateway,
-            pool,
-            leaders,
-            cancels,
-            luggage,
-            is_terminated: false,
-            is_cancelled: false,
-            in_flight: None,
-        };
+        let mut session = Session::new(client, gateway, pool, cancels, identity);
         let Some(report) = report else {
             session.visit(&mut backend, &mut None).await?;
             return Err(End::Quietly);
@@ -104,34 +95,88 @@ impl<'a> Session<'a> {
             }
             backend.is_spent = true;
         }
-        session.luggage.process_id = session.cancels.list(&report.identity()?, report.origin()?);
+        session.share(&report, Some(backend), pool).await
+    }
+
+    /// Goes on from where the gateway's predecessor has left it.
+    pub async fn resume(
+        client: &mut Link,
+        papers: Papers,
+        gateway: &Gateway,
+        pool: &Arc<Pool>,
+    ) -> Result<Infallible, End> {
+        let report = Report::parse(&papers.report)?;
+        let name = gateway.cancels.claim(ProcessId(papers.id)).ok_or_else(End::terminated)?;
+        let cancels = name.enter_with(papers.key, Some(&report.identity()?));
+        let mut session = Session::new(client, gateway, pool, cancels, Some(report.identity()?));
+        session.luggage.pack(&report, &mut Default::default(), &pool.definitions)?;
+        if session.luggage.is_given_up {
+            return Err(End::terminated());
+        }
+        session.share(&report, None, pool).await
+    }
+
+    fn new(
+        client: &'a mut Link,
+        gateway: &'a Gateway,
+        pool: &'a Pool,
+        cancels: cancel::Entry<'a>,
+        identity: Option<Identity>,
+    ) -> Session<'a> {
+        let (leaders, mut luggage) = (gateway.leaders.clone(), Luggage::default());
+        luggage.habit = identity.as_ref().map(|it| Habit::of(it.role())).unwrap_or_default();
+        Session {
+            client,
+            gateway,
+            pool,
+            leaders,
+            cancels,
+            luggage,
+            identity,
+            is_terminated: false,
+            is_cancelled: false,
+            in_flight: None,
+        }
+    }
+
+    /// The rest of its life, as a pooled session. It may bring a backend to the pool.
+    async fn share(
+        mut self,
+        report: &Report<'_>,
+        mut last: Option<Backend>,
+        pool: &Arc<Pool>,
+    ) -> Result<Infallible, End> {
+        self.luggage.process_id = self.cancels.list(&report.identity()?, report.origin()?);
         let mut seat = pool.join(report.identity()?);
-        let mut visit = (gateway.next_session_number(), 0);
+        let mut visit = (self.gateway.next_session_number(), 0);
         let mut turn = None;
         loop {
-            backend.last_visit = Some(visit);
-            session.cancels.note_idle(session.luggage.application_name());
-            seat.leave(backend);
+            self.cancels.note_idle(self.luggage.application_name());
+            if let Some(mut backend) = last {
+                backend.last_visit = Some(visit);
+                seat.leave(backend);
+            }
             drop(turn);
-            session.await_request().await?;
+            self.await_request(true).await?;
 
-            let queued = session.choose_worker(&mut seat).await;
-            let admission = queue(gateway, session.admit(Some(&mut seat))).await?;
+            let queued = self.choose_worker(&mut seat).await;
+            let admission = queue(self.gateway, self.admit(Some(&mut seat))).await?;
             drop(queued);
-            (turn, backend) = (Some(admission.turn), admission.backend.expect("it has a seat"));
+            (turn, last) = (Some(admission.turn), admission.backend);
+            let backend = last.as_mut().expect("it has a seat");
             if backend.last_visit != Some(visit) {
-                if backend.furnishing.warm_for != Some(session.luggage.likeness) {
+                if backend.furnishing.warm_for != Some(self.luggage.likeness) {
                     metrics::COLD_MOVES.inc();
                 }
-                session.luggage.unpack(&mut backend.furnishing, &mut backend.link.output);
+                self.luggage.unpack(&mut backend.furnishing, &mut backend.link.output);
                 backend.messages_sent += 1;
             }
             visit.1 += 1;
-            session.visit(&mut backend, &mut turn).await?;
+            self.visit(backend, &mut turn).await?;
             while backend.is_kept {
                 let _kept = metrics::Counted::new(&metrics::KEPT);
                 turn = None;
-                session.stay_in(&mut backend).await?;
+                self.stay_in(backend).await?;
             }
         }
     }
@@ -159,10 +204,13 @@ impl<'a> Session<'a> {
         let (leader, mut leaders) = (backend.leader.clone(), self.leaders.clone());
         let request = tokio::select! {
             biased;
-            outcome = self.await_request() => Some(outcome),
+            outcome = self.await_request(!backend.is_kept) => Some(outcome),
             () = backend.until_heard() => None,
             () = leader::replaced(&leader, &mut leaders) => None,
         };
+        if matches!(request, Some(Err(End::Leaving(_)))) && backend.was_terminated() {
+            return Err(End::terminated());
+        }
         let has_request =
             request.transpose().inspect_err(|_| backend.link.try_send(protocol::TERMINATE))?;
         let mut turn = None;
@@ -259,23 +307,27 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Sends the last reply, and waits for the next request.
-    async fn await_request(&mut self) -> Result<(), End> {
+    /// Sends the last reply, and waits for the next request. If it `may_leave`, it goes to the gateway's heir instead.
+    async fn await_request(&mut self, may_leave: bool) -> Result<(), End> {
         loop {
-            if self.is_terminated {
+            let leaves = self.gateway.heir.get().is_some();
+            if self.is_terminated || (leaves && !may_leave) {
                 return Err(End::terminated());
             }
             let next_request = async {
                 self.client.send(&[]).await?;
                 self.in_flight = None;
-                while self.client.input.len() < protocol::HEADER_BYTES {
+                while !leaves && self.client.input.len() < protocol::HEADER_BYTES {
                     self.client.fill().await?;
                 }
                 Ok::<_, End>(())
             };
             tokio::select! {
                 biased;
-                outcome = next_request => break outcome?,
+                outcome = next_request => match outcome? {
+                    () if leaves => return Err(self.leave()),
+                    () => break,
+                },
                 // For a cancel it is too late.
                 request = self.cancels.requests.recv() => {
                     self.is_terminated = matches!(request, Some(Request::Terminate(_)));
@@ -286,6 +338,17 @@ impl<'a> Session<'a> {
             true => Err(End::Quietly),
             false => Ok(()),
         }
+    }
+
+    fn leave(&mut self) -> End {
+        self.cancels.requests.close();
+        let is_terminated = matches!(self.cancels.requests.try_recv(), Ok(Request::Terminate(_)));
+        let Some(identity) = self.identity.as_ref().filter(|_| !is_terminated) else {
+            return End::terminated();
+        };
+        let (id, key, report) =
+            (self.cancels.id().0, self.cancels.key, self.luggage.report(identity));
+        End::Leaving(Box::new(Papers { id, key, report, input: Vec::new() }))
     }
 
     /// Returns between two transactions, when the backend has nothing more to say.
@@ -356,7 +419,7 @@ impl<'a> Session<'a> {
                         let _ = asker.send(ProcessId::of(key));
                     }
                     Some(Request::Cancel(asker)) => cancel = Some(asker),
-                    None => {}
+                    Some(Request::Wake) | None => {}
                 },
                 () = async { sleep_until(started + CANCEL_NOT_BEFORE).await }, if cancel.is_some() => {
                     let cancelling = Box::pin(self.gateway.dialer.cancel(&leader, key));

@@ -29,6 +29,11 @@ impl Timeouts {
             (duration(section.try_get_u32()?), duration(section.try_get_u32()?));
         Ok(Timeouts { statement, awake_by: idle.map(|it| Instant::now() + it / 2) })
     }
+
+    /// For a session that may leave its backend, and so has no timeout for idleness.
+    pub fn section(self) -> [u8; 8] {
+        (self.statement.map_or(0, |it| it.as_millis() as u64) << 32).to_be_bytes()
+    }
 }
 
 /// One request's wait.
@@ -64,6 +69,7 @@ impl<'a> Waiting<'a> {
                 biased;
                 Some(request) = self.requests.recv() => match request {
                     Request::Terminate(_) => return Err(End::terminated()),
+                    Request::Wake => continue,
                     Request::Cancel(_) => {
                         *self.is_cancelled = true;
                         return Ok(());

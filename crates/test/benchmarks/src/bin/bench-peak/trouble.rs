@@ -26,12 +26,14 @@ pub enum Trouble {
     StalledStore,
     /// No cut is made, for the first three quarters of the run
     StoppedTranscoder,
-    /// After a tenth of the run, and likewise the next four. It is started again after 10 s
+    /// After a tenth of the run, and likewise the next five. It is started again after 10 s
     KilledPrimary,
     KilledSafekeeper,
     KilledPageserver,
     KilledQueryNode,
     Handover,
+    /// Of every node in turn
+    Restart,
     /// 20 million rows go into another table in one transaction. The next three need them
     Load,
     /// 5 million of them are updated
@@ -101,9 +103,9 @@ impl Trouble {
             Trouble::KilledPageserver => kill(&uploader(cluster).await).await,
             Trouble::KilledQueryNode => kill("query-1").await,
             Trouble::KilledSafekeeper => kill("safekeeper-1").await,
-            Trouble::Handover => {
+            Trouble::Handover | Trouble::Restart => {
                 sleep(length / 10).await;
-                cluster.tidemark(&["handover"]).await;
+                cluster.tidemark(&[&self.to_string()]).await;
             }
             Trouble::Dump => batch::hold_a_dump(cluster).await,
             Trouble::TemporaryTables => batch::make_temporary_tables(cluster).await,

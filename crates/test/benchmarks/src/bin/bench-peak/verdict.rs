@@ -65,7 +65,9 @@ pub fn table(report: &Value, spans: Vec<(Trouble, Range<u64>)>) -> Result<String
             mean(|it| it.stolen_cores)
         ));
         lines.push(match trouble {
-            Trouble::KilledPrimary | Trouble::Handover => report.recovery(span.clone()),
+            Trouble::KilledPrimary | Trouble::Handover | Trouble::Restart => {
+                report.recovery(span.clone())
+            }
             _ => missed_limits(seconds),
         });
         lines.extend(report.levels(trouble, span));

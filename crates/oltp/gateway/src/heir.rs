@@ -1,0 +1,164 @@
+//! A gateway gives its port and its sessions to a new process of the same node, its *heir*.
+//!
+//! A session goes between two transactions, as its socket and its luggage. The state of TLS cannot
+//! go, so the old process stays for as long as it has such connections, and only encrypts for them.
+
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use nix::sys::socket::sockopt::PeerCredentials;
+use nix::sys::socket::{
+    ControlMessage, ControlMessageOwned, MsgFlags, getsockopt, recvmsg, sendmsg,
+};
+use node::NodeConfig;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use shim::pooling::{DRAIN_TIME_MAX, POOLING_VERSION};
+use tokio::io::AsyncReadExt;
+use tokio::time::timeout;
+
+use crate::link::Link;
+use crate::protocol::CancelKey;
+
+/// Of what the two processes say to each other.
+const VERSION: u8 = 1;
+const SILENCE_MAX: Duration = DRAIN_TIME_MAX.saturating_mul(2);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// The connections that this process encrypts for an heir.
+static ENCRYPTING: AtomicUsize = AtomicUsize::new(0);
+
+/// All that a session is, besides its socket.
+#[derive(Serialize, Deserialize)]
+pub struct Papers {
+    pub id: i32,
+    pub key: CancelKey,
+    /// Its identity and its luggage, as the shim would report them.
+    pub report: Vec<u8>,
+    /// What has been read of its next request.
+    pub input: Vec<u8>,
+}
+
+/// Two processes that differ in any of this do not find each other.
+fn address(config: &NodeConfig) -> anyhow::Result<SocketAddr> {
+    let (epoch, port) = (config.cluster.epoch.0, &config.me()?.address);
+    let purpose = format!("an heir {VERSION} {POOLING_VERSION} {epoch} {} {port}", config.name);
+    let name = config.cluster.secret.derive(&purpose);
+    Ok(SocketAddr::from_abstract_name(format!("tidemark-gateway/{}", &name.reveal()[..16]))?)
+}
+
+/// Any user of the machine can take such a name, or connect to it.
+fn if_ours(peer: UnixStream) -> Option<UnixStream> {
+    peer.set_read_timeout(Some(SILENCE_MAX)).and(peer.set_write_timeout(Some(SILENCE_MAX))).ok()?;
+    let user = getsockopt(&peer, PeerCredentials).ok()?.uid();
+    (user == nix::unistd::geteuid().as_raw()).then_some(peer)
+}
+
+fn send(mut peer: &UnixStream, socket: impl AsFd, bytes: &[u8]) -> io::Result<()> {
+    let (length, sockets) = ((bytes.len() as u32).to_be_bytes(), [socket.as_fd().as_raw_fd()]);
+    let (header, rights) = ([IoSlice::new(&length)], [ControlMessage::ScmRights(&sockets)]);
+    sendmsg::<()>(peer.as_raw_fd(), &header, &rights, MsgFlags::MSG_NOSIGNAL, None)?;
+    peer.write_all(bytes)
+}
+
+#[expect(unsafe_code)]
+fn receive(mut peer: &UnixStream) -> io::Result<(OwnedFd, Vec<u8>)> {
+    let (mut length, mut rights) = ([0; 4], nix::cmsg_space!(RawFd));
+    let (mut header, flags) = ([IoSliceMut::new(&mut length)], MsgFlags::MSG_CMSG_CLOEXEC);
+    let message = recvmsg::<()>(peer.as_raw_fd(), &mut header, Some(&mut rights), flags)?;
+    let Some(ControlMessageOwned::ScmRights(sockets)) = message.cmsgs()?.next() else {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    };
+    // SAFETY: the kernel has just made this descriptor, and nothing else has it.
+    let socket = unsafe { OwnedFd::from_raw_fd(sockets[0]) };
+    let mut bytes = vec![0; u32::from_be_bytes(length) as usize];
+    peer.read_exact(&mut bytes).map(|()| (socket, bytes))
+}
+
+/// The process that runs this node now, as a new one sees it.
+pub struct Predecessor(UnixStream);
+
+impl Predecessor {
+    /// Finding it changes nothing.
+    pub fn find(config: &NodeConfig) -> Option<Predecessor> {
+        if_ours(UnixStream::connect_addr(&address(config).ok()?).ok()?).map(Predecessor)
+    }
+
+    /// From now on it accepts nobody, and sends its sessions.
+    pub(crate) fn take_port(&mut self) -> io::Result<tokio::net::TcpListener> {
+        self.0.write_all(&[VERSION])?;
+        tokio::net::TcpListener::from_std(receive(&self.0)?.0.into())
+    }
+
+    /// Blocks. `None` after the last.
+    pub(crate) fn next_session(&self) -> Option<(std::net::TcpStream, Papers)> {
+        let (socket, bytes) = receive(&self.0).ok()?;
+        Some((socket.into(), postcard::from_bytes(&bytes).ok()?))
+    }
+}
+
+pub struct Heir(Mutex<UnixStream>);
+
+impl Heir {
+    /// Returns once a new process has been given the port.
+    pub async fn await_one(config: &NodeConfig, port: impl AsFd) -> anyhow::Result<Heir> {
+        let listener = UnixListener::bind_addr(&address(config)?)?;
+        listener.set_nonblocking(true)?;
+        let listener = tokio::net::UnixListener::from_std(listener)?;
+        let try_next = async || {
+            let (mut peer, _) = listener.accept().await.ok()?;
+            timeout(SILENCE_MAX, peer.read_u8()).await.ok()?.ok()?;
+            let peer = if_ours(peer.into_std().ok()?)?;
+            peer.set_nonblocking(false).and_then(|()| send(&peer, &port, &[])).ok()?;
+            Some(Heir(peer.into()))
+        };
+        loop {
+            match try_next().await {
+                Some(heir) => return Ok(heir),
+                None => tokio::time::sleep(LOOK_EVERY).await,
+            }
+        }
+    }
+
+    /// The client has had all its replies.
+    pub fn give(&self, client: Link, papers: Papers) -> anyhow::Result<()> {
+        let papers = postcard::to_stdvec(&Papers { input: client.input.to_vec(), ..papers })?;
+        let mut client = client.into_stream();
+        if !client.is_encrypted() {
+            return Ok(self.send(client.socket(), &papers)?);
+        }
+        let (mut ours, theirs) = tokio::net::UnixStream::pair()?;
+        self.send(theirs, &papers)?;
+        ENCRYPTING.fetch_add(1, SeqCst);
+        tokio::spawn(async move {
+            tokio::io::copy_bidirectional(&mut client, &mut ours).await.ok();
+            ENCRYPTING.fetch_sub(1, SeqCst);
+        });
+        Ok(())
+    }
+
+    /// Nothing may follow half of a session's papers, or the heir would take it for their rest.
+    fn send(&self, socket: impl AsFd, papers: &[u8]) -> io::Result<()> {
+        let peer = self.0.lock();
+        send(&peer, socket, papers).inspect_err(|_| drop(peer.shutdown(std::net::Shutdown::Both)))
+    }
+
+    pub fn say_that_is_all(&self) {
+        self.0.lock().shutdown(std::net::Shutdown::Both).ok();
+    }
+}
+
+/// For a process whose gateway has ended. If it encrypts for an heir, this ends all else and waits for that to end too.
+pub fn linger(runtime: &mut Option<tokio::runtime::Runtime>) {
+    while ENCRYPTING.load(SeqCst) > 0 {
+        if runtime.take().is_some() {
+            node::processes::retire_this_one();
+        }
+        std::thread::sleep(LOOK_EVERY);
+    }
+}
