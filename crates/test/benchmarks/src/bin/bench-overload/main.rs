@@ -72,6 +72,8 @@ fn positive(text: &str) -> Result<usize> {
 enum Part {
     /// Kestrel's mix with two foreign keys, while one snapshot is held and afterwards
     Kestrel,
+    /// The same with no snapshot held, and one long statement in about 500
+    Long,
     /// Hot parent rows, with foreign keys and savepoints
     Parents,
     /// TPC-C's shape
@@ -122,6 +124,7 @@ async fn main() -> Result<()> {
     for part in parts {
         let workload = match part {
             Part::Kestrel => workloads::kestrel()?,
+            Part::Long => workloads::long()?,
             Part::Parents => workloads::parents()?,
             Part::Tpcc => workloads::tpcc()?,
             Part::HotRow => workloads::hot_row()?,

@@ -59,6 +59,13 @@ pub fn kestrel() -> Result<Workload> {
     })
 }
 
+pub fn long() -> Result<Workload> {
+    let mut workload = Workload { name: "long", holds_a_snapshot: false, ..kestrel()? };
+    workload.mix.iter_mut().for_each(|share| share.weight *= 4);
+    workload.mix.extend(mix(&[], &[(1, text!("long/report.pgbench"))])?);
+    Ok(workload)
+}
+
 pub fn parents() -> Result<Workload> {
     Ok(Workload {
         name: "parents",
