@@ -107,8 +107,19 @@ impl Unlogged {
 
 pub async fn handover(dir: &ClusterDir, options: ClusterOptions, unlogged: Unlogged) -> Result<()> {
     let cluster = dir.load_unless(options.config.as_deref())?;
+    await_warm_successors(&cluster).await;
     let bars = unlogged.check(dir, &cluster, None).await?;
     output(hand_over(&cluster, unlogged, &bars).await?)
+}
+
+/// A cold one would take many seconds to reach the leader's rate. This comes before any writer is held back.
+async fn await_warm_successors(cluster: &ClusterConfig) {
+    for (member, status) in ask_primaries(cluster).await {
+        let tell = || progress(format_args!("Waiting for {} to fetch the hot pages.", member.name));
+        if status.state == State::Waiting {
+            primary::until_warm(cluster, member, tell).await;
+        }
+    }
 }
 
 pub async fn leader(cluster: &ClusterConfig) -> Result<&Member> {
@@ -192,7 +203,10 @@ pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
     }
     // The leader is the last of the primaries, so one handover is enough.
     nodes.sort_by_key(|(member, status)| (member.role, status.state == State::Leading));
-    for (member, _) in nodes {
+    for (member, before) in nodes {
+        if before.state == State::Leading {
+            await_warm_successors(&cluster).await;
+        }
         let bars = unlogged.check(dir, &cluster, Some(&member.name)).await?;
         let primaries = ask_primaries(&cluster).await;
         if primaries.len() > 1

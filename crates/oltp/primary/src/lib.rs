@@ -41,6 +41,7 @@ pub use unlogged::{
     UNLOGGED_BAR_PATH, UNLOGGED_CONSENT_PATH, UNLOGGED_ROWS_PATH, consent_to_discard,
     has_unlogged_rows,
 };
+pub use warmth::until_warm;
 
 /// For `check_bucket`, see [`signpost::write`].
 pub async fn run<F: Future<Output = Result<()>> + Send + 'static>(
