@@ -123,6 +123,13 @@ pub fn are_divided() -> bool {
     ARE_DIVIDED.load(Ordering::Relaxed)
 }
 
+static HAS_NEWCOMERS: AtomicBool = AtomicBool::new(false);
+
+/// For a node that has begun a process or a thread whose share is not its parent's.
+pub fn place_newcomers() {
+    HAS_NEWCOMERS.store(true, Ordering::Relaxed);
+}
+
 /// Keeps this node to its share whenever the division is claimed.
 pub fn follow_claims(config: &NodeConfig) -> anyhow::Result<()> {
     let (role, Some(division)) = (config.me()?.role, Division::of(config)) else { return Ok(()) };
@@ -133,7 +140,9 @@ pub fn follow_claims(config: &NodeConfig) -> anyhow::Result<()> {
             let is_claimed = division.is_claimed();
             ARE_DIVIDED.store(is_claimed, Ordering::Relaxed);
             // Twice, since a thread that was born meanwhile has its parent's old cores.
-            if seen != [is_claimed; 2] {
+            if (HAS_NEWCOMERS.swap(false, Ordering::Relaxed) && is_claimed)
+                || seen != [is_claimed; 2]
+            {
                 division.place_this_node(role, is_claimed);
             }
             seen = [seen[1], is_claimed];

@@ -71,6 +71,7 @@ impl Follower {
         let runtime = Handle::current();
         let run = move || runtime.block_on(thread.run(boot));
         std::thread::Builder::new().name(node::cores::FOLLOWER_THREAD.into()).spawn(run)?;
+        node::cores::place_newcomers();
         Ok(Follower { pages_max, wanted, elected })
     }
 

@@ -263,6 +263,7 @@ impl Supervisor {
         }
         self.doubts_stored_settings = problem.is_some();
         incarnation.has_served = true;
+        node::cores::place_newcomers();
         tracing::info!("leading, {:?} after the election", started.elapsed());
         metrics::BOOT_SECONDS.set(started.elapsed().as_secs_f64());
         let postmaster_pid = server.pid();

@@ -7,9 +7,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::Result;
-use axum::{Json, Router};
 use axum::http::StatusCode;
 use axum::routing::get;
+use axum::{Json, Router};
 use futures::future::select_ok;
 use node::{ClusterConfig, Member, Role};
 use parking_lot::Mutex;
