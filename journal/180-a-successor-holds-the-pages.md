@@ -34,4 +34,4 @@ The leader was killed under `tidemark bench --rate 10000 --bookings 3000000 --an
 | Warmers | 1.5 | 16.6 | not in 19 | 11,005 | 3,247 |
 | Held pages | 1.5 | 3.8 | 5.8 | 853 | 8 |
 
-The boot took 290 ms either way. Catching up and listing 67,000 pages took 5 ms of it. [Journal 182](182-the-peak-through-faults.md) has the runs at 40,000.
+The boot took 290 ms either way. Catching up and listing 67,000 pages took 5 ms of it.
