@@ -8,7 +8,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use node::tls::TlsConfig;
 use shim::pooling::DRAIN_PATH;
-use testkit::{Cluster, NodeStatus, connect, patiently, try_connect, wait_until};
+use testkit::{Cluster, NodeStatus, connect, patiently, try_connect, wait_for, wait_until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 use tokio_postgres::{Client, NoTls};
@@ -230,4 +230,35 @@ async fn what_cannot_go_to_a_new_gateway_ends_with_an_error() {
     let is_all_undone = "BEGIN; LOCK t; SELECT pg_advisory_lock(1); COMMIT";
     patiently("their locks", moving.batch_execute(is_all_undone)).await.unwrap();
     assert_eq!(cluster.psql("SELECT count(*) FROM t").await, "0");
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_told_to_stop_ends_sessions_between_transactions() {
+    let cluster = Cluster::start_with(MIXED).await;
+    cluster.psql(TABLE).await;
+    let (url, tally) = (&cluster.url(), &Tally::default());
+    let writers = join_all(tally.commits.iter().enumerate().map(async |(writer, commits)| {
+        let (mut session, mut has_reconnected) = (connect(url).await, false);
+        while !tally.is_over.get() {
+            if let Err(error) = session.batch_execute("BEGIN").await {
+                assert!(error.code().is_none() || sqlstate(&error) == "57P01", "{error:?}");
+                assert!(!std::mem::replace(&mut has_reconnected, true), "{error:?}");
+                session = wait_for("the gateway", async || try_connect(url).await.ok()).await;
+                continue;
+            }
+            let rest = format!("INSERT INTO t VALUES ({writer}, {}); COMMIT", commits.get());
+            session.batch_execute(&rest).await.unwrap();
+            commits.set(commits.get() + 1);
+        }
+    }));
+    let restart = async {
+        tally.wait_for_each().await;
+        cluster.processes("gateway-1")[0].signal(Signal::SIGTERM);
+        wait_until("it ends", async || cluster.processes("gateway-1").is_empty()).await;
+        cluster.start_node("gateway-1").await;
+        tally.wait_for_each().await;
+        tally.is_over.set(true);
+    };
+    tokio::join!(writers, restart);
+    tally.assert_is_the_table(&cluster).await;
 }
