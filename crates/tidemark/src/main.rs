@@ -17,6 +17,7 @@ mod preflight;
 mod query_nodes;
 #[cfg(test)]
 mod reference;
+mod reshard;
 mod restore;
 mod role;
 mod safekeepers;
@@ -102,6 +103,8 @@ enum Command {
     },
     /// List, replace, add or remove safekeepers, while the cluster runs
     Safekeepers(safekeepers::Options),
+    /// Split the shards into more, while the cluster runs
+    Reshard(reshard::Options),
     /// Wait until all that is committed is in the object store and published
     Checkpoint {
         /// Also image every changed stripe, and delete what retention no longer needs
@@ -270,6 +273,7 @@ async fn run(arguments: Arguments) -> Result<()> {
         Command::ResetPassword(options) => password::reset(&dir()?, options).await,
         Command::Restart { unlogged } => maintenance::restart(&dir()?, unlogged).await,
         Command::Safekeepers(options) => safekeepers::run(&dir()?, options).await,
+        Command::Reshard(options) => reshard::run(&dir()?, options).await,
         Command::Checkpoint { compact } => positions::checkpoint(&dir()?, compact).await,
         Command::Backup(options) => backup::backup(&dir()?, options).await,
         Command::Restore(options) => restore::restore(&dir()?, options).await,

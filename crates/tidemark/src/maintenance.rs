@@ -267,7 +267,9 @@ async fn await_caught_up(cluster: &ClusterConfig, member: &Member) -> Result<()>
     let (mut furthest, mut moved_at) = (None, Instant::now());
     loop {
         let status = status::ask(cluster, member).await.unwrap_or_default();
-        if !matches!(status.state, State::Down | State::CatchingUp) && status.position() >= goal {
+        // A pageserver that waits for a split follows no log.
+        let is_there = status.position() >= goal || status.state == State::Waiting;
+        if !matches!(status.state, State::Down | State::CatchingUp) && is_there {
             return Ok(());
         }
         if status.position() > furthest {

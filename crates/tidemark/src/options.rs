@@ -231,6 +231,7 @@ impl UpOptions {
             retention: RETENTION,
             ack_delay: Duration::ZERO,
             shards,
+            heard: Default::default(),
             postgres,
             pageserver: PageserverConfig::default(),
             query: QueryConfig::default(),
@@ -278,11 +279,15 @@ impl UpOptions {
             self.safekeepers.is_none_or(|asked| asked == safekeepers),
             "this cluster has {safekeepers} safekeepers; \"tidemark safekeepers resize\" changes that"
         );
+        ensure!(
+            self.shards.is_none_or(|asked| asked == cluster.shards),
+            "this cluster has --shards {}; \"tidemark reshard\" changes that",
+            cluster.shards
+        );
         for (option, asked, actual) in [
             ("postgres", self.postgres.map(Version::major), Version::of(cluster.id)?.major()),
-            ("shards", self.shards, cluster.shards),
             ("primaries", self.primaries, count(Role::Primary)),
-            ("replicas", self.replicas, count(Role::Pageserver) / cluster.shards.max(1)),
+            ("replicas", self.replicas, replicas_in(cluster)),
         ] {
             ensure!(
                 asked.is_none_or(|asked| asked == actual),
@@ -370,6 +375,11 @@ fn port_of(member: &Member) -> Result<u32> {
 /// The gateway is the first member, so applications connect to the base itself.
 fn port_base(cluster: &ClusterConfig) -> Result<u32> {
     port_of(cluster.members.first().context("the cluster has no nodes")?)
+}
+
+/// How many pageservers each shard has.
+pub fn replicas_in(cluster: &ClusterConfig) -> u32 {
+    cluster.with_role(Role::Pageserver).filter(|member| member.shard == 0).count() as u32
 }
 
 /// For a new member.

@@ -67,6 +67,7 @@ async fn lasting_outage(cluster: &ClusterConfig) -> anyhow::Error {
     let mut possible_at = Instant::now();
     loop {
         tokio::time::sleep(Duration::from_secs(1)).await;
+        let cluster = &*cluster.in_service();
         let nodes: Vec<(&Member, Status)> =
             cluster.members.iter().zip(status::ask_all(cluster).await).collect();
         let has_stand_in = |member: &Member| {

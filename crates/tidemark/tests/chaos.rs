@@ -93,6 +93,12 @@ mod with_probes {
         replay(8).await;
     }
 
+    /// From two to four to eight, and no node's file ever says so.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn splits_of_the_shards() {
+        replay(191).await;
+    }
+
     /// Pageservers once stopped for good in its fifth episode, as in seed 1103.
     #[tokio::test(flavor = "multi_thread")]
     async fn compaction_deletion_and_cold_starts() {

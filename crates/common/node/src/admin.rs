@@ -87,6 +87,21 @@ pub struct Status {
     /// From a pageserver: by how much the layers of its newest pages exceed its room on disk.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub overflow_bytes: Option<u64>,
+    /// From a pageserver: it holds the stripes of one of so many shards.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shards: Option<u32>,
+    /// From a pageserver of the first shard: a split into so many is being prepared.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub splitting_into: Option<u32>,
+    /// From a pageserver of the first shard, once there has been a split.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub in_service: Option<crate::Shards>,
+    /// From a pageserver of a new shard: the objects that it has yet to copy.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub objects_to_copy: Option<usize>,
+    /// From a pageserver that is warming up: the layers that it has yet to fetch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub layers_to_fetch: Option<usize>,
     /// How far the newest cut that the node knows of has every table that can be written.
     pub columnar: Option<Lsn>,
     /// A primary's postmaster.

@@ -45,7 +45,10 @@ pub struct ClusterConfig {
     /// it only slows commits. Set it to measure, as journal/07 does.
     #[serde(default, with = "humantime_serde")]
     pub ack_delay: Duration,
+    /// When the file was written. See [`ClusterConfig::in_service`].
     pub shards: u32,
+    #[serde(skip)]
+    pub heard: crate::shards::Heard,
     #[serde(default)]
     pub pageserver: PageserverConfig,
     #[serde(default)]
@@ -267,7 +270,7 @@ pub struct LocalStoreConfig {
     pub latency_max: Duration,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
     pub name: String,

@@ -15,6 +15,7 @@ pub mod postgres;
 pub mod processes;
 pub mod roles_lease;
 pub mod roster;
+pub mod shards;
 pub mod sql;
 pub mod testimony;
 pub mod vitals;
@@ -22,4 +23,5 @@ pub mod worker;
 
 pub use admin::{State, Status};
 pub use config::{ClusterConfig, Member, NodeConfig, Role};
+pub use shards::Shards;
 pub use wire::{Secret, Stream, Tls, lobby, tls};

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use base::{Lsn, Term};
 use futures::future::{join_all, select_ok};
+use node::ClusterConfig;
 use node::testimony::Testimony;
-use node::{ClusterConfig, Member};
 use parking_lot::Mutex;
 use quorum::{Candidate, MemberId, Obstacle, Roster};
 use tokio::time::{Instant, sleep, timeout};
@@ -87,7 +87,12 @@ impl<'a> Hearing<'a> {
 
     /// Never completes.
     pub async fn go_on(&self) {
-        let witnesses = || self.cluster.members.iter().filter(|it| it.role.is_witness());
+        self.cluster.with_shard_count(|_| self.go_on_until_split()).await
+    }
+
+    async fn go_on_until_split(&self) {
+        let cluster = &*self.cluster.in_service();
+        let witnesses = || cluster.members.iter().filter(|it| it.role.is_witness());
         let ask = async |witness| {
             self.hear(Testimony::of(self.cluster, witness, ANSWER_WAIT_MAX).await).ok();
         };
@@ -108,7 +113,9 @@ impl<'a> Hearing<'a> {
                 if let Some(Obstacle::Unchecked(inquiry)) = self.obstacle() {
                     // The only one that has seen more may be slow just now.
                     let hear_all = join_all(witnesses().map(ask));
-                    if tokio::join!(self.read_bucket(), self.knows_listed_roster(), hear_all).1 {
+                    if tokio::join!(self.read_bucket(cluster), self.knows_listed_roster(), hear_all)
+                        .1
+                    {
                         self.with_candidate(|candidate| candidate.note_checked(inquiry));
                     } else {
                         sleep(INTERVAL).await;
@@ -142,7 +149,7 @@ impl<'a> Hearing<'a> {
     }
 
     fn problem(&self) -> Option<String> {
-        let silent_shard = (0..self.cluster.shards).find(|shard| self.is_silent(*shard));
+        let silent_shard = (0..self.cluster.shard_count()).find(|shard| self.is_silent(*shard));
         Some(match self.obstacle()? {
             Obstacle::Unheard(awaited) => {
                 self.with_candidate(|it| waiting_for(&it.known().roster, &awaited))?
@@ -181,8 +188,9 @@ impl<'a> Hearing<'a> {
     }
 
     /// Returns once a pageserver of each shard has, since each may have come further than the others.
-    async fn read_bucket(&self) {
+    async fn read_bucket(&self, cluster: &ClusterConfig) {
         let Witnesses::Awaited(_) = self.witnesses else { return };
+        let pageservers = || cluster.with_role(node::Role::Pageserver);
         let insist = async |pageserver| {
             let ask = || Testimony::with_bucket(self.cluster, pageserver, BUCKET_WAIT_MAX);
             while self.hear(ask().await).is_err() {
@@ -191,7 +199,7 @@ impl<'a> Hearing<'a> {
             anyhow::Ok(())
         };
         let of_shard = |shard| {
-            let replicas = self.pageservers().filter(move |it| it.shard == shard);
+            let replicas = pageservers().filter(move |it| it.shard == shard);
             select_ok(replicas.map(|it| Box::pin(insist(it))))
         };
         // Only pageservers add to the bucket, so while the store is away, they know between them all.
@@ -203,8 +211,8 @@ impl<'a> Hearing<'a> {
             }
         };
         tokio::select! {
-            _ = join_all((0..self.cluster.shards).map(of_shard)) => {}
-            _ = join_all(self.pageservers().map(recall)) => {}
+            _ = join_all((0..cluster.shards).map(of_shard)) => {}
+            _ = join_all(pageservers().map(recall)) => {}
         }
     }
 
@@ -233,10 +241,6 @@ impl<'a> Hearing<'a> {
     fn with_candidate<T>(&self, change: impl FnOnce(&mut Candidate) -> T) -> Option<T> {
         let Role::Candidate(candidate) = &mut *self.role.lock() else { return None };
         Some(change(candidate))
-    }
-
-    fn pageservers(&self) -> impl Iterator<Item = &'a Member> + use<'a> {
-        self.cluster.with_role(node::Role::Pageserver)
     }
 
     fn is_silent(&self, shard: u32) -> bool {

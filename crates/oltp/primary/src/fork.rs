@@ -20,9 +20,10 @@ pub const COMPLAINT: &str = "writes are refused because the bucket is of another
 pub fn watch(cluster: ClusterConfig) -> watch::Receiver<bool> {
     let (sender, is_forked) = watch::channel(false);
     tokio::spawn(async move {
-        let ask = async |it| Testimony::of(&cluster, it, ANSWER_WAIT_MAX).await.ok();
         let mut found_at = None;
         while !sender.is_closed() {
+            let cluster = cluster.in_service();
+            let ask = async |it| Testimony::of(&cluster, it, ANSWER_WAIT_MAX).await.ok();
             let answers = join_all(cluster.with_role(Role::Pageserver).map(ask)).await;
             if answers.iter().flatten().any(|it| it.has_found_fork) {
                 found_at = Some(Instant::now());

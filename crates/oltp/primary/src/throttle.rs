@@ -71,6 +71,7 @@ impl Throttle {
         };
         let follow_backlog = async {
             loop {
+                let cluster = cluster.in_service();
                 let shards = (0..cluster.shards).map(|shard| has_backlog(&cluster, shard));
                 channel.set_backlog(join_all(shards).await.contains(&true));
                 sleep(BACKLOG_POLL_INTERVAL).await;

@@ -7,25 +7,25 @@
 pub mod born;
 pub mod protocol;
 mod replicas;
+mod streams;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use base::Lsn;
-use futures::future::try_join_all;
 use node::ClusterConfig;
+use pageclient::Routes;
 pub use pageclient::{Error, ReadAt};
 use rows::diff::{Outline, Place};
 use rows::{Catalog, Changes, Cursor, HeapAddress, Scope, TableId, Xid};
 
-use protocol::{EncodedPiece, Opening, Question, Reply};
-use replicas::{Link, Replicas};
+use protocol::{Opening, Question, Reply};
+use replicas::Replicas;
+use streams::Streams;
 
 /// How long one replica has before the other is asked as well.
 const OPENING_HEAD_START: Duration = Duration::from_millis(100);
-/// Longer, because the other replica must first find again what has changed.
-const PIECE_HEAD_START: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub struct Request {
@@ -72,13 +72,12 @@ pub struct Target {
 
 #[derive(Clone)]
 pub struct FeedClient {
-    shards: Arc<[Arc<Replicas>]>,
+    shards: Arc<Routes<Replicas>>,
 }
 
 impl FeedClient {
     pub fn new(cluster: &ClusterConfig) -> FeedClient {
-        let shards = (0..cluster.shards.max(1)).map(|shard| Replicas::new(cluster, shard).into());
-        FeedClient { shards: shards.collect() }
+        FeedClient { shards: Routes::new(cluster, Replicas::new) }
     }
 
     /// The catalog alone, and its position.
@@ -124,10 +123,16 @@ impl FeedClient {
         };
         let fingerprint = from.fingerprint;
         let (from, scope, first) = (from.into(), scope.into(), Default::default());
-        let mut question = Question { from, fingerprint, to, is_step, scope, opening, first };
+        let shards = self.shards.cluster.shard_count();
+        let question = Question { from, fingerprint, to, is_step, scope, opening, first, shards };
 
         // The first shard chooses the position, and the others must follow.
-        let (link, reply) = self.shards[0].ask(None, &question, OPENING_HEAD_START).await?;
+        let open = |shards| {
+            let question = Question { shards, ..question.clone() };
+            async move { (self.shards.to(0).ask(None, &question, OPENING_HEAD_START).await, question) }
+        };
+        let (opened, mut question) = self.shards.cluster.with_shard_count(open).await;
+        let (link, reply) = opened?;
         let Reply::Opening { outline, catalog, fingerprint, is_known_safe, age } = reply else {
             return Err(out_of_turn());
         };
@@ -135,15 +140,7 @@ impl FeedClient {
         question.to = ReadAt::exactly(outline.position);
         (question.is_step, question.opening) = (false, Opening::None);
 
-        let mut link = Some(link);
-        let stream = |replicas: &Arc<Replicas>| ShardStream {
-            replicas: replicas.clone(),
-            question: question.clone(),
-            link: link.take(),
-            head: None,
-            is_done: false,
-        };
-        let streams = self.shards.iter().map(stream).collect();
+        let streams = Streams::new(self.shards.clone(), &question, link);
         let mut cursor = Cursor::clone(&question.from);
         cursor.begin(&outline, &catalog);
         (cursor.fingerprint, cursor.is_known_safe) = (Some(fingerprint), is_known_safe);
@@ -169,7 +166,7 @@ pub struct Diff {
     pub fulfilled: Vec<(TableId, Xid)>,
     start: Arc<Cursor>,
     cursor: Cursor,
-    streams: Vec<ShardStream>,
+    streams: Streams,
 }
 
 /// One piece of a difference.
@@ -210,11 +207,7 @@ impl Diff {
     /// changes come together, in the order of their addresses. Cancelling this loses nothing.
     pub async fn news(&mut self) -> Result<Option<News>, Error> {
         loop {
-            try_join_all(self.streams.iter_mut().map(ShardStream::fill)).await?;
-            let heads = self.streams.iter_mut().map(|stream| &mut stream.head);
-            let first = heads.filter(|head| head.is_some()).min_by_key(|head| table_of(head));
-            let Some(mut piece) = first.and_then(Option::take) else { return Ok(None) };
-
+            let Some(mut piece) = self.streams.next().await? else { return Ok(None) };
             let (Place { table, foreseen, .. }, changes) =
                 (piece.progress.next, piece.changes(&self.catalog));
             let doomed = std::mem::take(&mut piece.progress.doomed);
@@ -250,41 +243,8 @@ impl Diff {
     /// # Panics
     /// Unless all has been read.
     pub fn into_cursor(self) -> Cursor {
-        assert!(self.streams.iter().all(|stream| stream.is_done), "the difference is not all read");
+        assert!(self.streams.are_done(), "the difference is not all read");
         self.cursor
-    }
-}
-
-fn table_of(head: &Option<EncodedPiece>) -> Option<TableId> {
-    head.as_ref().map(|piece| piece.progress.next.table)
-}
-
-struct ShardStream {
-    replicas: Arc<Replicas>,
-    /// Asks for all that has not yet been received.
-    question: Question,
-    link: Option<Link>,
-    head: Option<EncodedPiece>,
-    is_done: bool,
-}
-
-impl ShardStream {
-    async fn fill(&mut self) -> Result<(), Error> {
-        if self.head.is_some() || self.is_done {
-            return Ok(());
-        }
-        match self.replicas.ask(self.link.take(), &self.question, PIECE_HEAD_START).await? {
-            (link, Reply::Piece(piece)) => {
-                self.question.first = piece.progress.next;
-                (self.link, self.head) = (Some(link), Some(piece));
-            }
-            (link, Reply::End) => {
-                self.replicas.keep(link);
-                self.is_done = true;
-            }
-            _ => return Err(out_of_turn()),
-        }
-        Ok(())
     }
 }
 

@@ -17,7 +17,7 @@ use crate::born;
 
 /// A piece holds at least one row, and a row can have several values of a gigabyte.
 pub const PROTOCOL: wire::Protocol =
-    wire::Protocol { name: "feed", version: 9, frame_bytes_max: u32::MAX as usize };
+    wire::Protocol { name: "feed", version: 10, frame_bytes_max: u32::MAX as usize };
 
 /// How often a pageserver shows that it is still at work.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,6 +34,8 @@ pub struct Question {
     pub opening: Opening,
     /// All before this is left out.
     pub first: Place,
+    /// Just the stripes that are the shard's among so many are sent, though it may hold more.
+    pub shards: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +62,8 @@ pub enum Reply {
     Piece(EncodedPiece),
     End,
     Refused(Refusal),
+    /// Ahead of the other replies, if there are more shards than the question says.
+    Shards(node::Shards),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -13,7 +13,6 @@ use pageclient::Error;
 use pageclient::protocol::Refusal;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use wire::Credentials;
 
 use crate::protocol::{PROTOCOL, Question, Reply};
 
@@ -33,7 +32,7 @@ struct Replica {
     index: usize,
     name: String,
     address: String,
-    credentials: Credentials,
+    cluster: ClusterConfig,
     idle: Mutex<Vec<Link>>,
 }
 
@@ -51,7 +50,7 @@ impl Replicas {
             index,
             name: member.name.clone(),
             address: member.address.clone(),
-            credentials: cluster.credentials(),
+            cluster: cluster.clone(),
             idle: Mutex::default(),
         });
         Replicas { shard, replicas: replicas.collect(), preferred: AtomicUsize::new(0) }
@@ -147,6 +146,7 @@ impl Replica {
         loop {
             match unless_silent(link.receiver.receive()).await? {
                 Reply::Heartbeat => {}
+                Reply::Shards(shards) => self.cluster.hear_of(shards),
                 reply => return Ok((link, reply)),
             }
         }
@@ -156,7 +156,8 @@ impl Replica {
         if let Some(link) = self.idle.lock().pop() {
             return Ok(link);
         }
-        let (sender, receiver) = wire::connect(&self.address, &self.credentials, PROTOCOL).await?;
+        let (sender, receiver) =
+            wire::connect(&self.address, &self.cluster.credentials(), PROTOCOL).await?;
         Ok(Link { replica: self.index, sender, receiver })
     }
 }

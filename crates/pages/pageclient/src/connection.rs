@@ -5,9 +5,9 @@ use std::convert::Infallible;
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use node::ClusterConfig;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
-use wire::Credentials;
 
 use crate::protocol::{Answer, PROTOCOL, Question, Refusal, Reply, Request};
 
@@ -22,20 +22,20 @@ type Call = (Question, oneshot::Sender<Outcome>);
 
 pub struct Connection {
     address: String,
-    credentials: Credentials,
+    cluster: ClusterConfig,
     calls: OnceLock<mpsc::Sender<Call>>,
 }
 
 impl Connection {
-    pub fn new(address: &str, credentials: Credentials) -> Connection {
-        Connection { address: address.to_owned(), credentials, calls: OnceLock::new() }
+    pub fn new(address: &str, cluster: &ClusterConfig) -> Connection {
+        Connection { address: address.to_owned(), cluster: cluster.clone(), calls: OnceLock::new() }
     }
 
     /// Asks once.
     pub async fn ask(&self, question: Question) -> Outcome {
         let calls = self.calls.get_or_init(|| {
             let (sender, receiver) = mpsc::channel(REQUESTS_IN_FLIGHT_MAX);
-            tokio::spawn(drive(self.address.clone(), self.credentials.clone(), receiver));
+            tokio::spawn(drive(self.address.clone(), self.cluster.clone(), receiver));
             sender
         });
         let (caller, outcome) = oneshot::channel();
@@ -45,10 +45,10 @@ impl Connection {
     }
 }
 
-async fn drive(address: String, credentials: Credentials, mut calls: mpsc::Receiver<Call>) {
+async fn drive(address: String, cluster: ClusterConfig, mut calls: mpsc::Receiver<Call>) {
     while let Some(first) = calls.recv().await {
         let mut callers = HashMap::new();
-        let Err(error) = converse(&address, &credentials, first, &mut calls, &mut callers).await;
+        let Err(error) = converse(&address, &cluster, first, &mut calls, &mut callers).await;
         let queued = std::iter::from_fn(|| calls.try_recv().ok()).map(|(_, caller)| caller);
         for caller in callers.into_values().chain(queued) {
             let _ = caller.send(Err(Refusal::Unavailable(error.to_string())));
@@ -58,14 +58,15 @@ async fn drive(address: String, credentials: Credentials, mut calls: mpsc::Recei
 
 async fn converse(
     address: &str,
-    credentials: &Credentials,
+    cluster: &ClusterConfig,
     (question, caller): Call,
     calls: &mut mpsc::Receiver<Call>,
     callers: &mut HashMap<u64, oneshot::Sender<Outcome>>,
 ) -> Result<Infallible, wire::Error> {
     let mut id = 0;
     callers.insert(id, caller);
-    let (mut sender, mut receiver) = wire::connect(address, credentials, PROTOCOL).await?;
+    let (mut sender, mut receiver) =
+        wire::connect(address, &cluster.credentials(), PROTOCOL).await?;
     sender.queue(&Request { id, question })?;
 
     let mut silence_check = tokio::time::interval_at(Instant::now() + SILENCE_MAX, SILENCE_MAX);
@@ -78,6 +79,7 @@ async fn converse(
                 heard = true;
                 match reply? {
                     Reply::Heartbeat => {}
+                    Reply::Shards(shards) => cluster.hear_of(shards),
                     Reply::Part(bytes) => parts.extend_from_slice(&bytes),
                     Reply::To { id, mut outcome } => {
                         if let Ok(Answer::BootState(last)) = &mut outcome {

@@ -4,14 +4,14 @@
 //! outlives a change of uploader, and ends by itself when the process dies or freezes.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use base::Lsn;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use node::{ClusterConfig, Role};
+use node::{ClusterConfig, Member, Role};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -48,8 +48,11 @@ enum Kind {
 
 struct Shared {
     id: u64,
-    shards: usize,
-    pageservers: Vec<Pageserver>,
+    cluster: ClusterConfig,
+    /// With none, all that are in service.
+    shard: Option<u32>,
+    /// By name.
+    pageservers: Mutex<BTreeMap<String, Arc<Pageserver>>>,
     claims: Mutex<Vec<Weak<Claim>>>,
     /// Holds that end at a time, and not when they are dropped.
     graces: Mutex<BTreeMap<Lsn, Instant>>,
@@ -62,36 +65,24 @@ struct Pageserver {
 
 impl Holder {
     pub fn start(cluster: &ClusterConfig) -> Holder {
-        Holder::on_shards(cluster, 0..cluster.shards)
+        Holder::on(cluster, None)
     }
 
-    pub fn on_shards(cluster: &ClusterConfig, shards: Range<u32>) -> Holder {
-        let members = cluster.with_role(Role::Pageserver).filter(|it| shards.contains(&it.shard));
-        let pageservers = members.map(|member| Pageserver {
-            connection: Connection::new(&member.address, cluster.credentials()),
-            oldest: Mutex::default(),
-        });
-        let shared = Arc::new(Shared {
-            id: rand::random(),
-            shards: shards.len(),
-            pageservers: pageservers.collect(),
-            claims: Mutex::default(),
-            graces: Mutex::default(),
-        });
-        let keep_renewing = |index| {
-            let shared = shared.clone();
-            async move {
-                let mut had_claims = false;
-                loop {
-                    let has_claims = shared.has_claims();
-                    if std::mem::replace(&mut had_claims, has_claims) || has_claims {
-                        shared.renew(&shared.pageservers[index]).await;
-                    }
-                    sleep(RENEWAL_INTERVAL).await;
-                }
-            }
+    pub fn on_shard(cluster: &ClusterConfig, shard: u32) -> Holder {
+        Holder::on(cluster, Some(shard))
+    }
+
+    fn on(cluster: &ClusterConfig, shard: Option<u32>) -> Holder {
+        let (id, cluster) = (rand::random(), cluster.clone());
+        let (pageservers, claims, graces) = Default::default();
+        let shared = Arc::new(Shared { id, cluster, shard, pageservers, claims, graces });
+        let this = shared.clone();
+        let renewals = async move {
+            let renew_all =
+                |_| join_all(this.pageservers().into_iter().map(|it| this.keep_renewing(it)));
+            this.cluster.with_shard_count(renew_all).await;
         };
-        Holder { _renewals: (0..shared.pageservers.len()).map(keep_renewing).collect(), shared }
+        Holder { _renewals: JoinSet::from_iter([renewals]), shared }
     }
 
     /// For a query. Unless an older hold covers it, it is certain only after [`Holder::confirm`].
@@ -124,12 +115,7 @@ impl Holder {
     /// Tells the pageservers of the holds now, and gives the oldest position that is still retained.
     /// Holds on anything older have lapsed, or came too late.
     pub async fn confirm(&self) -> Lsn {
-        let Shared { pageservers, shards, .. } = &*self.shared;
-        let renewals = pageservers.iter().map(|pageserver| self.shared.renew(pageserver));
-        let from_uploaders =
-            FuturesUnordered::from_iter(renewals).filter(|it| std::future::ready(*it));
-        from_uploaders.take(*shards).count().await;
-        pageservers.iter().map(|pageserver| *pageserver.oldest.lock()).max().unwrap_or_default()
+        self.shared.cluster.with_shard_count(|shards| self.shared.confirm(shards)).await
     }
 
     /// Ends all holds now, so that nobody waits for the lease.
@@ -146,6 +132,40 @@ impl Hold {
 }
 
 impl Shared {
+    fn pageservers(&self) -> Vec<Arc<Pageserver>> {
+        let (in_service, mut known) = (self.cluster.in_service(), self.pageservers.lock());
+        let cluster = if self.shard.is_some() { &self.cluster } else { &*in_service };
+        let is_told = |member: &&Member| self.shard.is_none_or(|shard| member.shard == shard);
+        for member in cluster.with_role(Role::Pageserver).filter(is_told) {
+            known.entry(member.name.clone()).or_insert_with(|| {
+                let connection = Connection::new(&member.address, cluster);
+                Arc::new(Pageserver { connection, oldest: Mutex::default() })
+            });
+        }
+        known.values().cloned().collect()
+    }
+
+    async fn keep_renewing(&self, pageserver: Arc<Pageserver>) {
+        // It may have had some under an earlier count of shards.
+        let mut had_claims = *pageserver.oldest.lock() > Lsn::ZERO;
+        loop {
+            let has_claims = self.has_claims();
+            if std::mem::replace(&mut had_claims, has_claims) || has_claims {
+                self.renew(&pageserver).await;
+            }
+            sleep(RENEWAL_INTERVAL).await;
+        }
+    }
+
+    async fn confirm(&self, shards: u32) -> Lsn {
+        let pageservers = self.pageservers();
+        let renewals = pageservers.iter().map(|pageserver| self.renew(pageserver));
+        let from_uploaders =
+            FuturesUnordered::from_iter(renewals).filter(|it| std::future::ready(*it));
+        from_uploaders.take(if self.shard.is_some() { 1 } else { shards as usize }).count().await;
+        pageservers.iter().map(|pageserver| *pageserver.oldest.lock()).max().unwrap_or_default()
+    }
+
     /// Also those that have ended since the last renewal.
     fn has_claims(&self) -> bool {
         !self.claims.lock().is_empty() || !self.graces.lock().is_empty()

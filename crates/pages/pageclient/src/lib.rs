@@ -6,15 +6,16 @@ mod connection;
 mod holder;
 pub mod protocol;
 mod replicas;
+mod routes;
 mod stripe;
 
 use std::sync::Arc;
 
 use base::Lsn;
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt};
-use node::ClusterConfig;
+use node::{ClusterConfig, Shards};
 use pgformat::boot::BootState;
 use pgformat::relation::{BlockNumber, RelFile, RelFork};
 use pgformat::state::Timestamp;
@@ -23,6 +24,7 @@ pub use holder::{Hold, Holder};
 use protocol::{Answer, PAGES_PER_REQUEST_MAX, Question};
 pub use protocol::{Error, ReadAt};
 use replicas::Replicas;
+pub use routes::Routes;
 pub use stripe::{STRIPE_BLOCKS, Stripe};
 
 pub const PAGE_BYTES: usize = 8192;
@@ -32,14 +34,13 @@ const REQUESTS_PER_READ_MAX: usize = 8;
 
 #[derive(Clone)]
 pub struct PageClient {
-    shards: Arc<[Replicas]>,
+    shards: Arc<Routes<Replicas>>,
 }
 
 impl PageClient {
     /// Connections are opened on first use, and run on the runtime of that call.
     pub fn new(cluster: &ClusterConfig) -> PageClient {
-        let shards = (0..cluster.shards.max(1)).map(|shard| Replicas::new(cluster, shard));
-        PageClient { shards: shards.collect() }
+        PageClient { shards: Routes::new(cluster, Replicas::new) }
     }
 
     /// `count` consecutive pages. Blocks that were never logged, or are past the end, are zeros,
@@ -71,9 +72,10 @@ impl PageClient {
         count: u32,
         at: ReadAt,
     ) -> Result<Vec<Bytes>, Error> {
-        let shard = Stripe::of(relation.page(first_block)).shard(self.shards.len() as u32);
+        let stripe = Stripe::of(relation.page(first_block));
         let question = &Question::Pages { relation, first_block, count, at };
-        match self.shards[shard as usize].ask(question).await? {
+        let ask = |shards| self.ask(stripe.shard(shards), question);
+        match self.shards.cluster.with_shard_count(ask).await? {
             Answer::Pages(pages)
                 if pages.len() == count as usize
                     && pages.iter().all(|page| page.len() == PAGE_BYTES) =>
@@ -93,19 +95,24 @@ impl PageClient {
         up_to: Lsn,
         except_shard: u32,
     ) -> Result<Vec<(RelFile, Vec<BlockNumber>)>, Error> {
-        let question = &Question::Changed { files: files.to_vec(), after, up_to };
-        let others = (0..).zip(&*self.shards).filter(|(number, _)| *number != except_shard);
-        let ask = async |(_, shard): (u32, &Replicas)| match shard.ask(question).await? {
-            Answer::Changed(blocks) => Ok(blocks),
-            _ => Err(unexpected(question)),
+        let ask = |shard, shards| async move {
+            let question = &Question::Changed { files: files.to_vec(), after, up_to, shards };
+            match self.ask(shard, question).await? {
+                Answer::Changed(blocks) => Ok(blocks),
+                _ => Err(unexpected(question)),
+            }
         };
-        Ok(try_join_all(others.map(ask)).await?.concat())
+        let ask_others = |shards| {
+            let others = (0..shards).filter(|shard| *shard != except_shard);
+            try_join_all(others.map(|shard| ask(shard, shards)))
+        };
+        Ok(self.shards.cluster.with_shard_count(ask_others).await?.concat())
     }
 
     /// All that a boot needs, at the last record end at or before `at`. Waits until `at` is applied.
     pub async fn boot_state(&self, at: Lsn) -> Result<BootState, Error> {
         let question = &Question::BootState { at };
-        match self.shards[0].ask(question).await? {
+        match self.ask(0, question).await? {
             Answer::BootState(bytes) => {
                 BootState::decode(&bytes).map_err(|error| Error::Failed(error.to_string()))
             }
@@ -116,7 +123,7 @@ impl PageClient {
     /// The position before the first commit after `time`. Without one, it is `applied` or later.
     pub async fn position_at(&self, time: Timestamp, applied: Lsn) -> Result<Lsn, Error> {
         let question = &Question::PositionAt { time, applied };
-        match self.shards[0].ask(question).await? {
+        match self.ask(0, question).await? {
             Answer::Position(position) => Ok(position),
             _ => Err(unexpected(question)),
         }
@@ -126,7 +133,7 @@ impl PageClient {
     pub async fn first_safe(&self, from: Lsn) -> Result<Lsn, Error> {
         let question = &Question::FirstSafe { from };
         loop {
-            match self.shards[0].ask(question).await? {
+            match self.ask(0, question).await? {
                 Answer::Safe(Some(position)) => return Ok(position),
                 Answer::Safe(None) => {}
                 _ => return Err(unexpected(question)),
@@ -147,15 +154,27 @@ impl PageClient {
 
     /// Returns once some replica of every shard has said, since this call, that it has applied `at`.
     pub async fn until_applied(&self, at: Lsn) {
-        futures::future::join_all(self.shards.iter().map(|shard| shard.until_applied(at))).await;
+        let applied = |shard| async move { self.shards.to(shard).until_applied(at).await };
+        self.shards.cluster.with_shard_count(|shards| join_all((0..shards).map(applied))).await;
+    }
+
+    /// How many shards a pageserver of the first knows of.
+    pub async fn shard_count(&self) -> Result<u32, Error> {
+        self.ask(0, &Question::Applied).await.map(|_| self.shards.cluster.shard_count())
+    }
+
+    /// Returns once the bucket says that these are to be the shards. The pageservers do the rest.
+    pub async fn split(&self, shards: Shards) -> Result<(), Error> {
+        let question = &Question::Split(shards);
+        checkpointed(self.ask(0, question).await?, question)
     }
 
     /// Returns once the bucket alone holds everything up to `at`. With `compact`, every changed
     /// stripe has also been imaged. A table that cannot be published is an error, once the rest is done.
     pub async fn checkpoint(&self, at: Lsn, compact: bool) -> Result<(), Error> {
         let question = Question::Checkpoint { at, compact: false };
-        let published =
-            futures::future::join_all(self.shards.iter().map(|it| it.ask(&question))).await;
+        let ask_all = |shards| join_all((0..shards).map(|shard| self.ask(shard, &question)));
+        let published = self.shards.cluster.with_shard_count(ask_all).await;
         if compact {
             // Images are made at a cut, and the cut that they enter must wait for every shard's.
             self.await_every_shard(&Question::Image { at }).await?;
@@ -182,7 +201,12 @@ impl PageClient {
     }
 
     async fn ask_every_shard(&self, question: &Question) -> Result<Vec<Answer>, Error> {
-        try_join_all(self.shards.iter().map(|shard| shard.ask(question))).await
+        let ask_all = |shards| try_join_all((0..shards).map(|shard| self.ask(shard, question)));
+        self.shards.cluster.with_shard_count(ask_all).await
+    }
+
+    async fn ask(&self, shard: u32, question: &Question) -> Result<Answer, Error> {
+        self.shards.to(shard).ask(question).await
     }
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use base::Lsn;
 use bytes::Bytes;
+use node::Shards;
 use pgformat::relation::{BlockNumber, RelFile, RelFork};
 use pgformat::state::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 const PART_BYTES: usize = 64 << 10;
 
 pub const PROTOCOL: wire::Protocol =
-    wire::Protocol { name: "pages", version: 3, frame_bytes_max: 1 << 30 };
+    wire::Protocol { name: "pages", version: 4, frame_bytes_max: 1 << 30 };
 
 pub const PAGES_PER_REQUEST_MAX: u32 = 128;
 
@@ -87,11 +88,15 @@ pub enum Question {
         files: Vec<RelFile>,
         after: Lsn,
         up_to: Lsn,
+        /// The answer has at least the stripes that are the shard's among so many.
+        shards: u32,
     },
     /// The first position from there on that is safe for a serializable reader.
     FirstSafe {
         from: Lsn,
     },
+    /// For the first shard: begins a split, or with the count of now gives one up.
+    Split(Shards),
 }
 
 impl Question {
@@ -99,7 +104,7 @@ impl Question {
         use Question::*;
         match self {
             Checkpoint { .. } | Image { .. } | EnterImages | ImageToast => true,
-            Expire { .. } | Sweep => true,
+            Expire { .. } | Sweep | Split(_) => true,
             Pages { .. } | BootState { .. } | Applied | PositionAt { .. } => false,
             Hold(_) | Changed { .. } | FirstSafe { .. } => false,
         }
@@ -128,6 +133,8 @@ pub enum Reply {
     },
     /// Of a boot state whose other parts and end follow at once. No frame could hold the largest.
     Part(Bytes),
+    /// Unasked, and ahead of any other reply, when there has been a split.
+    Shards(Shards),
 }
 
 impl Reply {

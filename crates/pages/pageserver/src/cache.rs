@@ -98,7 +98,7 @@ pub async fn fetch_ahead(shard: &Arc<Shard>, layers: &[Arc<Layer>]) -> Vec<Arc<L
 }
 
 fn read_ahead(shard: &Arc<Shard>, missed: &Layer, map: &LayerMap) {
-    let ahead = shard.fetches.read_ahead.after(missed, map, shard.config.cluster.shards.max(1));
+    let ahead = shard.fetches.read_ahead.after(missed, map, shard.shards());
     for published in ahead.iter().filter_map(|layer| map.published(layer)) {
         let this = shard.clone();
         // If it fails, the scan finds out when it gets there.
@@ -169,7 +169,9 @@ pub async fn check_heirs(
     [changes, others].concat()
 }
 
-pub async fn warm_up(shard: &Arc<Shard>, layers: Vec<Published>) {
+/// `show` is told how many are left.
+pub async fn warm_up(shard: &Arc<Shard>, layers: Vec<Published>, show: impl Fn(usize)) {
+    let mut left = layers.len();
     let count = |published| (published, Counted::new(&METRICS.warming_layers));
     let wanted: Vec<_> = layers.into_iter().map(count).collect();
     let room = &Semaphore::new(warming_bytes(&shard.shares) as usize);
@@ -181,7 +183,11 @@ pub async fn warm_up(shard: &Arc<Shard>, layers: Vec<Published>) {
         }
     };
     let fetches_max = (warming_bytes(&shard.shares) / FETCH_BYTES_MIN) as usize;
-    futures::stream::iter(wanted).for_each_concurrent(fetches_max, warm).await;
+    let mut fetches = futures::stream::iter(wanted).map(warm).buffer_unordered(fetches_max.max(1));
+    while fetches.next().await.is_some() {
+        left -= 1;
+        show(left);
+    }
 }
 
 async fn fetch(

@@ -68,7 +68,7 @@ impl CatalogFiles {
         match bytes.and_then(|bytes| self.decode(&bytes, copy)) {
             Ok((owner, catalog)) => {
                 ensure!(
-                    owner == self.owner,
+                    (owner.cluster, owner.shard) == (self.owner.cluster, self.owner.shard),
                     "{path} belongs to {owner:?}, not {:?}; check the configuration, or empty the directory",
                     self.owner
                 );

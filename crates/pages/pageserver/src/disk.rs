@@ -28,6 +28,7 @@ use crate::slices::Slices;
 pub struct Owner {
     pub cluster: ClusterId,
     pub shard: u32,
+    /// It is stored, and not compared: the manifest says which stripes the directory has.
     pub shards: u32,
 }
 

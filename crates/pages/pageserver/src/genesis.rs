@@ -26,7 +26,7 @@ pub fn check_owner(genesis: &Genesis, cluster: &ClusterConfig) -> Result<()> {
 pub fn write_layers(
     encoded: &[u8],
     cluster: &ClusterConfig,
-    shard: u32,
+    holds: impl Fn(Stripe) -> bool,
     disk: &Disk,
 ) -> Result<Vec<Arc<Layer>>> {
     let genesis = Genesis::decode(encoded)?;
@@ -43,7 +43,7 @@ pub fn write_layers(
         relations.apply(&RelationChange::Extend { fork, blocks }, span.end);
         for (block, bytes) in (0..).zip(contents.as_chunks::<PAGE_BYTES>().0) {
             let page = fork.page(block);
-            if Stripe::of(page).shard(cluster.shards) == shard {
+            if holds(Stripe::of(page)) {
                 images.add_images(page, span.end, std::slice::from_ref(bytes))?;
             }
         }

@@ -31,6 +31,7 @@ pub enum Concern {
     Backlog,
     Upload,
     Store,
+    Split,
     Transcoding,
     Imaging,
     ImagingTables,

@@ -198,7 +198,10 @@ impl LayerMap {
             added.extend(Some(layer).filter(|it| !self.has_just(it)));
         }
         let removed = Vec::from_iter(self.layers().filter(|it| !map.has_just(it)));
-        map.exchange(&removed, &added);
+        if catalog.manifest.shards != self.catalog.manifest.shards {
+            map.stripes.retain(|stripe, _| !catalog.manifest.has_given_up(*stripe));
+        }
+        map.exchange(&removed, &added, &catalog.manifest);
         LayerMap { catalog, ..map }
     }
 
@@ -207,7 +210,7 @@ impl LayerMap {
         self.by_id.get(&layer.id).is_some_and(|(known, _)| known == layer)
     }
 
-    fn exchange(&mut self, removed: &[&Arc<Layer>], added: &[&Arc<Layer>]) {
+    fn exchange(&mut self, removed: &[&Arc<Layer>], added: &[&Arc<Layer>], manifest: &Manifest) {
         let gone = FxHashSet::from_iter(removed.iter().map(|layer| layer.id));
         let shares = removed.iter().flat_map(|layer| &layer.stripes);
         let mut touched = FxHashSet::from_iter(shares.map(|share| share.stripe));
@@ -219,7 +222,8 @@ impl LayerMap {
         }
         for &layer in added {
             let is_image = layer.kind == LayerKind::Images;
-            for share in layer.stripes.iter().filter(|it| is_image || !it.is_stub()) {
+            let held = layer.stripes.iter().filter(|it| !manifest.has_given_up(it.stripe));
+            for share in held.filter(|it| is_image || !it.is_stub()) {
                 let layers = Arc::make_mut(self.stripes.entry(share.stripe).or_default());
                 let list = if is_image { &mut layers.images } else { &mut layers.changes };
                 list.push((layer.clone(), *share));

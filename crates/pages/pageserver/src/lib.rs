@@ -41,6 +41,7 @@ mod sealed;
 mod service;
 mod shard;
 mod slices;
+mod split;
 mod transcoder;
 mod unmarked;
 pub mod usage;
@@ -80,9 +81,11 @@ pub async fn run(mut config: NodeConfig) -> Result<()> {
     node::admin::serve_with(&config, move || reported.status(), routes).await?;
 
     let serving = Serving::default();
-    let served = serving.subscribe();
+    let (served, cluster) = (serving.subscribe(), Arc::new(config.cluster.clone()));
     let converse = move |sender: wire::Sender, receiver| match sender.protocol() {
-        PROTOCOL => service::converse(served.clone(), sender, receiver).left_future(),
+        PROTOCOL => {
+            service::converse(cluster.clone(), served.clone(), sender, receiver).left_future()
+        }
         _ => feed::converse(served.clone(), sender, receiver).right_future(),
     };
     let protocols = [PROTOCOL, ::feed::protocol::PROTOCOL];

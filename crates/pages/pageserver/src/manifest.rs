@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::layer::{Layer, LayerKind, Merge, Stretch};
 use crate::retention::Ages;
+use crate::split::Split;
 
 /// One replica's turn as its shard's uploader. A greater generation fences every lesser one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -16,13 +17,16 @@ pub struct Generation(pub u64);
 /// Its layers alone answer any read from its first snapshot to `position`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The last that the shard has had a part in.
+    #[serde(with = "crate::split::as_json")]
+    pub split: Option<Split>,
     pub origin: Origin,
     pub epoch: Epoch,
     /// Counts the writes, so that no two have the same bytes and so the same entity tag.
     pub revision: u64,
     pub generation: Generation,
     pub uploader: String,
-    /// How many shards the stripes were spread over.
+    /// It has the stripes that are its shard's among so many.
     pub shards: u32,
     /// For shard 0, the archived log reaches this far too.
     pub position: Lsn,
@@ -37,11 +41,16 @@ impl Manifest {
         self.origin.check_owner("the bucket's manifest", cluster.owner())?;
         let configured = cluster.shards;
         anyhow::ensure!(
-            self.revision == 0 || self.shards == configured,
+            self.shards.is_multiple_of(configured) || configured.is_multiple_of(self.shards),
             "the bucket holds {} shards, and the configuration says {configured}",
             self.shards
         );
         Ok(())
+    }
+
+    /// In a bucket that was made without manifests, the first uploader writes its configuration's.
+    pub fn shards_in(&self, cluster: &ClusterConfig) -> u32 {
+        if self.shards == 0 { cluster.shards } else { self.shards }
     }
 
     /// Whether it stands on that object, with however many of its stripes.

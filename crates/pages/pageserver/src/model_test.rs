@@ -1,5 +1,5 @@
-//! Two replicas flush, merge, image, publish, expire, crash and are restored at random, and every page
-//! at every retained position is compared with a model that simply keeps every state.
+//! Two replicas flush, merge, image, publish, expire, crash, and are split and restored at random, and
+//! every page at every retained position is compared with a model that simply keeps every state.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use base::{ClusterId, Lsn};
-use pageclient::{Error, PAGE_BYTES, STRIPE_BLOCKS};
+use pageclient::{Error, PAGE_BYTES, STRIPE_BLOCKS, Stripe};
 use pgformat::record::{Record, Rmgr};
 use pgformat::redo::Splitter;
 use pgformat::relation::{DEFAULT_TABLESPACE, Fork, PageId, RelFile, RelFork};
@@ -23,6 +23,7 @@ use crate::memtable::MemTable;
 use crate::merging::{self, Policy};
 use crate::read::{ReadError, Reader, View};
 use crate::relations::{RelationChange, Relations};
+use crate::split::Split;
 use crate::{imaging, retention};
 
 const DATABASES: [u32; 3] = [1, 2, 3];
@@ -56,6 +57,10 @@ enum Step {
     Crash(usize),
     /// Gives up so many published positions, and all later ones.
     Restore(u64),
+    /// This replica gives up half of its stripes, and the other does when it adopts that.
+    Split(usize),
+    /// The two become the replicas of the shard that takes that half.
+    BecomeChild,
 }
 
 fn forks() -> Vec<RelFork> {
@@ -139,7 +144,7 @@ impl Replica {
         if lsn <= self.table.start {
             return;
         }
-        if let Some((page, slot)) = write {
+        if let Some((page, slot)) = write.filter(|it| holds(&self.catalog)(Stripe::of(it.0))) {
             let (key, bytes) = (Key { page, lsn }, &change_bytes(page, slot, lsn));
             self.table.write().add(Entry { key, kind: EntryKind::Modify, bytes });
         }
@@ -166,7 +171,7 @@ impl World {
         let genesis =
             snapshot(&disk, Span { start: Lsn(0), end: Lsn(0), ended_by: SystemTime::now() });
         let layers = vec![Published { generation: Generation(1), layer: genesis }];
-        let manifest = Arc::new(Manifest { layers, ..Manifest::default() });
+        let manifest = Arc::new(Manifest { layers, shards: 1, ..Manifest::default() });
         let replicas = [(); 2].map(|()| Replica::from_bucket(&manifest));
         World { disk, replicas, manifest, history: vec![Model::default()], log: Vec::new(), policy }
     }
@@ -198,6 +203,15 @@ impl World {
             Step::MergeByKey(replica, bits) => drop(self.merge_by_key(replica, bits)),
             Step::Crash(replica) => self.crash(replica),
             Step::Restore(back) => self.restore(back),
+            Step::Split(replica) => {
+                self.manifest = self.manifest.narrowed(&in_two(), 0).into();
+                self.take(Step::Adopt(replica));
+            }
+            Step::BecomeChild => {
+                let child = self.manifest.for_child(&in_two(), 1, &Manifest::default());
+                self.manifest = child.unwrap().into();
+                (0..2).for_each(|replica| self.crash(replica));
+            }
         }
     }
 
@@ -278,7 +292,8 @@ impl World {
 
     fn image(&mut self, replica: usize, bits: u32, back: u64) {
         let view = self.view(replica);
-        let mut candidates = imaging::candidates(&view.layers, &view.lifetimes, |_| true);
+        let mut candidates =
+            imaging::candidates(&view.layers, &view.lifetimes, holds(&view.layers.catalog));
         candidates.sort_by_key(|candidate| candidate.stripe);
         let chosen = (0..).zip(candidates).filter(|(bit, _)| bits >> bit & 1 == 1);
         let mut chosen: Vec<_> = chosen.map(|(_, candidate)| candidate).collect();
@@ -316,12 +331,13 @@ impl World {
         }
         let View { layers, lifetimes, .. } = self.view(replica);
         let held = Lsn(tip.end.0.saturating_sub(kept));
-        let oldest = retention::oldest_position(&layers, &lifetimes, held, |_| true);
+        let oldest = retention::oldest_position(&layers, &lifetimes, held, holds(&layers.catalog));
         let needed = retention::needed_layers(&layers, &lifetimes, oldest);
         let layers = layers.layers().filter(|layer| needed.contains(&layer.id));
         let layers =
             layers.map(|it| Published { generation: Generation(1), layer: it.clone() }).collect();
-        self.manifest = Arc::new(Manifest { position: tip.end, layers, ..Manifest::default() });
+        self.manifest =
+            Arc::new(Manifest { position: tip.end, layers, ..Manifest::clone(&self.manifest) });
         self.replicas[replica].catalog =
             Catalog { manifest: self.manifest.clone(), own: Vec::new() };
     }
@@ -329,11 +345,11 @@ impl World {
     fn check(&self, replica: usize) {
         let view = self.view(replica);
         let mut reader = Reader::new(&view, &self.disk);
-        let mut bytes = [0; PAGE_BYTES];
+        let (mut bytes, holds) = ([0; PAGE_BYTES], holds(&view.layers.catalog));
         // Which blocks have changed is asked of the rounds that list the relation.
         for (lsn, (_, write)) in (1..).map(Lsn).zip(&self.log) {
             let is_in_layers = view.layers.oldest() < lsn && lsn <= view.layers.position();
-            if let Some((page, _)) = write.filter(|_| is_in_layers) {
+            if let Some((page, _)) = write.filter(|it| is_in_layers && holds(Stripe::of(it.0))) {
                 let rounds = view.layers.changes_between(Lsn(lsn.0 - 1), lsn);
                 let mut shares = rounds.flat_map(|round| &round.stripes);
                 assert!(shares.any(|it| it.stripe.relation == page.relation && it.newest >= lsn));
@@ -349,12 +365,22 @@ impl World {
                     {
                         continue;
                     }
+                    Err(ReadError::GivenUp) if !holds(Stripe::of(page)) => continue,
                     Err(error) => panic!("{page} at {at}: {error}"),
                 };
                 assert_eq!(found, model.page(page), "{page} at {at} on replica {replica}");
             }
         }
     }
+}
+
+fn in_two() -> Split {
+    let into = node::Shards { count: 2, pageservers: Vec::new() };
+    Split { id: 1, from: 1, into, since: Lsn::ZERO, shard: 0 }
+}
+
+fn holds(catalog: &Catalog) -> impl Fn(Stripe) -> bool {
+    |stripe| !catalog.manifest.has_given_up(stripe)
 }
 
 fn admit(disk: &Disk, layer: Layer) -> Arc<Layer> {
@@ -418,33 +444,51 @@ fn a_stripe_has_few_shares_in_the_manifest_however_many_rounds_touch_it() {
     world.check(0);
 }
 
+fn follow(steps: Vec<Step>, has_faults: bool, policy: Policy) {
+    let dir = tempfile::tempdir().unwrap();
+    let mut world = World::new(dir.path(), policy);
+    // A fault cuts the history short, so half of the cases have none.
+    let is_taken = |step: &Step| has_faults || !matches!(step, Step::Crash(_) | Step::Restore(_));
+    for step in steps.into_iter().filter(is_taken) {
+        let publishes = matches!(step, Step::Publish(..) | Step::Restore(_));
+        world.take(step);
+        if publishes {
+            (0..2).for_each(|replica| world.check(replica));
+        }
+    }
+
+    assert!((0..20).any(|_| world.merge_by_key(0, u32::MAX) == 0), "merging does not end");
+    world.check(0);
+
+    // Once all is imaged and has expired, no change is left, and the pages are still right.
+    for step in [Step::Flush(0), Step::Adopt(0), Step::Image(0, u32::MAX, 0), Step::Publish(0, 0)] {
+        world.take(step);
+    }
+    (0..2).for_each(|replica| world.check(replica));
+    assert_eq!(world.manifest.oldest(), world.applied());
+    assert!(world.view(0).layers.changes.is_empty());
+    assert!(world.view(0).layers.merged.is_empty());
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 128, failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
     fn every_retained_page_is_the_models(steps in prop::collection::vec(step(), 1..170), has_faults: bool, policy in prop::sample::select(&POLICIES[..])) {
-        let dir = tempfile::tempdir().unwrap();
-        let mut world = World::new(dir.path(), policy);
-        // A fault cuts the history short, so half of the cases have none.
-        let is_taken = |step: &Step| has_faults || !matches!(step, Step::Crash(_) | Step::Restore(_));
-        for step in steps.into_iter().filter(is_taken) {
-            let publishes = matches!(step, Step::Publish(..) | Step::Restore(_));
-            world.take(step);
-            if publishes {
-                (0..2).for_each(|replica| world.check(replica));
-            }
-        }
+        follow(steps, has_faults, policy);
+    }
+}
 
-        prop_assert!((0..20).any(|_| world.merge_by_key(0, u32::MAX) == 0), "merging does not end");
-        world.check(0);
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 48, failure_persistence: None, ..ProptestConfig::default() })]
 
-        // Once all is imaged and has expired, no change is left, and the pages are still right.
-        for step in [Step::Flush(0), Step::Adopt(0), Step::Image(0, u32::MAX, 0), Step::Publish(0, 0)] {
-            world.take(step);
-        }
-        (0..2).for_each(|replica| world.check(replica));
-        prop_assert_eq!(world.manifest.oldest(), world.applied());
-        prop_assert!(world.view(0).layers.changes.is_empty());
-        prop_assert!(world.view(0).layers.merged.is_empty());
+    #[test]
+    fn a_split_leaves_each_side_all_of_its_pages(
+        halves in [prop::collection::vec(step(), 1..100), prop::collection::vec(step(), 1..70)],
+        split in prop_oneof![(0..2usize).prop_map(Step::Split), Just(Step::BecomeChild)],
+        has_faults: bool,
+        policy in prop::sample::select(&POLICIES[..]),
+    ) {
+        follow(halves.join(&split), has_faults, policy);
     }
 }

@@ -45,6 +45,8 @@ pub enum ReadError {
     Damaged(#[from] Damage),
     #[error("another shard, which holds pages that are needed, does not answer")]
     OtherShardSilent,
+    #[error("a split has given these pages to another shard")]
+    GivenUp,
     #[error(transparent)]
     Refused(#[from] pageclient::Error),
     #[error("{0:#}")]
@@ -80,6 +82,7 @@ impl<'a> Reader<'a> {
     /// Makes the page as it was at `at`, and returns how many versions that took.
     pub fn page(&mut self, page: PageId, at: Lsn, out: &mut Page) -> Result<usize, ReadError> {
         self.require_readable(at)?;
+        self.require_held(page)?;
         if !self.view.lifetimes.exists(page.relation.file, at) {
             return Err(pageclient::Error::NoSuchRelation { relation: page.relation, at }.into());
         }
@@ -103,6 +106,7 @@ impl<'a> Reader<'a> {
         out: &mut Page,
     ) -> Result<(), ReadError> {
         self.require_readable(at)?;
+        self.require_held(page)?;
         let (view, since) = (self.view, earlier + 1);
         let stripe = view.layers.stripe(Stripe::of(page));
         let changes_lead_there = earlier >= view.layers.oldest()
@@ -114,6 +118,14 @@ impl<'a> Reader<'a> {
         self.chain.clear();
         self.gather(Key { page, lsn: at }, Origin { since, copy_of: None })?;
         Ok(self.chain.redo(page, out)?)
+    }
+
+    /// Ingest stops taking a stripe only once the view has given it up, so an earlier view has all of it.
+    fn require_held(&self, page: PageId) -> Result<(), ReadError> {
+        match self.view.layers.catalog.manifest.has_given_up(Stripe::of(page)) {
+            true => Err(ReadError::GivenUp),
+            false => Ok(()),
+        }
     }
 
     /// Names all that is absent for a read of a whole stripe, so that it is fetched side by side.

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use base::Lsn;
 use lake::{CacheLimits, Lake};
 use node::{NodeConfig, State};
+use pageclient::Stripe;
 use pageclient::protocol::Refusal;
 use pgformat::DecodeError;
 use tokio::sync::watch;
@@ -28,7 +29,7 @@ use crate::repair::aside::{self, Leftover};
 use crate::restore::Restores;
 use crate::shard::Shard;
 use crate::transcoder::Transcoder;
-use crate::{cache, capacity, eviction, genesis, repair};
+use crate::{cache, capacity, eviction, genesis, repair, split};
 
 const TICK: Duration = Duration::from_millis(200);
 
@@ -156,6 +157,7 @@ async fn rebuilt_catalog(
     source: Source,
 ) -> Result<(Catalog, Source, Vec<Published>)> {
     let shard = config.me()?.shard;
+    split::await_turn(config, bucket, health).await?;
     let genesis_path = node::bucket::GENESIS.into();
     let (stored, genesis) = tokio::join!(bucket.manifest(shard), bucket.get(&genesis_path));
     let manifest = stored?.manifest;
@@ -200,7 +202,8 @@ async fn rebuilt_catalog(
     let mut own = Vec::new();
     if manifest.layers.is_empty() {
         let genesis = genesis.context("the bucket holds no database; check the configuration")?;
-        own = genesis::write_layers(&genesis, &config.cluster, shard, disk)?;
+        let holds = |stripe: Stripe| stripe.shard(manifest.shards_in(&config.cluster)) == shard;
+        own = genesis::write_layers(&genesis, &config.cluster, holds, disk)?;
     }
     let catalog = Catalog { manifest, own };
     let saved = disk.catalog.set_unchecked(true).and_then(|()| disk.catalog.save(&catalog));
@@ -267,8 +270,11 @@ async fn work(
         Arc::new(Replica { shard: shard.clone(), ingest, imager, remote, feed, transcoder });
 
     let warm = CancellationToken::new();
+    let cold = cache::cold_layers(shard, &shard.layers());
+    let show = |left| shard.health.update(|it| it.layers_to_fetch = (left > 0).then_some(left));
+    show(cold.len());
     let mut warm_up = pin!(async {
-        cache::warm_up(shard, cache::cold_layers(shard, &shard.layers())).await;
+        cache::warm_up(shard, cold, show).await;
         warm.cancel();
         std::future::pending().await
     });
@@ -305,6 +311,7 @@ async fn work(
             }
         }
     }
+    split::announce(shard, &shard.layers().catalog.manifest);
     let serve = async {
         // Every read names the position that it needs, so old layers can answer at once. A replica
         // that has none would only keep its clients from the one that has, if there is one.
@@ -321,7 +328,10 @@ async fn work(
         tracing::info!("caught up at {}", shard.applied());
         loop {
             tokio::time::sleep(TICK).await;
-            shard.retention.tick(shard.applied());
+            // Holders call only the shards that are in service.
+            if shard.number < shard.config.cluster.shard_count() {
+                shard.retention.tick(shard.applied());
+            }
         }
     };
     let reach = shard.layers().position();
@@ -362,6 +372,7 @@ async fn work(
         () = replica.transcoder.run() => {}
         () = eviction::run(shard) => {}
         () = capacity::watch(shard) => {}
+        () = split::run(&replica) => {}
         () = repair::run(shard, || replica.remote.is_uploader()) => {}
         () = warm_up => {}
         () = serve => {}

@@ -15,7 +15,8 @@ const LEDGER_FORMAT: u16 = 5;
 
 /// Of a manifest and the local catalog. In format 1, the manifest has no [`Origin`], and in format 2
 /// its fingerprint has no tail. Up to format 3 no layer is a merged one, and the catalog has no lists.
-const MANIFEST_FORMAT: u16 = 4;
+/// Up to format 4 it says nothing of a split.
+const MANIFEST_FORMAT: u16 = 5;
 
 /// Layers hold page changes and state changes, so their formats count too.
 fn formats(own: u16) -> [u16; 3] {
@@ -64,10 +65,11 @@ where
 {
     let (format, plain) = open(sealed, MANIFEST_FORMAT)?;
     let (before, rest) = postcard::take_from_bytes(&plain)?;
-    let (origin, no_lists) = (postcard::to_stdvec(&Origin::default())?, [0]);
+    let (no_split, origin, no_lists) = ([0], postcard::to_stdvec(&Origin::default())?, [0]);
     let value = match format {
-        1 => postcard::from_bytes(&[&origin, rest, &no_lists].concat())?,
-        2 | 3 => postcard::from_bytes(&[rest, &no_lists].concat())?,
+        1 => postcard::from_bytes(&[&no_split[..], &origin, rest, &no_lists].concat())?,
+        2 | 3 => postcard::from_bytes(&[&no_split, rest, &no_lists].concat())?,
+        4 => postcard::from_bytes(&[&no_split, rest].concat())?,
         _ => postcard::from_bytes(rest)?,
     };
     Ok((before, value))
@@ -115,8 +117,9 @@ mod tests {
     fn a_fingerprint_of_format_2_agrees_with_any_tail() {
         let log_end = LogEnd { end: Lsn(80), last_record: Lsn(40) };
         let old = postcard::to_stdvec(&(None::<Owner>, Some((log_end, 7u64, 9i64)), 5u8)).unwrap();
-        let ((), (origin, after)): (_, (Origin, u8)) = unseal_manifest(&seal_as(2, &old)).unwrap();
-        assert_eq!(after, 5);
+        let ((), (split, origin, after)): (_, (Option<String>, Origin, u8)) =
+            unseal_manifest(&seal_as(2, &old)).unwrap();
+        assert_eq!((split, after), (None, 5));
 
         let with = |checksum| {
             let tail = Some(TailHash::of_record(log_end.end, [checksum; 4]));

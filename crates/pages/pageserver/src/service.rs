@@ -6,6 +6,7 @@ use base::Lsn;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use node::ClusterConfig;
 use pageclient::protocol::{
     Answer, HEARTBEAT_INTERVAL, PAGES_PER_REQUEST_MAX, Question, Refusal, Reply, Request,
 };
@@ -20,13 +21,14 @@ use crate::read::{ReadError, Reader};
 use crate::remote::not_the_uploader;
 use crate::replica::Replica;
 use crate::shard::Shard;
-use crate::{reclaim, safe, unmarked};
+use crate::{reclaim, safe, split, unmarked};
 
 /// Beyond either of these, a connection's further requests are not read for the time being.
 const REQUESTS_IN_FLIGHT_MAX: usize = 256;
 const UNSENT_BYTES_MAX: usize = 16 << 20;
 
 pub async fn converse(
+    cluster: Arc<ClusterConfig>,
     serving: watch::Receiver<Option<Arc<Replica>>>,
     mut sender: wire::Sender,
     mut receiver: wire::Receiver,
@@ -34,6 +36,7 @@ pub async fn converse(
     let mut in_flight = FuturesUnordered::new();
     let mut heartbeat = tokio::time::interval(HEARTBEAT_INTERVAL);
     heartbeat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut told_shards = 0;
     loop {
         let has_room =
             in_flight.len() < REQUESTS_IN_FLIGHT_MAX && sender.queued_bytes() < UNSENT_BYTES_MAX;
@@ -47,6 +50,10 @@ pub async fn converse(
                 Err(error) => return Err(error),
             },
             Some(mut reply) = in_flight.next() => {
+                if let Some(shards) = cluster.heard_beyond(told_shards) {
+                    told_shards = shards.count;
+                    sender.queue(&Reply::Shards(shards))?;
+                }
                 while let Some(part) = reply.take_part() {
                     sender.send(&part).await?;
                 }
@@ -86,9 +93,10 @@ async fn answer(
             pages(replica, relation, first_block, count, at, is_alone).await.map(Answer::Pages)
         }
         Question::BootState { at } => boot_state(replica, at).await.map(Answer::BootState),
-        Question::Changed { files, after, up_to } => {
+        Question::Changed { files, after, up_to, shards } => {
             replica.reach(up_to).await?;
             let read = move |shard: &Shard, reader: &mut Reader| {
+                shard.require_part_of(shards, reader.view)?;
                 let changed = crate::feed::changed::blocks_of(shard, reader, &files, after, up_to)?;
                 Ok(changed.into_iter().map(|(file, it)| (file, it.iter().collect())).collect())
             };
@@ -114,6 +122,9 @@ async fn answer(
         }
         Question::Expire { at } => {
             compacting(replica, reclaim::expire(replica, at)).await.map(Answer::Expired)
+        }
+        Question::Split(shards) => {
+            split::plan(replica, shards).await.map(|()| Answer::Checkpointed)
         }
         Question::Sweep => {
             compacting(replica, reclaim::sweep(replica)).await.map(|()| Answer::Swept)
@@ -141,10 +152,10 @@ async fn pages(
     let _timer = METRICS.read_seconds.start_timer();
     let stripe = Stripe::of(relation.page(first_block));
     let end = first_block.saturating_add(count);
-    if count > PAGES_PER_REQUEST_MAX
-        || stripe.blocks(end).end != end
-        || !replica.shard.holds(stripe)
-    {
+    // After a split the read itself refuses, and the client hears whom to ask.
+    let is_stray =
+        !replica.shard.holds(stripe) && replica.shard.layers().catalog.manifest.split.is_none();
+    if count > PAGES_PER_REQUEST_MAX || stripe.blocks(end).end != end || is_stray {
         let problem = format!("{count} blocks from {first_block} are too many, or another shard's");
         return Err(Error::Failed(problem).into());
     }

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Weak};
 
 use base::Lsn;
@@ -39,6 +40,8 @@ const DAMAGE_PER_READ_MAX: usize = 64;
 pub struct Shard {
     pub config: NodeConfig,
     pub number: u32,
+    /// That of the view's manifest, for ingest. It changes after the view.
+    shards: AtomicU32,
     pub disk: Disk,
     pub bucket: Bucket,
     pub lake: Arc<Lake>,
@@ -88,10 +91,11 @@ impl Shard {
         let view =
             View { applied, tables, layers: layers.clone(), lifetimes: Lifetimes::default() };
         let retention = Retention::new(config.cluster.retention, layers.oldest());
-        let holder = Holder::on_shards(&config.cluster, number..number + 1);
+        let holder = Holder::on_shard(&config.cluster, number);
         let imaging_holder = Holder::start(&config.cluster);
         let shares = Shares::of(&config.cluster);
         let shard = Shard {
+            shards: layers.catalog.manifest.shards_in(&config.cluster).into(),
             config,
             number,
             disk,
@@ -123,7 +127,18 @@ impl Shard {
     }
 
     pub fn holds(&self, stripe: Stripe) -> bool {
-        stripe.shard(self.config.cluster.shards) == self.number
+        stripe.shard(self.shards()) == self.number
+    }
+
+    /// It is one of so many.
+    pub fn shards(&self) -> u32 {
+        self.shards.load(Ordering::Acquire)
+    }
+
+    /// Fails unless the view has every stripe that is this shard's among so many.
+    pub fn require_part_of(&self, shards: u32, view: &View) -> Result<(), ReadError> {
+        let own = view.layers.catalog.manifest.shards_in(&self.config.cluster);
+        if shards > 0 && shards.is_multiple_of(own) { Ok(()) } else { Err(ReadError::GivenUp) }
     }
 
     pub fn view(&self) -> View {
@@ -209,11 +224,16 @@ impl Shard {
         written.iter().for_each(|layer| self.disk.admit(layer));
 
         edit(&mut catalog);
+        let shards = catalog.manifest.shards_in(&self.config.cluster);
+        assert!(shards.is_multiple_of(self.shards()), "a replica never gains stripes in one life");
         let forget = |_: &io::Error| written.iter().for_each(|layer| self.disk.remove(layer));
         self.disk.catalog.save(&catalog).inspect_err(forget)?;
 
         let new = Arc::new(old.with(catalog));
+        // First, so that no view has given up stripes to shards that this process does not ask.
+        crate::split::announce(self, &new.catalog.manifest);
         self.view.write().layers = new.clone();
+        self.shards.store(shards, Ordering::Release);
         self.announce(&new);
         self.layers.send_replace(new.clone());
         for layer in old.layers().chain(&written).filter(|layer| !new.contains(layer.id)) {
@@ -291,7 +311,7 @@ impl Shard {
                     damaged += 1;
                     self.discard(&damage);
                 }
-                Err(error @ ReadError::OtherShardSilent) => {
+                Err(error @ (ReadError::OtherShardSilent | ReadError::GivenUp)) => {
                     return Err(Refusal::Unavailable(error.to_string()));
                 }
                 Err(ReadError::Refused(error)) => return Err(error.into()),

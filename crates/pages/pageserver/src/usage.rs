@@ -1,22 +1,19 @@
 //! What the bucket holds, by kind, and how much of that the newest state needs.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::Arc;
 
 use anyhow::Result;
 use base::Lsn;
 use futures::TryStreamExt;
-use futures::future::try_join_all;
 use itertools::Itertools;
 use lake::{CacheLimits, Lake};
 use node::ClusterConfig;
 use object_store::ObjectMeta;
 use pgformat::relation::{RelFile, RelFork};
 
-use crate::health::Health;
 use crate::layer::{Layer, LayerKind, MERGED_PREFIX};
 use crate::layer_map::{Catalog, LayerMap};
-use crate::remote::Bucket;
+use crate::remote::{Bucket, Stored};
 
 const CACHE: CacheLimits = CacheLimits { disk_bytes: 256 << 20, memory_bytes: 256 << 20 };
 
@@ -78,17 +75,15 @@ pub async fn measure(
 ) -> Result<Usage> {
     let (store, cache) = (node::bucket::open(&cluster.store)?, tempfile::tempdir()?);
     let lake = Lake::open(store.clone(), cluster.identity(), cache.path(), CACHE)?;
-    let read_shard = async |number| {
-        let bucket = Bucket::new(store.clone(), number, Arc::new(Health::new()));
-        let manifest = bucket.manifest(number).await?.manifest;
-        anyhow::Ok((bucket, LayerMap::new(Catalog { manifest, own: Vec::new() })))
-    };
-    let shards = try_join_all((0..cluster.shards).map(read_shard));
+    let shards = Bucket::all(&store, cluster);
     let sized = |object: ObjectMeta| (object.location.to_string(), object.size);
     let objects = async { Ok(store.list(None).map_ok(sized).try_collect().await?) };
     let (shards, cut, objects) =
         tokio::try_join!(shards, lake.cut_at_or_before(Lsn::MAX), objects)?;
 
+    let map =
+        |stored: Stored| LayerMap::new(Catalog { manifest: stored.manifest, own: Vec::new() });
+    let shards = Vec::from_iter(shards.into_iter().map(|(bucket, it)| (bucket, map(it))));
     let mut tally = Tally { objects, ..Tally::default() };
     for key in cut.files().flat_map(|file| file.keys()) {
         tally.count(key, kind_by_name(key), true);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::routing::get;
 use axum::{Json, Router};
 use base::{Epoch, Lsn};
-use futures::future::join_all;
+use futures::FutureExt;
 use node::ClusterConfig;
 use node::bucket::retry;
 use node::testimony::{self, Testimony};
@@ -15,6 +15,7 @@ use object_store::{Error, ObjectStore};
 use crate::archive::{self, Run};
 use crate::health::{Concern, Health};
 use crate::remote::Bucket;
+use crate::split;
 
 /// Reads the bucket now, and whenever a candidate asks.
 pub fn start(cluster: ClusterConfig, shard: u32, bucket: Bucket, health: Arc<Health>) -> Router {
@@ -48,7 +49,8 @@ async fn look(cluster: ClusterConfig, bucket: Bucket, health: Arc<Health>) {
     };
     let runs = retry::persist(|| archive::list(bucket.store()), failed);
     // One that cannot be read is no witness, and is reported by whoever needs it.
-    let manifests = join_all((0..cluster.shards).map(|shard| bucket.manifest(shard)));
+    let read = |shard| bucket.manifest(shard).map(|stored| Ok(stored.unwrap_or_default()));
+    let manifests = split::read_all(&cluster, read, |stored| &stored.manifest);
     let (runs, manifests, cut) =
         tokio::join!(runs, manifests, newest_cut(bucket.store(), cluster.epoch));
     let manifests = manifests.into_iter().flatten().filter(|it| it.manifest.epoch == cluster.epoch);

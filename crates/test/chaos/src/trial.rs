@@ -43,7 +43,9 @@ pub async fn run(
 ) -> Result<(History, Findings)> {
     let seed = plan.seed;
     eprintln!("Seed {seed}: {}", plan.shape);
-    let machines = Machines::start(&plan.shape.split(' ').collect::<Vec<_>>(), plan.spares).await?;
+    let machines =
+        Machines::start(&plan.shape.split(' ').collect::<Vec<_>>(), plan.spares, plan.shards_max)
+            .await?;
     persist(async || machines.ensure_whole(None).await).await?;
     let mut clients = Clients::start(machines.endpoints(), load, seed).await?;
     if plan.probes {

@@ -98,9 +98,10 @@ impl Layout {
                 cluster.with_role(Role::Safekeeper).map(|it| it.name.clone()).collect();
             self.certify(cluster)?;
         }
+        let count = (shards.len() as u32).next_multiple_of(cluster.shards).max(cluster.shards);
         ensure!(
-            shards.into_iter().eq(0..cluster.shards),
-            "each of the {} shards needs a pageserver, and there can be no others: \
+            shards.into_iter().eq(0..count),
+            "each of the {} shards needs a pageserver, or each of a multiple for \"tidemark reshard\": \
              pageserver-1 and -2 serve the first, -3 and -4 the second, and so on",
             cluster.shards
         );

@@ -149,7 +149,8 @@ async fn make_cluster(
     check_vacancy()?;
     create::begin(dir).await?;
     let port = options.port.or(Some(PORT_BASE));
-    let mut cluster = UpOptions::cluster_like(source.cluster(), dir, port, options.store)?;
+    let mut cluster =
+        UpOptions::cluster_like(&source.survey().await?.cluster, dir, port, options.store)?;
     // A backup has none.
     if cluster.postgres.password.reveal().is_empty() {
         cluster.postgres.password = Secret::generate();

@@ -119,6 +119,7 @@ async fn restore_elsewhere(
     let census = voters::census(&survey.cluster, roster.clone()).await?;
     let _lock = silent.wake(&census, started).await?;
     let survey = salvage(survey, survivors, &silent, manner.accept_losses).await?;
+    let shards = survey.cluster.shards;
     let Restore { epoch, position, .. } = survey.restore().await?;
     let restored = ClusterConfig { epoch, ..cluster.clone() };
     // Its history is now that of this bucket.
@@ -127,6 +128,11 @@ async fn restore_elsewhere(
         "Restored to {position}, to go on with {founders}. Set \"epoch = {epoch}\" under [cluster] \
          in every node's configuration, and start them all. Nodes without it stop."
     ));
+    if shards < cluster.shards {
+        progress(format_args!(
+            "The bucket is from before a split, so set \"shards = {shards}\" too."
+        ));
+    }
     Ok(position)
 }
 
@@ -243,8 +249,9 @@ pub async fn start_store(
 }
 
 async fn begin_epoch(dir: &ClusterDir, cluster: &mut ClusterConfig, survey: Survey) -> Result<Lsn> {
+    let shards = survey.cluster.shards;
     let restore = survey.restore().await?;
-    cluster.epoch = restore.epoch;
+    (cluster.epoch, cluster.shards) = (restore.epoch, shards);
     dir.save(cluster)?;
     // Should the disks be lost again before they are used, `up` can do all this once more.
     clean_stop::note(dir, restore.position)?;

@@ -6,6 +6,7 @@ mod damage;
 mod losses;
 mod merges;
 mod replicas;
+mod splits;
 mod support;
 mod uploads;
 mod values;

@@ -61,7 +61,7 @@ pub fn diagnose(survey: &Survey) -> Vec<Problem> {
     }
     let mut teams = BTreeMap::<_, Vec<_>>::new();
     let is_member = |it: &&Sighting| it.status.problem.as_deref() != Some(Status::NOT_A_MEMBER);
-    for node in survey.nodes.iter().filter(is_member) {
+    for node in survey.nodes.iter().filter(is_member).filter(|it| !is_of_new_shard(it)) {
         teams.entry((node.role, node.shard)).or_default().push(node);
     }
     let mut problems: Vec<_> = teams.values().filter_map(|team| missing_nodes(team)).collect();
@@ -81,6 +81,7 @@ pub fn diagnose(survey: &Survey) -> Vec<Problem> {
                 .flatten(),
         );
     }
+    problems.extend(unfinished_split(survey));
     problems.extend(backlog("The log in the object store", survey.archived_lag));
     problems.extend(backlog("The newest cut of the columnar tables", survey.columnar_lag));
     problems.sort_by_key(|problem| problem.severity);
@@ -121,6 +122,28 @@ fn missing_nodes(team: &[&Sighting]) -> Option<Problem> {
 
 fn warning(what: String, remedy: &str, runbook: &'static str) -> Problem {
     Problem { severity: Severity::Warning, what, remedy: remedy.to_owned(), runbook }
+}
+
+fn is_of_new_shard(node: &Sighting) -> bool {
+    node.role == Role::Pageserver && !node.counts
+}
+
+fn unfinished_split(survey: &Survey) -> Option<Problem> {
+    let (now, new) = (survey.shards?, || survey.nodes.iter().filter(|it| is_of_new_shard(it)));
+    let count = survey.splitting_into.or(new().filter_map(|it| Some(it.shard? + 1)).max())?;
+    let what = match (survey.splitting_into, new().find(|it| it.status.state == State::Down)) {
+        (None, _) => format!("There are pageservers for {count} shards, and {now} in service."),
+        (Some(_), None) => format!("A split from {now} to {count} shards is under way."),
+        (Some(_), Some(down)) => format!(
+            "A split from {now} to {count} shards waits for {}, which is down. Meanwhile the \
+             safekeepers' disks and the bucket fill.",
+            down.name
+        ),
+    };
+    let remedy = format!(
+        "\"tidemark reshard {count}\" sees the split through, and \"tidemark reshard {now}\" gives it up."
+    );
+    Some(warning(what, &remedy, duty(Role::Pageserver).runbook))
 }
 
 fn complaint(node: &Sighting) -> Option<Problem> {

@@ -24,6 +24,8 @@ pub struct Survey {
     pub archived_lag: Option<Lag>,
     pub columnar_lsn: Option<Lsn>,
     pub columnar_lag: Option<Lag>,
+    pub shards: Option<u32>,
+    pub splitting_into: Option<u32>,
     /// The most serious comes first.
     pub problems: Vec<Problem>,
     #[serde(skip)]
@@ -39,7 +41,7 @@ pub struct Sighting {
     #[serde(flatten)]
     pub status: Status,
     pub lag: Option<Lag>,
-    /// False for a safekeeper that the roster gives no vote.
+    /// False for a safekeeper that the roster gives no vote, and a pageserver whose shard is not in service.
     #[serde(skip)]
     pub counts: bool,
 }
@@ -56,6 +58,7 @@ impl Survey {
     ///
     /// The safekeepers are those of their own roster, which the configuration may be older than.
     pub async fn take(cluster: &ClusterConfig, directory: &Directory, wait: Duration) -> Survey {
+        let mut after_splits = None;
         let ask = async |member| {
             (member, node::admin::status_of(cluster, member, wait).await.unwrap_or_default())
         };
@@ -64,6 +67,10 @@ impl Survey {
         if answers.iter().all(|(_, status)| status.state == State::Down) {
             return Survey::of(answers);
         }
+        answers.iter().filter_map(|it| it.1.in_service.clone()).for_each(|it| cluster.hear_of(it));
+        let split_off = after_splits.insert(cluster.in_service()).members.iter();
+        let split_off = split_off.filter(|it| cluster.member(&it.name).is_err());
+        answers.extend(join_all(split_off.map(ask)).await);
         let is_added = |name: &str| cluster.member(name).is_err();
         let census = directory.census_of(|seat| is_added(&seat.name), deadline).await;
         let seats = census.roster.seats().iter().map(|(seat, _)| seat);
@@ -90,6 +97,10 @@ impl Survey {
     fn with_voters(mut answers: Vec<(&Member, Status)>, votes: impl Fn(&str) -> bool) -> Survey {
         let timelines: Vec<Timeline> =
             answers.iter_mut().filter_map(|(_, status)| status.timeline.take()).collect();
+        answers.iter_mut().for_each(|(_, status)| status.in_service = None);
+        let of_first = || answers.iter().filter(|it| it.0.shard == 0).map(|(_, status)| status);
+        let shards = of_first().filter_map(|status| status.shards).max();
+        let splitting_into = of_first().filter_map(|status| status.splitting_into).max();
         let statuses = || answers.iter().map(|(_, status)| status);
         let commit_lsn = statuses().filter_map(|status| status.commit).max();
         let lag = |position: Option<Lsn>| {
@@ -104,7 +115,8 @@ impl Survey {
             shard: (member.role == Role::Pageserver).then_some(member.shard),
             address: member.address.clone(),
             lag: lag(status.position()).filter(|_| member.role != Role::Primary),
-            counts: member.role != Role::Safekeeper || votes(&member.name),
+            counts: (member.role != Role::Safekeeper || votes(&member.name))
+                && shards.is_none_or(|shards| member.shard < shards),
             // Nodes answer at slightly different times, and all that is committed was written.
             status: Status {
                 written: status.written.and(status.written.max(commit_lsn)),
@@ -112,8 +124,7 @@ impl Survey {
             },
         };
         // The other shards' manifests say nothing of the log.
-        let witnesses = answers.iter().filter(|(member, _)| member.shard == 0);
-        let archived_lsn = witnesses.filter_map(|(_, status)| status.archived).max();
+        let archived_lsn = of_first().filter_map(|status| status.archived).max();
         let columnar_lsn = statuses().filter_map(|status| status.columnar).max();
         let mut survey = Survey {
             term: statuses().filter_map(|status| status.term).max(),
@@ -122,6 +133,8 @@ impl Survey {
             archived_lag: lag(archived_lsn),
             columnar_lsn,
             columnar_lag: lag(columnar_lsn),
+            shards,
+            splitting_into: splitting_into.filter(|count| Some(*count) > shards),
             problems: Vec::new(),
             nodes: answers.iter().map(sight).collect(),
         };

@@ -84,6 +84,14 @@ impl Feed {
         }
     }
 
+    /// Reads the newest catalogs, so that the first difference that is asked for is as quick as any.
+    pub async fn warm_up(self: &Arc<Self>, shard: &Arc<Shard>) -> Result<(), Refusal> {
+        let feed = self.clone();
+        shard
+            .read(move |shard, reader| feed.snapshot(reader.view.applied, shard, reader).map(drop))
+            .await
+    }
+
     fn snapshot(&self, at: Lsn, shard: &Shard, reader: &mut Reader) -> Result<Snapshot, ReadError> {
         let ledger = self.ledger(at, reader)?;
         let read = |pages: &mut dyn rows::Pages| self.catalogs.catalog(at, &*ledger, pages);
@@ -98,6 +106,7 @@ impl Feed {
         shard: &Shard,
         reader: &mut Reader,
     ) -> Result<(Plan, Option<FarEnd>), ReadError> {
+        shard.require_part_of(question.shards, reader.view)?;
         let from = question.from.position();
         if let Some((position, theirs)) = from.zip(question.fingerprint)
             && !self.ledger(position, reader)?.fingerprint().agrees_with(theirs)
@@ -169,7 +178,10 @@ async fn stream(
     question: Question,
     replies: &mpsc::Sender<Reply>,
 ) -> Result<(), Refusal> {
-    let shard = &replica.shard;
+    let (shard, shards) = (&replica.shard, question.shards);
+    if let Some(more) = shard.config.cluster.heard_beyond(shards) {
+        let _ = replies.send(Reply::Shards(more)).await;
+    }
     shard.until_applied(question.to.not_before).await;
     let _timer = METRICS.difference_seconds.start_timer();
     let (newest, first) = (shard.applied().min(question.to.not_after), question.first);
@@ -190,7 +202,8 @@ async fn stream(
     let jobs = plan.tables.into_iter().flat_map(|table| match too_large.contains(&table.table) {
         true => Either::Left(std::iter::once(Job::Leave(table.table))),
         false => {
-            let tasks = table.into_tasks(first, |page| shard.holds(Stripe::of(page)));
+            let tasks =
+                table.into_tasks(first, move |page| Stripe::of(page).shard(shards) == shard.number);
             Either::Right(tasks.map(Job::Compare))
         }
     });

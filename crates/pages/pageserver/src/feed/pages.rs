@@ -128,10 +128,17 @@ impl Pages<'_, '_> {
         after: Lsn,
         up_to: Lsn,
     ) -> Result<ChangedBlocks, ReadError> {
+        let shards = self.shard.config.cluster.shard_count();
         let mut changed = changed::blocks_of(self.shard, self.reader, files, after, up_to)?;
         let others = self.source.other_shards.changed(files, after, up_to, self.shard.number);
         for (file, blocks) in self.wait_for(others).ok_or(ReadError::OtherShardSilent)?? {
             changed.entry(file).or_default().extend(blocks);
+        }
+        // This view must have all that the others were not asked for.
+        if shards != self.shard.config.cluster.shard_count() {
+            return Err(ReadError::GivenUp);
+        } else if self.shard.number < shards {
+            self.shard.require_part_of(shards, self.reader.view)?;
         }
         Ok(changed)
     }

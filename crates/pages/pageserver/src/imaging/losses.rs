@@ -15,7 +15,7 @@ use crate::shard::Shard;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn reported(shard: &Shard) -> HashSet<String> {
-    let cluster = &shard.config.cluster;
+    let cluster = &*shard.config.cluster.in_service();
     let readers = cluster.with_role(Role::Pageserver).chain(cluster.with_role(Role::Query));
     let statuses = join_all(readers.map(|it| node::admin::status_of(cluster, it, STATUS_TIMEOUT)));
     statuses.await.into_iter().flatten().flat_map(|status| status.lost_objects).collect()

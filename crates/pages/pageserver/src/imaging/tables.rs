@@ -177,7 +177,6 @@ impl TableImager {
     /// Or now and then, if there is no new cut because nothing changes.
     async fn pass_after_each_cut(&self, is_uploader: impl Fn() -> bool) {
         let shard = &self.shard;
-        let most = (IMAGES_PER_CUT / shard.config.cluster.shards.max(1) as usize).max(1);
         let (mut last_cut, mut last_pass, mut left) = (Stamp::default(), Instant::now(), 0);
         loop {
             sleep(self.pause()).await;
@@ -189,6 +188,7 @@ impl TableImager {
             {
                 continue;
             }
+            let most = (IMAGES_PER_CUT / shard.shards() as usize).max(1);
             // An image that replaces no rows brings no cut about.
             left = if is_new { most } else { left.max(1) };
             (last_cut, last_pass) = (newest, Instant::now());

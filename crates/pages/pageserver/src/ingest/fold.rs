@@ -39,6 +39,7 @@ pub fn run(shard: &Shard, jobs: Receiver<Job>, flush_jobs: SyncSender<Arc<MemTab
                             ReadError::Failed(error) => tracing::error!("{error:#}"),
                             ReadError::Absent(_)
                             | ReadError::Refused(_)
+                            | ReadError::GivenUp
                             | ReadError::OtherShardSilent => {}
                         }
                         out_of_reach.insert(key.page);

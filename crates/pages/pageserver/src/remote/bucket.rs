@@ -14,6 +14,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use node::ClusterConfig;
 use node::bucket::{Protection, Versions, retry, try_conditions};
 use node::config::StoreConfig;
 use object_store::path::Path;
@@ -137,6 +138,23 @@ impl Bucket {
         Bucket::new(store, self.shard, self.health.clone())
     }
 
+    /// Another shard in the same bucket.
+    pub fn of_shard(&self, shard: u32) -> Bucket {
+        Bucket::new(self.store.clone(), shard, self.health.clone())
+    }
+
+    /// Each shard that is in service, with its newest manifest. For commands.
+    pub async fn all(
+        store: &Arc<dyn ObjectStore>,
+        cluster: &ClusterConfig,
+    ) -> Result<Vec<(Bucket, Stored)>> {
+        let read = |shard| async move {
+            let bucket = Bucket::new(store.clone(), shard, Arc::new(Health::new()));
+            bucket.manifest(shard).await.map(|stored| (bucket, stored))
+        };
+        crate::split::read_all(cluster, read, |(_, stored)| &stored.manifest).await
+    }
+
     pub fn store(&self) -> &dyn ObjectStore {
         &*self.store
     }
@@ -221,6 +239,26 @@ impl Bucket {
     pub async fn put(&self, path: &Path, bytes: Bytes) {
         self.until_answered(|| self.store.put(path, bytes.clone().into())).await;
         METRICS.uploaded_bytes.inc_by(bytes.len() as u64);
+    }
+
+    /// Within the store. False if there is no such object.
+    pub async fn copy(&self, from: &Path, to: &Path) -> bool {
+        let request = || async {
+            match self.store.copy(from, to).await {
+                Err(Error::NotFound { .. }) => Ok(false),
+                copied => copied.map(|()| true),
+            }
+        };
+        self.until_answered(request).await
+    }
+
+    /// For a shard that is not in service yet. One that is missing is empty.
+    pub async fn manifest_if_any(&self, shard: u32) -> Result<Stored> {
+        match self.read_manifest(shard, &mut Vec::new()).await {
+            Ok(stored) => Ok(stored),
+            Err(Unreadable { vacancy: Some(Vacancy(None)), .. }) => Ok(Stored::default()),
+            Err(_) => self.manifest(shard).await,
+        }
     }
 
     /// The newest manifest of any shard. Fails only with [`Unreadable`].

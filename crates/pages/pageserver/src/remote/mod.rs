@@ -41,7 +41,7 @@ use crate::merging::Merger;
 use crate::metrics::METRICS;
 use crate::restore::Restores;
 use crate::shard::Shard;
-use crate::{archive, cache, eviction, repair};
+use crate::{archive, cache, eviction, repair, split};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RECORDS_INTERVAL: Duration = Duration::from_secs(5);
@@ -73,6 +73,14 @@ struct Checkpoint {
     done: oneshot::Sender<()>,
 }
 
+/// A wish that the manifest be edited, between two rounds. Dropping it unanswered refuses it.
+struct Amendment {
+    edit: Box<Edit>,
+    done: oneshot::Sender<Result<(), Refusal>>,
+}
+
+type Edit = dyn FnOnce(&Manifest) -> Result<Manifest, Refusal> + Send;
+
 enum Adoption {
     Done,
     /// Ingest is not there yet.
@@ -93,6 +101,7 @@ pub struct Remote {
 pub struct Tenure {
     pub generation: Generation,
     checkpoints: mpsc::Sender<Checkpoint>,
+    amendments: mpsc::Sender<Amendment>,
 }
 
 impl Remote {
@@ -116,6 +125,18 @@ impl Remote {
         let (done, published) = oneshot::channel();
         let _ = checkpoints.send(Checkpoint { position, with_snapshot, done }).await;
         published.await.map_err(|_| not_the_uploader())
+    }
+
+    /// Writes the manifest that `edit` makes of the last one. It must add no layer.
+    pub async fn amend(
+        &self,
+        edit: impl FnOnce(&Manifest) -> Result<Manifest, Refusal> + Send + 'static,
+    ) -> Result<(), Refusal> {
+        let Tenure { amendments, .. } =
+            self.tenure.borrow().clone().ok_or_else(not_the_uploader)?;
+        let (done, written) = oneshot::channel();
+        let _ = amendments.send(Amendment { edit: Box::new(edit), done }).await;
+        written.await.map_err(|_| not_the_uploader())?
     }
 
     pub async fn run(&self) {
@@ -148,11 +169,12 @@ impl Remote {
         tracing::info!("uploading for shard {} in generation {}", shard.number, generation.0);
         METRICS.generation.set(generation.0 as i64);
 
-        let (sender, checkpoints) = mpsc::channel(CHECKPOINTS_QUEUED_MAX);
-        self.tenure.send_replace(Some(Tenure { generation, checkpoints: sender }));
+        let (checkpoints, to_reach) = mpsc::channel(CHECKPOINTS_QUEUED_MAX);
+        let (amendments, to_make) = mpsc::channel(1);
+        self.tenure.send_replace(Some(Tenure { generation, checkpoints, amendments }));
         let merger = Merger::default();
         tokio::select! {
-            ended = publish::run(shard, claimed, checkpoints, &merger) => ended,
+            ended = publish::run(shard, claimed, to_reach, to_make, &merger) => ended,
             never = merger.run(shard) => match never {},
             ended = sweep::run(shard, generation, || sweep::layers(shard, generation), || shard.layers().oldest()) => ended,
             ended = trim::run(shard) => ended,
@@ -287,7 +309,9 @@ impl Remote {
         {
             return Ok(Adoption::Done);
         }
-        if manifest.position < catalog.manifest.position {
+        let has_more_stripes =
+            !manifest.shards_in(&shard.config.cluster).is_multiple_of(shard.shards());
+        if manifest.position < catalog.manifest.position || has_more_stripes {
             ensure!(lineage::is_log_kept_from(&shard.config, manifest.position).await, OLDER_COPY);
             shard.rebuild("the manifest was lost, and another replica has put back an earlier one");
             return Ok(Adoption::Early);
@@ -309,7 +333,7 @@ impl Remote {
                 false => repair::unconfirmed(shard, others).await,
             }
         };
-        let ((), mut absent) = tokio::join!(cache::warm_up(shard, warmed.clone()), others);
+        let ((), mut absent) = tokio::join!(cache::warm_up(shard, warmed.clone(), drop), others);
         warmed.retain(is_new);
         absent.extend(repair::unconfirmed(shard, warmed).await);
 
@@ -425,7 +449,7 @@ fn claim_after(shard: &Shard, previous: &Manifest) -> Manifest {
         revision: previous.revision + 1,
         generation: Generation(previous.generation.0 + 1),
         uploader: shard.config.name.clone(),
-        shards: shard.config.cluster.shards,
+        shards: previous.shards_in(&shard.config.cluster),
         ..previous.clone()
     }
 }
@@ -529,20 +553,22 @@ fn replicas(shard: &Shard) -> impl Iterator<Item = &Member> {
     shard.config.cluster.with_role(Role::Pageserver).filter(|member| member.shard == shard.number)
 }
 
-async fn status_of(shard: &Shard, member: &Member) -> Option<Status> {
+pub async fn status_of(shard: &Shard, member: &Member) -> Option<Status> {
     node::admin::status_of(&shard.config.cluster, member, STATUS_TIMEOUT).await.ok()
 }
 
-/// Every shard's newest manifest, in order. This one's is the one that it has adopted.
+/// The newest manifest of every shard that is in service, in order. This one's is the one that it has adopted.
 pub async fn all_manifests(shard: &Shard) -> Result<Vec<Arc<Manifest>>> {
-    let read = async |number| match number == shard.number {
-        true => Ok(shard.layers().catalog.manifest.clone()),
-        false => manifest_of(shard, number).await,
+    let read = |number| async move {
+        match number == shard.number {
+            true => Ok(shard.layers().catalog.manifest.clone()),
+            false => manifest_of(shard, number).await,
+        }
     };
-    futures::future::try_join_all((0..shard.config.cluster.shards).map(read)).await
+    split::read_all(&shard.config.cluster, read, |it| it).await
 }
 
-async fn manifest_of(shard: &Shard, number: u32) -> Result<Arc<Manifest>> {
+pub async fn manifest_of(shard: &Shard, number: u32) -> Result<Arc<Manifest>> {
     let manifest = shard.bucket.manifest(number).await?.manifest;
     check_fit(&manifest, &shard.config.cluster).map(|()| manifest)
 }

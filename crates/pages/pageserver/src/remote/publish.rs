@@ -17,7 +17,7 @@ use pgformat::wal::segment_start;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout};
 
-use super::{Checkpoint, POLL_INTERVAL, Stored, lineage};
+use super::{Amendment, Checkpoint, POLL_INTERVAL, Stored, lineage};
 use crate::health::Concern;
 use crate::layer::{self, Layer, LayerId, LayerKind, Span};
 use crate::layer_map::Catalog;
@@ -47,6 +47,7 @@ pub async fn run(
     shard: &Arc<Shard>,
     mut stored: Stored,
     mut requests: mpsc::Receiver<Checkpoint>,
+    mut amendments: mpsc::Receiver<Amendment>,
     merger: &Merger,
 ) -> Result<Infallible> {
     let interval = ROUND_INTERVAL.min(shard.config.cluster.retention);
@@ -55,6 +56,9 @@ pub async fn run(
     let mut waiting: Vec<Checkpoint> = Vec::new();
     let mut confirmed = HashSet::new();
     loop {
+        if let Ok(amendment) = amendments.try_recv() {
+            stored = amend(shard, stored, amendment).await?;
+        }
         waiting.extend(std::iter::from_fn(|| requests.try_recv().ok()));
         waiting.retain(|checkpoint| !checkpoint.done.is_closed());
         let with_snapshot = waiting.iter().any(|checkpoint| checkpoint.with_snapshot);
@@ -73,6 +77,22 @@ pub async fn run(
             next_round = Instant::now();
         }
     }
+}
+
+async fn amend(shard: &Arc<Shard>, previous: Stored, amendment: Amendment) -> Result<Stored> {
+    let Amendment { edit, done } = amendment;
+    let manifest = match edit(&previous.manifest) {
+        Ok(edited) => Manifest { revision: previous.manifest.revision + 1, ..edited },
+        Err(refusal) => {
+            let _ = done.send(Err(refusal));
+            return Ok(previous);
+        }
+    };
+    let stored = shard.bucket.publish(&previous, manifest).await?;
+    let manifest = stored.manifest.clone();
+    shard.blocking(|shard| shard.change_layers(None, |it| it.manifest = manifest)).await?;
+    let _ = done.send(Ok(()));
+    Ok(stored)
 }
 
 async fn round(
@@ -236,6 +256,7 @@ async fn next_manifest(
     let added = new.iter().map(|layer| Published { generation, layer: layer.clone() });
     let layers = previous.layers.iter().cloned().chain(added);
     Manifest {
+        split: previous.split.clone(),
         origin: previous.origin,
         epoch: previous.epoch,
         revision: previous.revision + 1,

@@ -28,6 +28,13 @@ pub async fn run(shard: &Arc<Shard>, vacancy: Stored) -> Result<()> {
     let cluster = &shard.config.cluster;
     let restored = Restores::read(bucket.store()).await?.epoch();
     cluster.epoch.require("the bucket", restored.max(cluster.epoch))?;
+    // Nothing would keep the log and the images that the shards which it does not count need.
+    let counted = known.planned().map_or(known.shards_in(cluster), |split| split.into.count);
+    ensure!(
+        shard.number != 0 || counted >= cluster.shard_count(),
+        "this directory is from before the split into {} shards",
+        cluster.shard_count()
+    );
     let committed = check_log(shard, &known).await?;
     let has_log = committed.is_some();
     // From an old disk, the next sweep would delete the layers that have taken the place of that log.
@@ -82,7 +89,7 @@ pub async fn run(shard: &Arc<Shard>, vacancy: Stored) -> Result<()> {
         revision: known.revision + LEAP,
         generation: Generation(known.generation.0 + LEAP),
         uploader: shard.config.name.clone(),
-        shards: cluster.shards,
+        shards: known.shards_in(cluster),
         ..Manifest::clone(&known)
     };
     bucket.publish(&vacancy, manifest).await?;

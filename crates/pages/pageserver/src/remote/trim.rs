@@ -14,8 +14,8 @@ use logclient::{ArchiveReporter, LogReader};
 use node::Role;
 
 use super::{POLL_INTERVAL, all_manifests, status_of};
-use crate::repair;
 use crate::shard::Shard;
+use crate::{repair, split};
 
 /// A replica that is catching up holds back this much log at most. Without that, a slow store
 /// could have the log after each manifest trimmed before the replica had loaded that manifest.
@@ -28,8 +28,9 @@ pub async fn run(shard: &Arc<Shard>) -> Result<Infallible> {
     let safekeepers = ArchiveReporter::new(&shard.config);
     let mut confirmed = first_unchecked(shard).await;
     loop {
-        let published =
-            all_manifests(shard).await?.iter().map(|it| it.position).min().unwrap_or_default();
+        let manifests = all_manifests(shard).await?;
+        let needed = split::log_needed_from(shard, &manifests).await;
+        let published = manifests.iter().map(|it| it.position).fold(needed, Lsn::min);
         if confirmed < published {
             match repair::confirm_log(shard, confirmed..published).await {
                 Ok(()) => confirmed = published,
@@ -40,7 +41,11 @@ pub async fn run(shard: &Arc<Shard>) -> Result<Infallible> {
                 }
             }
         }
-        let pageservers = shard.config.cluster.with_role(Role::Pageserver);
+        let cluster = match manifests[0].planned() {
+            Some(split) => shard.config.cluster.with_shards(&split.into),
+            None => shard.config.cluster.in_service().into_owned(),
+        };
+        let pageservers = cluster.with_role(Role::Pageserver);
         let statuses = join_all(pageservers.map(|member| status_of(shard, member))).await;
         let consumed = statuses.into_iter().flatten().map(|it| it.consumed.unwrap_or(Lsn::ZERO));
         let floor = Lsn(published.0.saturating_sub(HELD_BACK_BYTES_MAX));

@@ -37,7 +37,7 @@ pub fn remake<'a>(
         Ok(Some(shard.disk.store_rebuilt(&image, pages.iter().map(Vec::as_slice))))
     };
     async move {
-        if layer.kind == LayerKind::Changes {
+        if layer.kind == LayerKind::Changes || !is_all_held(shard, layer) {
             return Ok(false);
         }
         let again = layer.clone();
@@ -65,6 +65,9 @@ pub fn remake<'a>(
 /// Writes the local file of an image from beyond this replica's reach, if the pages here are still the
 /// same. Only a checksum can say so: the file's own or, for a table, those in its skeleton.
 pub async fn remake_unchanged(shard: &Arc<Shard>, image: &Arc<Layer>) -> Result<bool, Refusal> {
+    if !is_all_held(shard, image) {
+        return Ok(false);
+    }
     let mut skeleton = None;
     if let Some([index, bones, ..]) = image.table_part().map(|part| &part.extents[..]) {
         let fetch = |extent| shard.lake.fetch_uncached(extent);
@@ -87,6 +90,11 @@ pub async fn remake_unchanged(shard: &Arc<Shard>, image: &Arc<Layer>) -> Result<
         Ok(is_same)
     };
     shard.read(write).await
+}
+
+/// An image from before a split may have small stripes of other shards too.
+fn is_all_held(shard: &Shard, layer: &Layer) -> bool {
+    layer.stripes.iter().all(|share| shard.holds(share.stripe))
 }
 
 /// A view that answers at the position of an image, or of a snapshot, without it.

@@ -1,7 +1,6 @@
 //! Whether the bucket alone would do. It takes no pageserver.
 
 use std::collections::HashSet;
-use std::sync::Arc;
 
 use anyhow::Result;
 use base::Lsn;
@@ -15,7 +14,6 @@ use super::aside::Leftover;
 use super::{CHECKS_MAX, Fault, READ_ATTEMPTS, is_object_of};
 use crate::cache::object_bytes;
 use crate::disk::Disk;
-use crate::health::Health;
 use crate::imaging::tables_by_file;
 use crate::layer::{Layer, LayerKind};
 use crate::layer_map::{Catalog, LayerMap};
@@ -45,9 +43,10 @@ pub async fn lost_object(cluster: &ClusterConfig, progress: impl Fn()) -> Result
         layers
     };
     let room = Semaphore::new(IN_MEMORY_BYTES_MAX as usize);
-    let (lake, room, needed, progress, store) = (&lake, &room, &needed, &progress, &store);
-    let survey = |number| async move {
-        let bucket = &Bucket::new(store.clone(), number, Arc::new(Health::new()));
+    let (lake, room, needed, progress) = (&lake, &room, &needed, &progress);
+    let shards = Bucket::all(&store, cluster).await?;
+    let survey = |(number, (bucket, stored)): (u32, (Bucket, Stored))| async move {
+        let bucket = &bucket;
         let check = |it: Published| async move {
             let bytes = object_bytes(&it.layer).min(IN_MEMORY_BYTES_MAX.into());
             let _room = room.acquire_many(bytes as u32).await;
@@ -55,7 +54,7 @@ pub async fn lost_object(cluster: &ClusterConfig, progress: impl Fn()) -> Result
             progress();
             Some((it, fault?))
         };
-        let layers = futures::stream::iter(needed(bucket.manifest(number).await?));
+        let layers = futures::stream::iter(needed(stored));
         let checks = layers.map(check).buffer_unordered(CHECKS_MAX);
         let faults: Vec<_> = checks.filter_map(std::future::ready).collect().await;
         if faults.is_empty() {
@@ -66,7 +65,7 @@ pub async fn lost_object(cluster: &ClusterConfig, progress: impl Fn()) -> Result
         Ok(faults.into_iter().find(|(it, _)| after.contains(it)).map(|(_, fault)| fault.problem))
     };
     let (of_layers, of_cut) = tokio::try_join!(
-        try_join_all((0..cluster.shards).map(survey)),
+        try_join_all((0..).zip(shards).map(survey)),
         lost_of_cut(lake, &cut, room, progress)
     )?;
     Ok(of_layers.into_iter().flatten().next().or(of_cut))

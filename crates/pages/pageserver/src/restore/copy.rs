@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use base::{LogEnd, Lsn};
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -214,6 +214,10 @@ impl Survey {
         lost: impl Fn(Lost) -> Result<()>,
         mut report: impl FnMut(usize, usize),
     ) -> Result<()> {
+        ensure!(
+            cluster.is_none_or(|it| it.shards == self.cluster.shards),
+            "the shards have just been split; run this again"
+        );
         let genesis = (self.genesis.end > Lsn::ZERO).then(|| Path::from(node::bucket::GENESIS));
         let mut objects = Contents::from_iter(genesis.map(|path| (path, Content::Sealed)));
         let mut manifests = Vec::new();
@@ -259,7 +263,7 @@ impl Survey {
             self.read(number, &manifest, |reader| reader.ledger(manifest.position)).await?;
         let lifetimes = &ledger.relations.lifetimes;
         let layers = LayerMap::new(Catalog { manifest: manifest.clone().into(), own: Vec::new() });
-        let holds = |stripe: Stripe| stripe.shard(self.cluster.shards) as usize == number;
+        let holds = |stripe: Stripe| stripe.shard(manifest.shards) as usize == number;
         let oldest = retention::oldest_position(&layers, lifetimes, position, holds);
         let needed = retention::needed_layers(&layers, lifetimes, oldest);
         manifest.layers.retain(|published| needed.contains(&published.layer.id));

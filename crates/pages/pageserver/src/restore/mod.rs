@@ -47,7 +47,7 @@ pub const TRANSFERS_MAX: usize = 16;
 /// What was in the bucket a moment ago. Taking it changes nothing.
 #[derive(Clone)]
 pub struct Survey {
-    /// In the bucket's epoch, whatever the configuration said.
+    /// With the bucket's epoch and shards, whatever the configuration said.
     pub cluster: ClusterConfig,
     /// The end of the archived log.
     pub reach: Lsn,
@@ -73,17 +73,11 @@ impl Survey {
     }
 
     async fn of(cluster: &ClusterConfig, store: Arc<dyn ObjectStore>) -> Result<Survey> {
-        let health = Arc::new(Health::new());
-        let read_shard = async |number| {
-            let bucket = Bucket::new(store.clone(), number, health.clone());
-            let stored = bucket.manifest(number).await?;
-            stored.manifest.check_cluster(cluster)?;
-            anyhow::Ok((bucket, stored))
-        };
-        let shards = try_join_all((0..cluster.shards).map(read_shard));
+        let shards = Bucket::all(&store, cluster);
         let genesis = record::get(&*store, node::bucket::GENESIS);
         let (restores, genesis, shards) =
             tokio::try_join!(Restores::read(&*store), genesis, shards)?;
+        shards.iter().try_for_each(|(_, stored)| stored.manifest.check_cluster(cluster))?;
         let is_needed = shards.iter().any(|(_, stored)| stored.manifest.layers.is_empty());
         let genesis = genesis_end(genesis.map(|(bytes, _)| bytes), is_needed, cluster)?;
         restores.require("the configuration", cluster.epoch)?;
@@ -94,7 +88,11 @@ impl Survey {
         let published = published.max(genesis.end);
         let unbroken = archive::unbroken_runs(runs.clone(), published);
         let reach = unbroken.last().map_or(published, |last| last.range.end);
-        let cluster = ClusterConfig { epoch: restores.epoch(), ..cluster.clone() };
+        let cluster = ClusterConfig {
+            epoch: restores.epoch(),
+            shards: shards.len() as u32,
+            ..cluster.clone()
+        };
         Ok(Survey { cluster, reach, store, restores, genesis, shards, runs, undeleted: None })
     }
 
@@ -216,10 +214,11 @@ impl Survey {
         next.origin = next.origin.owned_by(self.cluster.owner());
         next.ages.forget_after(position);
         next.rewind(position);
+        next.give_up_plan();
         // The new epoch's log is made from the bucket, so there is nothing to compare.
         next.origin.fingerprint = None;
         let (revision, generation) = (next.revision + 1, Generation(next.generation.0 + 1));
-        Ok(Manifest { epoch, revision, generation, shards: self.cluster.shards, ..next })
+        Ok(Manifest { epoch, revision, generation, shards: next.shards_in(&self.cluster), ..next })
     }
 
     /// Reads a shard's ledger from the bucket, with no pageserver.

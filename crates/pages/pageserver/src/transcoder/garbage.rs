@@ -51,10 +51,15 @@ impl Transcoder {
             return Ok(Vec::new());
         }
         // Another bucket's manifests and cuts would show other objects to be garbage.
-        own_manifest(&self.shard).await?;
-        let others = 1..self.shard.config.cluster.shards;
+        let own = own_manifest(&self.shard).await?;
+        let others = 1..own.shards;
         let swept = join_all(others.map(|it| Swept::list(&self.shard.bucket, it))).await;
         let survey = self.survey().await?;
+        // A shard that is being made names what its parent named at some time since the split was planned.
+        let is_same = own_manifest(&self.shard).await?.split == own.split;
+        if own.planned().is_some() || !is_same || survey.manifests.len() != swept.len() + 1 {
+            return Ok(Vec::new());
+        }
         // One that was put back does not name all that its shard's last one needs.
         swept.iter().zip(&survey.manifests[1..]).try_for_each(|(swept, it)| swept.check(it))?;
         let oldest = least_oldest(&survey.manifests);

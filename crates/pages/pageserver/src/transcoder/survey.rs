@@ -6,6 +6,7 @@ use anyhow::Result;
 use base::Lsn;
 use futures::future::join_all;
 use lake::{Cut, StripeImage};
+use pageclient::Stripe;
 use pgformat::relation::Fork;
 use publisher::Offer;
 
@@ -37,7 +38,12 @@ impl Surveyor {
             return Ok(self.last.clone());
         };
         let (searched, stamp, newest) = (manifests.clone(), cut.stamp, cut.clone());
-        let find = move |_: &Shard| searched.iter().flat_map(|it| wanted(it, &cut)).collect();
+        let find = move |_: &Shard| {
+            // A parent that has yet to give a stripe up would offer a second image of it.
+            let is_of = |shard, stripe: Stripe| stripe.shard(searched.len() as u32) == shard;
+            let of_shard = |(shard, it)| wanted(it, &cut, |stripe| is_of(shard, stripe));
+            (0..).zip(&searched).flat_map(of_shard).collect()
+        };
         let found: Vec<_> = shard.blocking(find).await;
 
         // One that is lost is imaged again by its shard, and must not hold up the others.
@@ -74,15 +80,19 @@ pub async fn mends_a_loss(shard: &Shard, offer: &Offer) -> bool {
 }
 
 /// Each stripe's newest image, if it would replace rows of the cut.
-fn wanted(manifest: &Arc<Manifest>, cut: &Cut) -> Vec<StripeImage> {
+fn wanted(
+    manifest: &Arc<Manifest>,
+    cut: &Cut,
+    is_own: impl Fn(Stripe) -> bool,
+) -> Vec<StripeImage> {
     let layers = LayerMap::new(Catalog { manifest: manifest.clone(), own: Vec::new() });
     let mut wanted = Vec::new();
     for (&table, files) in cut.current_tables() {
         let Some(file) = cut.catalog.table(table).and_then(|it| it.file()) else { continue };
         for (number, files) in files.files_by_stripe() {
-            let stripe = pageclient::Stripe { relation: file.fork(Fork::Main), number };
+            let stripe = Stripe { relation: file.fork(Fork::Main), number };
             let image = layers.stripe(stripe).and_then(|it| it.image(Lsn::ZERO, cut.position));
-            let Some(image) = image else { continue };
+            let Some(image) = image.filter(|_| is_own(stripe)) else { continue };
             let own = image.data_files().filter(|(of, _)| *of == table).map(|(_, it)| it.clone());
             let image = StripeImage {
                 table,

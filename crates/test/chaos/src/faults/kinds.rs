@@ -67,6 +67,10 @@ pub enum Kind {
     Replacement,
     /// Three safekeepers become five, or five three.
     Resize,
+    /// The shards are doubled, with a command that may die halfway. Only written plans have it.
+    Reshard,
+    /// Likewise, but the operator gives the split up, unless it has taken effect by then.
+    AbandonedReshard,
     /// An operator asks the leader to give way, with a command that may die halfway.
     Handover,
     /// The leader reaches the safekeepers, but no pageserver or no gateway.

@@ -28,6 +28,7 @@ const OPERATORS_FILE: &str = "operator.toml";
 const STATUS_WITHIN: Duration = Duration::from_millis(500);
 /// Of the cluster's hundred ports, `up` takes the first.
 const FIRST_SPARE_PORT: u16 = 70;
+const FIRST_NEW_PAGESERVER_PORT: u16 = 40;
 
 pub struct Machines {
     pub cluster: Cluster,
@@ -44,10 +45,22 @@ pub struct Machines {
 
 impl Machines {
     /// Creates a cluster, and starts it again with each node dialling through the proxies.
-    pub async fn start(options: &[&str], spare_count: u16) -> Result<Machines> {
+    pub async fn start(options: &[&str], spare_count: u16, shards_max: u32) -> Result<Machines> {
         let cluster = Cluster::start_with(options).await;
         cluster.down().await;
         let mut config = cluster.config();
+        let ports = (cluster.port() + FIRST_NEW_PAGESERVER_PORT..).step_by(2);
+        for (index, port) in (2 * config.shards..2 * shards_max).zip(ports) {
+            let (name, role, shard) =
+                (format!("pageserver-{}", index + 1), Role::Pageserver, index / 2);
+            let [address, admin_address] = [port, port + 1].map(|it| format!("127.0.0.1:{it}"));
+            config.members.push(Member { name, role, address, admin_address, shard });
+        }
+        let operators = NodeConfig {
+            cluster: config.clone(),
+            ..NodeConfig::load(&cluster.config_file("gateway-1"))?
+        };
+        fs::write(cluster.dir().join(OPERATORS_FILE), toml::to_string(&operators)?)?;
         let mut spares = Vec::new();
         for number in (0..spare_count).rev() {
             let name = format!("safekeeper-{}", 11 + number);
@@ -65,10 +78,6 @@ impl Machines {
             retired: Mutex::default(),
             filled: Mutex::default(),
         };
-        fs::copy(
-            machines.cluster.config_file("gateway-1"),
-            machines.cluster.dir().join(OPERATORS_FILE),
-        )?;
         for member in machines.config.members.clone() {
             machines.reroute(&member.name).await?;
         }

@@ -1,13 +1,14 @@
-//! An operator changes the safekeepers, with a command that may die halfway.
+//! An operator changes the safekeepers or the shards, with a command that may die halfway.
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use node::{Member, Role};
 use rand::Rng;
 use tokio::time::{sleep, timeout};
 
 use super::Strike;
+use super::kinds::Kind;
 use crate::clients::persist;
 
 /// A change takes about this long when nothing hinders it.
@@ -35,6 +36,32 @@ impl Strike<'_> {
         } else if let Some([first, second]) = self.machines.start_spares()? {
             self.change(&["add", &seat(first), &seat(second)], Some(first)).await?;
         }
+        Ok(())
+    }
+
+    /// The first command is killed once the fault's time is over.
+    pub(super) async fn reshard(&mut self) -> Result<()> {
+        let machines = self.machines;
+        let count = async || {
+            let of_first = machines.statuses().await.into_iter().filter(|it| it.0.shard == 0);
+            of_first.filter_map(|(_, status)| status.shards).max().context("shard 0 is down")
+        };
+        let reshard = async |count: u32| machines.operate(&["reshard", &count.to_string()]).await;
+        let mut before = 0;
+        persist(async || count().await.map(|count| before = count)).await?;
+        if machines.config.members.iter().all(|member| member.shard < before) {
+            return Ok(());
+        }
+        let _ = timeout(self.fault.lasts, reshard(2 * before)).await;
+        match self.fault.kind {
+            Kind::Reshard => persist(async || reshard(2 * before).await).await?,
+            _ => persist(async || reshard(count().await?).await).await?,
+        }
+        eprintln!(
+            "  {}: {before} shards have become {:?}",
+            self.clients.recorder.now(),
+            count().await
+        );
         Ok(())
     }
 

@@ -187,6 +187,7 @@ impl Strike<'_> {
             Kind::Compaction => self.compact_for(lasts).await,
             Kind::Replacement => self.replace_safekeeper().await?,
             Kind::Resize => self.resize().await?,
+            Kind::Reshard | Kind::AbandonedReshard => self.reshard().await?,
             Kind::Handover => {
                 // Another fault may leave nobody to take over.
                 let _ = timeout(lasts, machines.operate(&["handover"])).await;

@@ -29,6 +29,9 @@ pub struct Plan {
     /// Safekeepers that can be added. Once they are used up, faults that need one do nothing.
     #[serde(default)]
     pub spares: u16,
+    /// Pageservers for so many shards run from the start, and wait for a split.
+    #[serde(default)]
+    pub shards_max: u32,
     #[serde(skip)]
     pub episodes: BTreeMap<u32, Vec<Fault>>,
 }
@@ -45,7 +48,7 @@ impl Plan {
     /// Each episode is drawn from the seed and its own number, so any can be run without the others.
     pub fn draw(seed: u64, numbers: impl Iterator<Item = u32>) -> Plan {
         let episodes = numbers.map(|number| (number, episode(seed, number))).collect();
-        Plan { seed, shape: shape(seed), probes: true, spares: SPARES, episodes }
+        Plan { seed, shape: shape(seed), probes: true, spares: SPARES, shards_max: 0, episodes }
     }
 
     /// Gives half of the episodes a job as well, and a quarter a job instead. The rest is as drawn.

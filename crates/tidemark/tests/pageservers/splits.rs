@@ -1,0 +1,207 @@
+//! `tidemark reshard`, and all that must stay right before, during and after a split.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use base::Lsn;
+use feed::{FeedClient, Request};
+use node::{Role, Shards, State};
+use pageclient::{Holder, PageClient, ReadAt};
+use testkit::{Cluster, patiently, run, wait_until};
+use tokio::process::Command;
+
+use crate::support::*;
+
+const SUM: &str = "SELECT count(*), sum(abalance) FROM pgbench_accounts";
+
+async fn reshard(cluster: &Cluster, count: u32) {
+    assert_eq!(cluster.tidemark(&["reshard", &count.to_string()]).await, count.to_string());
+}
+
+/// Gives the position, and what [`SUM`] is there.
+async fn change_accounts(cluster: &Cluster) -> (Lsn, String) {
+    cluster.psql("UPDATE pgbench_accounts SET abalance = abalance + 1 WHERE aid % 40 = 0").await;
+    (cluster.position().await, cluster.psql(SUM).await)
+}
+
+async fn assert_sum(cluster: &Cluster, sum: &str) {
+    assert_eq!([cluster.psql(SUM).await, cluster.olap(SUM).await], [sum; 2]);
+    cluster.verify().await;
+}
+
+async fn status(cluster: &Cluster) -> serde_json::Value {
+    serde_json::from_str(&cluster.tidemark(&["status", "--json"]).await).unwrap()
+}
+
+/// Leaves a split into two shards waiting for `pageserver-4`, with the second shard's manifest made.
+async fn begin_split(cluster: &Cluster) {
+    let file = cluster.dir().join("cluster.toml");
+    let mut config: node::ClusterConfig =
+        toml::from_str(&fs::read_to_string(&file).unwrap()).unwrap();
+    config.members.retain(|member| member.shard == 0);
+    for number in [3, 4] {
+        let [address, admin_address] =
+            [0, 1].map(|it| format!("127.0.0.1:{}", cluster.port() + 80 + 2 * number + it));
+        let (name, role) = (format!("pageserver-{number}"), Role::Pageserver);
+        config.members.push(node::Member { name, role, address, admin_address, shard: 1 });
+    }
+    fs::write(file, toml::to_string(&config).unwrap()).unwrap();
+    cluster.start_node("pageserver-3").await;
+    let pageservers = config.with_role(Role::Pageserver).cloned().collect();
+    PageClient::new(&config).split(Shards { count: 2, pageservers }).await.unwrap();
+    wait_for_third(cluster, State::Up).await;
+}
+
+/// The test kit goes by a file that does not have it.
+async fn wait_for_third(cluster: &Cluster, state: State) {
+    let is_there = async || cluster.status().await.node("pageserver-3").state == state;
+    wait_until("pageserver-3", is_there).await;
+}
+
+async fn new_cluster(old: &Cluster, source: &[&str]) -> Cluster {
+    let new = old.prepare_another();
+    let (into, port) = (new.dir().to_str().unwrap(), new.port().to_string());
+    old.tidemark(&[&["restore", "--into", into, "--port", &port], source].concat()).await;
+    new.up(&[]).await;
+    new
+}
+
+#[tokio::test]
+async fn a_split_under_load_keeps_every_page_at_every_held_position() {
+    let cluster = start(&["--retention=2s", "--cut-interval=1s", "--lake-grace=1s"]).await;
+    let (old_client, holder) =
+        (PageClient::new(&cluster.config()), Holder::start(&cluster.config()));
+    let mut load = Load::start(&cluster).await;
+    cluster.compact().await;
+    let hold = holder.lasting(holder.confirm().await.max(cluster.position().await));
+    let before = hold.position();
+    assert!(holder.confirm().await <= before);
+    let pages = Fingerprint::take(&old_client, before).await.unwrap();
+    let sum = cluster.olap_at(before, SUM).await;
+    let (disk, old_disk) = (cluster.node_dir("pageserver-2"), cluster.dir().join("old-disk"));
+    cluster.stop_node("pageserver-2").await;
+    run(Command::new("cp").arg("--archive").args([&disk, &old_disk])).await;
+    cluster.start_node("pageserver-2").await;
+
+    reshard(&cluster, 3).await;
+    load.wait_for_progress(&cluster).await;
+    // All that nobody holds expires, and each shard is left with just what its own manifest names.
+    cluster.compact().await;
+    for number in 1..=6 {
+        cluster.wipe(&format!("pageserver-{number}")).await;
+    }
+    fs::rename(old_disk, disk).unwrap();
+    cluster.up(&[]).await;
+    assert_eq!(Fingerprint::take(&old_client, before).await.unwrap(), pages);
+    assert_eq!(cluster.olap_at(before, SUM).await, sum);
+    load.wait_for_progress(&cluster).await;
+    drop(load);
+    audit(&cluster).await;
+    cluster.verify().await;
+    cluster.assert_no_image_was_refused();
+    cluster.tidemark(&["usage"]).await;
+    assert_eq!(status(&cluster).await["shards"], 3);
+
+    reshard(&cluster, 3).await;
+    for count in ["1", "4"] {
+        let refusal = cluster.try_tidemark(&["reshard", count]).await.unwrap_err();
+        assert!(refusal.contains("ask for 6, 9"), "{refusal}");
+    }
+}
+
+#[tokio::test]
+async fn a_difference_that_is_read_across_two_splits_has_each_row_once() {
+    let cluster = Cluster::start_with(&["--replicas=1"]).await;
+    let _library = cluster.prepare_sparse_table().await;
+    let fill =
+        "INSERT INTO t SELECT n, skip_to('t', n * 100 + 9) FROM generate_series(0::bigint, 1999) n";
+    cluster.psql(fill).await;
+    let request = Request::new(Default::default(), ReadAt::exactly(cluster.position().await));
+    let config = cluster.config();
+    let mut diff = FeedClient::new(&config).diff(request.clone()).await.unwrap();
+    let mut read = Vec::new();
+    for count in [2, 4] {
+        read.extend(diff.next().await.unwrap().unwrap().born.addresses.values().to_vec());
+        reshard(&cluster, count).await;
+        assert_eq!(PageClient::new(&config).shard_count().await, Ok(count));
+    }
+    assert!(read.len() < 1000);
+    while let Some(changes) = patiently("a piece", diff.next()).await.unwrap() {
+        read.extend(changes.born.addresses.values().to_vec());
+    }
+    let mut missing = BTreeSet::from_iter(read.iter().copied());
+    assert_eq!((read.len(), missing.len()), (2000, 2000));
+
+    // A reader whose file is from before both.
+    let mut diff = FeedClient::new(&cluster.config()).diff(request).await.unwrap();
+    while let Some(changes) = patiently("a piece", diff.next()).await.unwrap() {
+        assert!(changes.born.addresses.values().iter().all(|address| missing.remove(address)));
+    }
+    assert_eq!(missing, BTreeSet::new());
+}
+
+#[tokio::test]
+async fn a_split_that_waits_keeps_its_log_and_can_be_given_up_and_begun_again() {
+    let cluster = start(&["--retention=1s", "--cut-interval=1s", "--lake-grace=1s"]).await;
+    cluster.compact().await;
+    begin_split(&cluster).await;
+    let problems = status(&cluster).await["problems"].to_string();
+    assert!(
+        problems.contains("waits for pageserver-4") && !problems.contains("outage"),
+        "{problems}"
+    );
+    assert!(cluster.try_tidemark(&["reshard", "4"]).await.unwrap_err().contains("is under way"));
+    reshard(&cluster, 1).await;
+    assert!(!cluster.node_dir("pageserver-3").exists());
+    // What the abandoned manifest names is deleted.
+    change_accounts(&cluster).await;
+    cluster.compact_until_expired().await;
+
+    begin_split(&cluster).await;
+    cluster.wipe("pageserver-3").await;
+    write_megabytes(&cluster, 50).await;
+    let (_, sum) = change_accounts(&cluster).await;
+    cluster.compact().await;
+    cluster.compact().await;
+    reshard(&cluster, 2).await;
+    cluster.failover().await;
+    assert_sum(&cluster, &sum).await;
+}
+
+#[tokio::test]
+async fn restores_and_backups_reach_to_before_during_and_after_a_split() {
+    let cluster = start(&[]).await;
+    let backup = cluster.dir().join("backup").to_str().unwrap().to_owned();
+    let before = change_accounts(&cluster).await;
+    begin_split(&cluster).await;
+    let during = change_accounts(&cluster).await;
+    cluster.tidemark(&["backup", &backup]).await;
+    assert_sum(&new_cluster(&cluster, &["--from", &backup]).await, &during.1).await;
+
+    let lose_the_log = async || {
+        cluster.checkpoint().await;
+        cluster.tidemark(&["down", "--now"]).await;
+        for number in 1..=3 {
+            cluster.wipe(&format!("safekeeper-{number}")).await;
+        }
+        cluster.tidemark(&["restore"]).await;
+        cluster.up(&[]).await;
+    };
+    lose_the_log().await;
+    wait_for_third(&cluster, State::Waiting).await;
+    assert_sum(&cluster, &during.1).await;
+
+    reshard(&cluster, 2).await;
+    let after = change_accounts(&cluster).await;
+    cluster.tidemark(&["backup", &backup]).await;
+    let old_file = cluster.config_file("gateway-1");
+    for ((position, sum), source) in
+        [(&before, ["--from", &backup]), (&after, ["--config", old_file.to_str().unwrap()])]
+    {
+        let copy = new_cluster(&cluster, &[source, ["--to", &position.to_string()]].concat()).await;
+        assert_eq!(copy.config().shards, 2);
+        assert_sum(&copy, sum).await;
+    }
+    lose_the_log().await;
+    assert_sum(&cluster, &after.1).await;
+}
