@@ -19,8 +19,10 @@
 #include "catalog/pg_constraint.h"
 #include "catalog/pg_database.h"
 #include "catalog/pg_enum.h"
+#include "catalog/pg_language.h"
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_operator.h"
+#include "catalog/pg_policy.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_rewrite.h"
 #include "catalog/pg_type.h"
@@ -278,6 +280,22 @@ static int64 value_bytes(Census *census, Oid object, int column, bool is_express
     return bytes;
 }
 
+/* The nodes keep the body of a function in SQL. Its trees, like a policy's, give no SQL that is longer. */
+static int64 body_bytes(Census *census)
+{
+    static const int kept[] = {Anum_pg_proc_proallargtypes, Anum_pg_proc_proargnames, Anum_pg_proc_proargdefaults,
+                               Anum_pg_proc_prosrc,         Anum_pg_proc_prosqlbody,  Anum_pg_proc_proacl};
+    Form_pg_proc function = (Form_pg_proc) GETSTRUCT(census->row);
+    int64 bytes = 0;
+
+    if (function->prolang != SQLlanguageId)
+        return 0;
+    enter(census, function->oid, function->proowner);
+    for (size_t i = 0; i < lengthof(kept); i++)
+        bytes += value_bytes(census, function->oid, kept[i], false);
+    return bytes;
+}
+
 static int64 row_bytes(Census *census, Oid catalog)
 {
     void *row = GETSTRUCT(census->row);
@@ -286,6 +304,7 @@ static int64 row_bytes(Census *census, Oid catalog)
     Form_pg_attribute column = row;
     Form_pg_constraint constraint = row;
     Form_pg_proc function = row;
+    Form_pg_policy policy = row;
     Form_pg_cast cast = row;
 
     /* The rows of the other catalogs begin with their oid. */
@@ -319,7 +338,12 @@ static int64 row_bytes(Census *census, Oid catalog)
     case CastRelationId:
         return has(census, cast->castsource) || has(census, cast->casttarget) ? OBJECT_BYTES : 0;
     case ProcedureRelationId:
-        return is_mine(census, function->proowner) ? OBJECT_BYTES + function->pronargs * PART_BYTES : 0;
+        return is_mine(census, function->proowner) ? OBJECT_BYTES + function->pronargs * PART_BYTES + body_bytes(census) : 0;
+    case PolicyRelationId:
+        if (!has(census, policy->polrelid))
+            return 0;
+        return PART_BYTES + value_bytes(census, policy->polrelid, Anum_pg_policy_polroles, false) +
+               value_bytes(census, policy->polrelid, Anum_pg_policy_polqual, false);
     case OperatorRelationId:
         return is_mine(census, ((Form_pg_operator) row)->oprowner) ? OBJECT_BYTES : 0;
     case CollationRelationId:
@@ -341,7 +365,7 @@ static int64 count_bytes(bool is_of_all)
 {
     static const Oid catalogs[] = {RelationRelationId,   TypeRelationId,      AttributeRelationId, RewriteRelationId,
                                    ConstraintRelationId, EnumRelationId,      CastRelationId,      ProcedureRelationId,
-                                   OperatorRelationId,   CollationRelationId, NamespaceRelationId};
+                                   OperatorRelationId,   CollationRelationId, NamespaceRelationId, PolicyRelationId};
     Census census = {.is_of_all = is_of_all, .own = by_oid(sizeof(Owned)), .allowances = by_oid(sizeof(Allowance))};
     MemoryContext scratch = AllocSetContextCreate(CurrentMemoryContext, "definitions", ALLOCSET_DEFAULT_SIZES);
     SnapshotData dirty;
@@ -641,8 +665,10 @@ static int64 most_added_by(Node *statement)
         return ((AlterDomainStmt *) statement)->subtype == 'C' ? EXPRESSION_BYTES_MAX : 0;
     case T_RuleStmt:
     case T_CreateDomainStmt:
-        return EXPRESSION_BYTES_MAX;
     case T_CreateFunctionStmt:
+    case T_CreatePolicyStmt:
+    case T_AlterPolicyStmt:
+        return EXPRESSION_BYTES_MAX;
     case T_DefineStmt:
     case T_CreateEnumStmt:
     case T_AlterEnumStmt:

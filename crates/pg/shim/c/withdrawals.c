@@ -87,10 +87,16 @@ static bool may_withdraw(Node *statement)
     case T_AlterOwnerStmt:
     case T_AlterDatabaseStmt:
     case T_AlterObjectSchemaStmt:
+    case T_AlterPolicyStmt:
+    case T_AlterFunctionStmt:
     /* A login to a node that is behind takes the stored settings from the same catalog as the roles. */
     case T_AlterRoleSetStmt:
     case T_AlterDatabaseSetStmt:
         return true;
+    case T_CreatePolicyStmt:
+        return !((CreatePolicyStmt *) statement)->permissive;
+    case T_DropStmt:
+        return ((DropStmt *) statement)->removeType == OBJECT_POLICY;
     case T_RenameStmt:
         return ((RenameStmt *) statement)->renameType == OBJECT_ROLE;
     case T_AlterTableStmt:

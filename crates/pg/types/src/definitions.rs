@@ -116,6 +116,36 @@ pub struct Routine {
     pub is_variadic: bool,
     /// It is part of the extension `citext`, whose meaning is known.
     pub is_of_citext: bool,
+    /// The transaction that last changed a function or its grants. An older cut does not say.
+    #[serde(deserialize_with = "crate::added::since::<9, _, _>")]
+    pub written_by: Option<u32>,
+    #[serde(deserialize_with = "crate::added::since::<9, _, _>")]
+    pub is_security_definer: bool,
+    #[serde(deserialize_with = "crate::added::since::<9, _, _>")]
+    pub body: Option<Box<SqlBody>>,
+    /// The roles that may call one that has a body. `None` is everybody.
+    #[serde(deserialize_with = "crate::added::since::<9, _, _>")]
+    pub callers: Vec<Option<u32>>,
+}
+
+/// What can stand in the place of a call. No parameter or result is of a domain or of many types.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SqlBody {
+    pub sql: String,
+    /// Its names were resolved when it was made, as a view's are. Otherwise each call does that.
+    pub is_resolved: bool,
+    /// Empty, or one for each parameter.
+    pub parameter_names: Vec<String>,
+    /// For the last parameters: resolved expressions, with commas between them.
+    pub defaults: String,
+    /// A record if it has several `OUT` parameters.
+    pub result: PgType,
+    /// That of its only `OUT` parameter.
+    pub result_name: Option<String>,
+    pub returns_set: bool,
+    pub is_strict: bool,
+    /// One of PostgreSQL's own functions has its name, though not its parameters.
+    pub has_builtin_namesake: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -54,6 +54,9 @@ pub struct Role {
     pub(super) settings: Settings,
     #[serde(deserialize_with = "types::added::since::<4, _, _>")]
     pub connection_limit: Option<u32>,
+    /// All that it is a direct member of, each with whether that allows `SET ROLE`.
+    #[serde(deserialize_with = "types::added::since::<9, _, _>")]
+    pub(super) granted: Vec<(Oid, bool)>,
 }
 
 impl Object for Role {
@@ -76,6 +79,18 @@ pub struct Access {
     pub(super) column_grants: BTreeMap<i16, Vec<Grant>>,
     pub(super) has_row_security: bool,
     pub(super) forces_row_security: bool,
+    /// Those that bear on reading. `None` without row security, and in an older cut.
+    #[serde(deserialize_with = "types::added::since::<9, _, _>")]
+    pub policies: Option<Vec<Policy>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    pub is_permissive: bool,
+    /// Empty for everybody.
+    pub(super) roles: Vec<Oid>,
+    /// A condition on the table's columns, or else the construct in it that cannot be written as SQL.
+    pub sql: Result<String, String>,
 }
 
 impl Roles {
@@ -185,6 +200,48 @@ impl Roles {
             || self.get(role).is_some_and(|role| role.bypasses_row_security)
             || holder.roles.contains(&access.owner) && !access.forces_row_security;
         access.has_row_security && !is_exempt
+    }
+
+    /// Those of the table's policies that are for this role. `None` if they are not known.
+    pub fn policies<'t>(
+        &self,
+        role: Oid,
+        database: &Database,
+        table: &'t Table,
+    ) -> Option<Vec<&'t Policy>> {
+        let own = self.holder(role, database).roles;
+        let applies = |it: &&Policy| it.roles.is_empty() || it.roles.iter().any(|r| own.contains(r));
+        Some(table.access.policies.as_ref()?.iter().filter(applies).collect())
+    }
+
+    /// Whether a session of `role` may `SET ROLE` to `other`.
+    pub fn may_become(&self, role: Oid, other: Oid, database: &Database) -> bool {
+        self.get(role).is_some_and(|it| it.is_superuser)
+            || self.granted_to(role, database, |allows_set_role| allows_set_role).contains(&other)
+    }
+
+    /// Whether the role, and all that it is a member of in any way, are in both as far as privileges go.
+    pub fn agree_on(&self, other: &Roles, role: Oid, database: &Database) -> bool {
+        self.granted_to(role, database, |_| true).into_iter().all(|oid| {
+            let [one, other] = [self, other].map(|roles| {
+                let it = roles.get(oid)?;
+                let attributes = (it.is_superuser, it.inherits, it.bypasses_row_security);
+                Some((&it.name, attributes, &it.member_of, &it.granted))
+            });
+            one == other
+        })
+    }
+
+    fn granted_to(&self, role: Oid, database: &Database, counts: fn(bool) -> bool) -> BTreeSet<Oid> {
+        let (mut roles, mut pending) = (BTreeSet::new(), vec![role]);
+        while let Some(next) = pending.pop() {
+            if roles.insert(next) {
+                let granted = self.get(next).into_iter().flat_map(|role| &role.granted);
+                pending.extend(granted.filter(|it| counts(it.1)).map(|it| it.0));
+                pending.extend((next == database.owner).then_some(DATABASE_OWNER_ROLE));
+            }
+        }
+        roles
     }
 
     fn holder(&self, role: Oid, database: &Database) -> Holder {

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use pgformat::catalog::{CatalogRow, Packed, PgAttribute, PgClass, PgType};
+use pgformat::catalog::{CatalogRow, FIRST_USER_OID, Packed, PgAttribute, PgClass, PgProc, PgType};
 use pgformat::relation::Oid;
 use pgformat::view::Unsupported;
 
@@ -73,6 +73,11 @@ impl<'a, 's> Builder<'a, 's> {
     ) -> impl Iterator<Item = &'a R> + use<'a, R> {
         self.reads.borrow_mut().extend((oid != 0).then_some(oid));
         catalog(self.rows).under(oid)
+    }
+
+    /// They last as long as the database, so no lookup need be noted.
+    pub fn builtin_functions(&self) -> impl Iterator<Item = &'a PgProc> + use<'a> {
+        self.rows.functions.all().take_while(|row| row.oid < FIRST_USER_OID)
     }
 
     pub fn class(&self, oid: Oid) -> Option<&'a PgClass> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pgformat::Version;
 use pgformat::catalog::{
     FIRST_USER_OID, Grant, PgAttrDef, PgAttribute, PgCast, PgClass, PgCollation, PgConstraint,
-    PgDatabase, PgEnum, PgIndex, PgInherits, PgNamespace, PgOperator, PgProc, PgRange, PgRewrite,
+    PgDatabase, PgEnum, PgIndex, PgInherits, PgNamespace, PgOperator, PgPolicy, PgProc, PgRange, PgRewrite,
     PgType, Privilege,
 };
 use pgformat::relation::Oid;
@@ -45,6 +45,8 @@ pub struct Rows {
     pub children: Kept<PgInherits>,
     pub indexes: Kept<PgIndex>,
     pub rules: Kept<PgRewrite>,
+    /// Under their tables.
+    pub policies: Kept<PgPolicy>,
     /// Also under their arrays' oids.
     pub types: Kept<PgType>,
     pub labels: Kept<PgEnum>,
@@ -183,6 +185,7 @@ impl Rows {
         scanner.advance(&mut self.rules, touched, |it| {
             it.view_query.as_ref().and(class(it.relation))
         })?;
+        scanner.advance(&mut self.policies, touched, |it| it.condition.as_ref().and(class(it.table)))?;
         scanner.advance(&mut self.types, touched, |it| {
             let oids = within(it.namespace, Some(it.oid)).map(|oid| [oid, it.array]);
             oids.into_iter().flatten().filter(|oid| *oid != 0)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pgformat::catalog::{self, FIRST_USER_OID, Locales, PgCollation, PgConstraint};
+use pgformat::catalog::{self, FIRST_USER_OID, Locales, PgCollation, PgConstraint, Privilege};
 use pgformat::relation::Oid;
 use pgformat::view;
 use types::definitions::{
@@ -12,6 +12,7 @@ use types::definitions::{
 use types::{Collation, Definitions};
 
 use super::builder::Builder;
+use super::database::grants;
 use super::scan::Kept;
 use super::views::{PG_CATALOG, PSEUDO_TYPE};
 
@@ -167,7 +168,18 @@ impl Builder<'_, '_> {
         self.owner.set(row.owner);
         let plain = self.routine(oid, row.namespace, &row.name, &row.argument_types)?;
         let defaults = row.defaults.unsigned_abs().into();
-        Some(Routine { defaults, is_variadic: row.is_variadic, ..plain })
+        let body = self.sql_body(row).ok().map(Box::new);
+        let granted = grants(&row.acl, None, Privilege::Execute);
+        let granted = granted.iter().filter(|it| body.is_some() && it.includes(Privilege::Execute));
+        Some(Routine {
+            defaults,
+            is_variadic: row.is_variadic,
+            written_by: Some(row.xmin),
+            is_security_definer: row.is_security_definer,
+            callers: granted.map(|it| it.role).collect(),
+            body,
+            ..plain
+        })
     }
 
     fn user_operator(&self, oid: Oid) -> Option<Routine> {
@@ -195,6 +207,10 @@ impl Builder<'_, '_> {
             defaults: 0,
             is_variadic: false,
             is_of_citext: self.is_of_citext(oid, self.owner.get(), types),
+            written_by: None,
+            is_security_definer: false,
+            body: None,
+            callers: vec![],
         })
     }
 

@@ -9,6 +9,7 @@ mod cache;
 mod database;
 mod definitions;
 mod derived;
+mod functions;
 mod panics;
 mod roles;
 mod scan;
@@ -32,7 +33,7 @@ use types::disk::{Budget, Decoder, Source, Stored, Withheld};
 use types::objects::{Object, Objects};
 use types::{Collation, Definitions, PgType};
 
-pub use access::{Access, Role, Roles};
+pub use access::{Access, Policy, Role, Roles};
 pub use builtins::{Builtins, CAST};
 pub use cache::CatalogCache;
 pub use panics::is_panic_contained;
@@ -67,8 +68,12 @@ pub struct Database {
     #[serde(deserialize_with = "types::added::since::<4, _, _>")]
     pub connection_limit: Option<u32>,
     /// False in a cut from before the last change to what is made of PostgreSQL's catalogs.
-    #[serde(deserialize_with = "types::added::since::<8, _, _>")]
+    #[serde(deserialize_with = "true_unless_outdated")]
     pub is_up_to_date: bool,
+}
+
+fn true_unless_outdated<'de, D: serde::Deserializer<'de>>(stored: D) -> Result<bool, D::Error> {
+    Ok(types::added::since::<8, bool, _>(stored)? && types::added::format() >= 9)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,6 +143,9 @@ pub struct View {
     pub is_security_invoker: bool,
     /// Whether the reader's own conditions must not see the rows that it hides.
     pub is_security_barrier: bool,
+    /// Where there is no SQL to tell one query from another, the transaction that wrote this one.
+    #[serde(deserialize_with = "types::added::since::<9, _, _>")]
+    pub written_by: Option<u32>,
 }
 
 /// Before format 8, a view's SQL could mean something else than its query.

@@ -58,7 +58,11 @@ impl Shared {
         let inherited = self.memberships.under(row.oid).filter(|it| it.is_inherited);
         let mut member_of = Vec::from_iter(inherited.map(|it| it.role));
         member_of.sort_unstable();
+        let granted = self.memberships.under(row.oid);
+        let mut granted = Vec::from_iter(granted.map(|it| (it.role, it.allows_set_role)));
+        granted.sort_unstable();
         Ok(Role {
+            granted,
             oid: row.oid,
             name: row.name.clone(),
             is_superuser: row.is_superuser,

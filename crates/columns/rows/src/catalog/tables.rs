@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use pgformat::catalog::{FIRST_USER_OID, PgAttrDef, PgAttribute, PgClass, PgIndex, Privilege};
+use pgformat::catalog::{FIRST_USER_OID, PgAttrDef, PgAttribute, PgClass, PgIndex, PgPolicy, Privilege};
 use pgformat::relation::{Oid, RelFile};
-use pgformat::view::generated_to_sql;
+use pgformat::view::row_expression_to_sql;
 
 use super::builder::Builder;
 use super::database::grants;
 use super::views::found;
-use super::{Access, Column, Index, Storage, Table, TableId, TableKind, VirtualColumn};
+use super::{Access, Column, Index, Policy, Storage, Table, TableId, TableKind, VirtualColumn};
 use crate::toast::ToastFiles;
 
 const UNLOGGED: u8 = b'u';
@@ -66,10 +66,28 @@ impl Builder<'_, '_> {
                 column_grants: live().filter_map(|it| Some((it.number, it.acl.clone()?))).collect(),
                 has_row_security: class.has_row_security,
                 forces_row_security: class.forces_row_security,
+                policies: class.has_row_security.then(|| self.policies(oid)),
             },
             storage: storage.map(Arc::new),
             virtual_columns: live().filter_map(|it| self.virtual_column(it)).collect(),
         })
+    }
+
+    fn policies(&self, table: Oid) -> Vec<Policy> {
+        let mut rows = Vec::from_iter(self.under(|rows| &rows.policies, table));
+        rows.sort_unstable_by_key(|row| row.oid);
+        let write = |tree: &str, bytes_max| row_expression_to_sql(tree, table, self, bytes_max);
+        let policy = |row: &PgPolicy| {
+            // A list that is too long is read as empty, which makes it a refusal for everybody.
+            let tree = found(row.condition.as_ref().filter(|_| !row.roles.is_empty()));
+            let sql = tree.and_then(|tree| self.short_sql::<PgPolicy>(tree, write));
+            Policy {
+                is_permissive: row.is_permissive,
+                roles: if row.roles.contains(&0) { vec![] } else { row.roles.clone() },
+                sql: sql.map_err(|construct| construct.0),
+            }
+        };
+        rows.into_iter().map(policy).collect()
     }
 
     fn virtual_column(&self, attribute: &PgAttribute) -> Option<VirtualColumn> {
@@ -78,7 +96,7 @@ impl Builder<'_, '_> {
         };
         let column = self.column(attribute, None);
         let row = self.under(|rows| &rows.expressions, relation).find(|it| it.number == number);
-        let write = |tree: &str, bytes_max| generated_to_sql(tree, relation, self, bytes_max);
+        let write = |tree: &str, bytes_max| row_expression_to_sql(tree, relation, self, bytes_max);
         let sql = found(row.and_then(|it| it.expression.as_ref()))
             .and_then(|tree| self.sql::<PgAttrDef>(tree, write));
         Some(VirtualColumn { column, sql: sql.map_err(|construct| construct.0) })

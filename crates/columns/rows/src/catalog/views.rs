@@ -31,9 +31,9 @@ const PRINTED_BYTES_PER_BYTE: usize = 32;
 
 impl Builder<'_, '_> {
     pub fn view(&self, class: &PgClass) -> View {
+        let rule = self.under(|rows| &rows.rules, class.oid).next();
         let described = || {
             let options = self.options(class)?;
-            let rule = self.under(|rows| &rows.rules, class.oid).next();
             let tree = found(rule.and_then(|rule| rule.view_query.as_ref()))?;
             let attributes = self.attributes(class.oid);
             let columns = Vec::from_iter(attributes.iter().map(|it| &*it.name));
@@ -42,6 +42,7 @@ impl Builder<'_, '_> {
         };
         let (options, sql) = described().unwrap_or_else(|why| (Vec::new(), Err(why)));
         View {
+            written_by: rule.filter(|_| sql.is_err()).map(|rule| rule.xmin),
             sql: sql.map_err(|construct| construct.0),
             is_security_invoker: is_on(&options, "security_invoker"),
             is_security_barrier: is_on(&options, "security_barrier"),
@@ -119,6 +120,14 @@ impl Names for Builder<'_, '_> {
             return Err(Unsupported(format!("the user-defined function {name}")));
         }
         self.qualified(*namespace, name)
+    }
+
+    fn called_function(&self, function: Oid) -> Result {
+        let row = found(self.under(|rows| &rows.functions, function).next())?;
+        match self.sql_source(row) {
+            Some(_) => self.function(function).or_else(|_| self.qualified(row.namespace, &row.name)),
+            None => self.function(function),
+        }
     }
 
     fn operator(&self, operator: Oid) -> Result {

@@ -3,15 +3,17 @@
 //! Each struct names, in their order, those of its catalog's columns that a reader of tables needs.
 
 mod columns;
+mod functions;
 mod locales;
 mod objects;
 mod row;
 mod shared;
 
+pub use functions::{PgProc, SqlSource};
 pub use locales::Locales;
 pub use objects::{
     PgAttrDef, PgAttribute, PgCast, PgClass, PgCollation, PgConstraint, PgEnum, PgIndex,
-    PgInherits, PgNamespace, PgOperator, PgProc, PgRange, PgRewrite, PgType,
+    PgInherits, PgNamespace, PgOperator, PgPolicy, PgRange, PgRewrite, PgType,
 };
 pub use row::{Fetch, Grant, Packed, Privilege, Row};
 pub use shared::{PgAuthId, PgAuthMembers, PgDatabase, PgDbRoleSetting};

@@ -5,9 +5,6 @@ use super::{CatalogRow, FIRST_USER_OID, Grant, Locales, Packed, Row};
 use crate::heap::{Layout, Malformed};
 use crate::relation::Oid;
 
-const INTERNAL_LANGUAGE: Oid = 12;
-const C_LANGUAGE: Oid = 13;
-const SQL_LANGUAGE: Oid = 14;
 const HEAP_ACCESS_METHOD: Oid = 2;
 
 #[derive(PartialEq)]
@@ -326,6 +323,7 @@ pub struct PgRewrite {
     pub relation: Oid,
     /// Of a user's view: its analysed query, as the text of a node tree.
     pub view_query: Option<Packed>,
+    pub xmin: u32,
 }
 
 impl CatalogRow for PgRewrite {
@@ -337,49 +335,34 @@ impl CatalogRow for PgRewrite {
         let (name, relation) = (row.name("rulename")?, row.oid("ev_class")?);
         let is_wanted = name == "_RETURN" && relation >= FIRST_USER_OID;
         let view_query = if is_wanted { row.packed("ev_action")? } else { None };
-        Ok(PgRewrite { relation, view_query })
+        Ok(PgRewrite { relation, view_query, xmin: row.xmin })
     }
 }
 
 #[derive(PartialEq)]
-pub struct PgProc {
+pub struct PgPolicy {
     pub oid: Oid,
-    pub name: String,
-    pub namespace: Oid,
-    pub owner: Oid,
-    pub is_variadic: bool,
-    pub defaults: i16,
-    pub argument_types: Vec<Oid>,
-    pub is_sql: bool,
-    /// Read only for PostgreSQL's own functions, and for compiled ones, as an extension has.
-    pub acl: Option<Vec<Grant>>,
+    pub table: Oid,
+    pub is_permissive: bool,
+    /// 0 for everybody.
+    pub roles: Vec<Oid>,
+    /// Of one that bears on reading: its `USING`, as the text of a node tree.
+    pub condition: Option<Packed>,
 }
 
-impl CatalogRow for PgProc {
-    const NAME: &str = "pg_proc";
-    const RELATION: Oid = 1255;
-    const TOAST: Option<(Oid, Oid)> = Some((2836, 2837));
+impl CatalogRow for PgPolicy {
+    const NAME: &str = "pg_policy";
+    const RELATION: Oid = 3256;
+    const TOAST: Option<(Oid, Oid)> = Some((4167, 4168));
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        let oid = row.oid("oid")?;
-        let (name, namespace, owner, language) = (
-            row.name("proname")?,
-            row.oid("pronamespace")?,
-            row.oid("proowner")?,
-            row.oid("prolang")?,
-        );
-        let may_be_known =
-            oid < FIRST_USER_OID || [INTERNAL_LANGUAGE, C_LANGUAGE].contains(&language);
-        Ok(PgProc {
+        let (oid, table, command) = (row.oid("oid")?, row.oid("polrelid")?, row.char("polcmd")?);
+        Ok(PgPolicy {
             oid,
-            name,
-            namespace,
-            owner,
-            is_sql: language == SQL_LANGUAGE,
-            is_variadic: row.oid("provariadic")? != 0,
-            defaults: row.int2("pronargdefaults")?,
-            argument_types: row.oid_vector("proargtypes")?,
-            acl: if may_be_known { row.acl("proacl")? } else { None },
+            table,
+            is_permissive: row.bool("polpermissive")?,
+            roles: row.oid_vector("polroles")?,
+            condition: if b"r*".contains(&command) { row.packed("polqual")? } else { None },
         })
     }
 }

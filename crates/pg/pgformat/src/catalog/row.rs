@@ -154,6 +154,11 @@ impl<'a, E: From<Malformed>> Row<'a, E> {
         Ok(self.datum(column)?.map(pack))
     }
 
+    pub(super) fn chars(&mut self, column: &str) -> Result<Vec<u8>, E> {
+        let byte = |element: &[u8]| Ok(Reader::new(element).u8()?);
+        Ok(self.array(column, Layout::new(1, b'c'), byte)?.unwrap_or_default())
+    }
+
     pub(super) fn int2_vector(&mut self, column: &str) -> Result<Vec<i16>, E> {
         let int2 = |element: &[u8]| Ok(Reader::new(element).u16()?.cast_signed());
         Ok(self.array(column, Layout::new(2, b's'), int2)?.unwrap_or_default())

@@ -82,6 +82,7 @@ pub struct PgAuthMembers {
     pub member: Oid,
     /// Whether the member has the role's privileges without `SET ROLE`, if it [inherits](PgAuthId::inherits).
     pub is_inherited: bool,
+    pub allows_set_role: bool,
 }
 
 impl CatalogRow for PgAuthMembers {
@@ -92,7 +93,8 @@ impl CatalogRow for PgAuthMembers {
         let (role, member) = (row.oid("roleid")?, row.oid("member")?);
         let is_inherited =
             !row.version.formats().inherits_by_grant || row.bool("inherit_option")?;
-        Ok(PgAuthMembers { role, member, is_inherited })
+        let allows_set_role = !row.has("set_option") || row.bool("set_option")?;
+        Ok(PgAuthMembers { role, member, is_inherited, allows_set_role })
     }
 }
 

@@ -48,6 +48,7 @@ impl Scope<'_> {
         Ok(match node.kind.as_str() {
             "VAR" => self.variable(node)?,
             "CONST" => self.constant(node)?,
+            "PARAM" if node.word("paramkind") == "0" => format!("${}", node.number::<u16>("paramid")?),
             "TARGETENTRY" => self.expression(node.get("expr"))?,
             "FUNCEXPR" => self.function(node)?,
             "AGGREF" => self.aggregate(node)?,
@@ -177,15 +178,16 @@ impl Scope<'_> {
     }
 
     fn function(&self, node: &Node) -> Result {
-        // Even for a cast, this refuses a function that a user has defined.
-        let name = self.names.function(node.number("funcid")?)?;
-        let arguments = node.list("args");
+        let (function, arguments) = (node.number("funcid")?, node.list("args"));
         if let EXPLICIT_CAST | IMPLICIT_CAST = node.number("funcformat")? {
+            // This refuses a function that a user has defined.
+            self.names.function(function)?;
             let (value, rest) = arguments.split_first().ok_or_else(malformed)?;
             let modifier = rest.first().map(|modifier| self.expression(modifier)).transpose()?;
             let modifier = modifier.and_then(|text| text.parse().ok()).unwrap_or(-1);
             return self.cast(self.expression(value)?, node.number("funcresulttype")?, modifier);
         }
+        let name = self.names.called_function(function)?;
         let arguments = match arguments.split_last() {
             Some((packed, fixed)) if node.is("funcvariadic") => {
                 let spread = array_elements(packed).ok_or_else(|| unsupported("VARIADIC"))?;

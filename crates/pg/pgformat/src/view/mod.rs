@@ -14,6 +14,11 @@ use std::cell::Cell;
 use crate::relation::Oid;
 use tree::{Node, Tree};
 
+pub const OWN_TABLE: &str = "own table";
+
+/// A query's `commandType`.
+const SELECT: &str = "1";
+
 /// A part of the query that cannot be written as SQL here.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -36,6 +41,10 @@ pub trait Names {
     /// Of the fields that a composite type, or a domain over one, has now. `None` for any other type.
     fn field_numbers(&self, type_oid: Oid) -> Option<Vec<i16>>;
     fn function(&self, function: Oid) -> Result;
+    /// Of one that is called by its name, which may be a user's.
+    fn called_function(&self, function: Oid) -> Result {
+        self.function(function)
+    }
     fn operator(&self, operator: Oid) -> Result;
     fn collation(&self, collation: Oid) -> Result;
     /// `None` for a pseudo-type such as `anyarray`, to which nothing need be cast.
@@ -59,8 +68,29 @@ pub fn check_to_sql(check: &str, names: &dyn Names, bytes_max: usize) -> Result 
     Scope::outermost(names, tree.node()?, &Effort::new(bytes_max)).expression(&tree)
 }
 
-/// A generated column's `adbin`, as an expression of its table's other columns.
-pub fn generated_to_sql(tree: &str, table: Oid, names: &dyn Names, bytes_max: usize) -> Result {
+/// A function's `prosqlbody`, if that is one query.
+pub fn body_to_sql(body: &str, names: &dyn Names, bytes_max: usize) -> Result {
+    let tree = Tree::parse(body)?;
+    let query = match tree.items().first().map(Tree::items) {
+        _ if let Ok(only) = tree.node() => only,
+        Some([only]) => only.node()?,
+        _ => return Err(unsupported("a function of several statements")),
+    };
+    if query.word("commandType") != SELECT || query.is("hasModifyingCTE") {
+        return Err(unsupported("a function that writes"));
+    }
+    Scope::outermost(names, query, &Effort::new(bytes_max)).query(&[])
+}
+
+/// A function's `proargdefaults`, with commas between them.
+pub fn defaults_to_sql(list: &str, names: &dyn Names, bytes_max: usize) -> Result {
+    let (tree, effort) = (Tree::parse(list)?, Effort::new(bytes_max));
+    joined(tree.items(), ", ", |it| Scope::outermost(names, it.node()?, &effort).expression(it))
+}
+
+/// A generated column's `adbin` or a policy's `polqual`, as an expression of its table's columns.
+/// Its subqueries call that table [`OWN_TABLE`].
+pub fn row_expression_to_sql(tree: &str, table: Oid, names: &dyn Names, bytes_max: usize) -> Result {
     let (tree, effort) = (Tree::parse(tree)?, Effort::new(bytes_max));
     Scope { table: Some(table), ..Scope::outermost(names, tree.node()?, &effort) }.expression(&tree)
 }

@@ -187,8 +187,9 @@ impl Scope<'_> {
         let Ok(place @ 1..) = usize::try_from(number) else {
             return Err(unsupported("a whole row or a system column"));
         };
-        if let Some(table) = self.table {
-            return self.names.column(table, number);
+        if let (Some(table), None) = (scope.table, scope.outer) {
+            let own = self.outer.map(|_| quote_name(super::OWN_TABLE) + ".");
+            return Ok(own.unwrap_or_default() + &self.names.column(table, number)?);
         }
         let entry = scope.entry(index)?;
         let column = match entry.number("rtekind")? {
