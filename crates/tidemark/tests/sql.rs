@@ -110,6 +110,7 @@ async fn a_database_with_a_locale_of_the_c_library_sorts_as_postgresql_does() {
     assert!(localedef.status().unwrap().success());
     let cluster = Cluster::prepare().await;
     let mut up = cluster.command(&["up", "--detach", "--port", &cluster.port().to_string()]);
+    up.args(["--set", "tidemark.fallback=off"]);
     assert!(up.env("LOCPATH", locales.path()).output().await.unwrap().status.success());
     cluster.psql("CREATE DATABASE en TEMPLATE template0 LOCALE 'en_XX.UTF-8'").await;
     let (rows, columns) = endpoints(&cluster, "en").await;

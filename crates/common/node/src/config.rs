@@ -183,7 +183,7 @@ impl QueryConfig {
         self.shared_bytes() / 8
     }
 
-    /// The limit on a PostgreSQL backend that answers a query on the system catalogs. It is a process
+    /// The limit on a PostgreSQL backend that answers a query for the engine. It is a process
     /// of its own, and so beside the node's limit.
     pub fn catalog_query_bytes(&self) -> u64 {
         (self.memory_bytes / 32).max(64 << 20)

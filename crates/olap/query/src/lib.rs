@@ -16,6 +16,7 @@ mod positions;
 mod protocol;
 mod reading;
 mod rights;
+mod row_store;
 mod scan;
 mod scatter;
 mod serializable;
@@ -25,7 +26,6 @@ mod sessions;
 mod snapshot;
 mod source;
 mod spill;
-mod system_catalogs;
 mod tables;
 mod tail;
 mod task;
@@ -40,9 +40,9 @@ use crate::engine::{Engine, Threads};
 use crate::metrics::METRICS;
 use crate::positions::Positions;
 pub use crate::protocol::scram::is_verifier_of;
+use crate::row_store::RowStore;
 use crate::scan::Files;
 use crate::server::Server;
-use crate::system_catalogs::SystemCatalogs;
 use crate::tail::Space;
 
 /// The threads that run SQL. They change nothing that sessions share, so a panic on one need end no
@@ -93,13 +93,13 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     .await?;
     let threads = Threads::start()?;
     let engine = Engine::new(limits, &spill, &threads)?;
-    let catalogs = SystemCatalogs::new(cluster.clone(), spill);
+    let row_store = Arc::new(RowStore::new(cluster.clone(), spill));
     let server =
-        Arc::new(Server::new(cluster.clone(), positions.clone(), files, engine, catalogs)?);
+        Arc::new(Server::new(cluster.clone(), positions.clone(), files, engine, row_store)?);
     let watch = async {
         loop {
             positions.probe().await;
-            server.catalogs.stop_idle_servers();
+            server.row_store.stop_idle_servers();
             METRICS.decoded_bytes.set(server.files.decoded.bytes() as i64);
             METRICS.totals_bytes.set(server.files.kept.bytes() as i64);
         }

@@ -11,6 +11,7 @@ use prometheus::{
 pub struct Metrics {
     pub sessions: IntGauge,
     pub queries: IntCounter,
+    pub fallbacks: IntCounter,
     pub rows_sent: IntCounter,
     pub errors: IntCounterVec,
     pub wait_seconds: Histogram,
@@ -37,6 +38,10 @@ fn register() -> prometheus::Result<Metrics> {
     Ok(Metrics {
         sessions: register_int_gauge!(name("sessions"), "Open sessions")?,
         queries: register_int_counter!(name("queries_total"), "Queries that were started")?,
+        fallbacks: register_int_counter!(
+            name("fallbacks_total"),
+            "Queries that the row store ran for the engine"
+        )?,
         rows_sent: register_int_counter!(name("rows_sent_total"), "Rows sent to clients")?,
         errors: register_int_counter_vec!(name("errors_total"), "Errors sent", &["sqlstate"])?,
         wait_seconds: register_histogram!(

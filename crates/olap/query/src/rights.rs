@@ -75,6 +75,14 @@ impl Rights {
         self.check_no_policies(then)
     }
 
+    /// Every column of every row.
+    pub fn may_read_all(&self, then: &Table) -> bool {
+        let all = Vec::from_iter(then.all_columns().map(|column| column.number));
+        let checks =
+            [self.check_schema(then, None), self.check(then, &all), self.check_no_policies(then)];
+        checks.iter().all(Result::is_ok)
+    }
+
     /// The places of the columns that the table still has, and that are not granted.
     pub fn denied_columns(&self, then: &Table) -> Vec<usize> {
         let Some(now) = self.present(then) else { return vec![] };

@@ -24,11 +24,11 @@ use crate::protocol::backend::{Authentication, Output, Severity};
 use crate::protocol::frontend::{Body, Input, LOGIN_BYTES_MAX, violation};
 use crate::protocol::scram::{self, Exchange, Verifier};
 use crate::reading::{Reading, View};
+use crate::row_store::RowStore;
 use crate::scan::Files;
 use crate::scatter::{self, Peers};
 use crate::session::{Session, Settings, Stored};
 use crate::sessions::{Limits, Sessions};
-use crate::system_catalogs::SystemCatalogs;
 use crate::tables::Identity;
 
 const LOGIN_TIME_MAX: Duration = Duration::from_secs(30);
@@ -39,7 +39,7 @@ pub struct Server {
     pub positions: Arc<Positions>,
     pub files: Arc<Files>,
     pub engine: Engine,
-    pub catalogs: SystemCatalogs,
+    pub row_store: Arc<RowStore>,
     pub cluster: ClusterConfig,
     /// Major and minor, of the PostgreSQL that is installed.
     pub version: (pgformat::Version, u32),
@@ -57,7 +57,7 @@ impl Server {
         positions: Arc<Positions>,
         files: Arc<Files>,
         engine: Engine,
-        catalogs: SystemCatalogs,
+        row_store: Arc<RowStore>,
     ) -> anyhow::Result<Server> {
         let postgres = node::postgres::Postgres::of(cluster.id)?;
         let version = (postgres.version(), postgres.minor_version()?);
@@ -68,7 +68,7 @@ impl Server {
             files,
             positions,
             engine,
-            catalogs,
+            row_store,
             cluster,
             version,
             sessions: Arc::default(),
@@ -181,7 +181,10 @@ impl Server {
         identity.doubtful_settings = is_too_old.then(|| stored.clone().into());
         let found = &then.unwrap_or(catalog).databases[&identity.database];
         let collation = &found.definitions.default_collation;
-        let settings = Settings::at_login(role, collation, self.version, &stored, parameters)?;
+        let mut settings = Settings::at_login(role, collation, self.version, &stored, parameters)?;
+        if let Some(taken) = identity.taken_role(settings.role(), catalog)? {
+            settings.log_in_as(taken);
+        }
         Ok((identity, settings))
     }
 

@@ -80,6 +80,8 @@ pub struct Seat {
 pub struct Neighbours {
     pub sessions: Arc<Sessions>,
     pub viewer: Identity,
+    /// The viewer's, or the one that it has taken by `SET ROLE`.
+    pub role: u32,
     /// The newest that the node has.
     pub catalog: Arc<Catalog>,
 }
@@ -255,7 +257,7 @@ impl Neighbours {
 
     fn acts_as(&self, role: u32) -> bool {
         let database = self.catalog.databases.get(&self.viewer.database);
-        database.is_some_and(|it| self.catalog.roles.has_privileges_of(self.viewer.role, role, it))
+        database.is_some_and(|it| self.catalog.roles.has_privileges_of(self.role, role, it))
     }
 }
 
@@ -297,7 +299,7 @@ impl sql::Backends for Neighbours {
         let Some(target) = found else { return Ok(false) };
         let is_superuser = |role| self.catalog.roles.get(role).is_some_and(|it| it.is_superuser);
         let is_allowed = match is_superuser(target.identity.role) {
-            true => is_superuser(self.viewer.role),
+            true => is_superuser(self.role),
             false => self.acts_as(target.identity.role) || self.acts_as(SIGNAL_BACKEND_ROLE),
         };
         match (is_allowed, terminates) {

@@ -70,6 +70,20 @@ impl Identity {
         (user, now.databases.get(&self.database).map_or(&self.database_name, |it| &it.name))
     }
 
+    /// The role that `SET ROLE` has named, if any. Unlike in PostgreSQL, each statement takes the right to it.
+    pub fn taken_role<'a>(&self, name: Option<&str>, now: &'a Catalog) -> Result<Option<&'a Role>> {
+        let Some(name) = name else { return Ok(None) };
+        let missing =
+            || SqlState::INVALID_PARAMETER_VALUE.error(format!("role \"{name}\" does not exist"));
+        let role = now.roles.named(name).ok_or_else(missing)?;
+        let database = now.databases.get(&self.database).cloned().unwrap_or_default();
+        match now.roles.may_become(self.role, role.oid, &database) {
+            true => Ok(Some(role)),
+            false => Err(SqlState::INSUFFICIENT_PRIVILEGE
+                .error(format!("permission denied to set role \"{name}\""))),
+        }
+    }
+
     /// The superuser that the cluster was created with. It alone is served by a node that cannot
     /// tell what the roles are now, so that somebody can look at the data in any outage.
     pub fn is_founder(role: &Role) -> bool {
@@ -96,9 +110,11 @@ pub struct Tables {
     tally: Arc<Mutex<Tally>>,
     neighbours: Arc<Neighbours>,
     pub reading: Reading,
+    /// The session has named the position.
+    pub is_in_the_past: bool,
     /// At the position.
     database: Arc<Database>,
-    /// The session's role.
+    /// The session's current role.
     reader: u32,
     /// The reader's, or inside a view usually its owner's.
     rights: Rights,
@@ -146,7 +162,7 @@ impl Tables {
             }
             None => database_in(&now, &"present")?,
         };
-        let rights = Rights { role: who.role, database: present, catalog: now };
+        let rights = Rights { role: neighbours.role, database: present, catalog: now };
         let database = database_in(reading.catalog(), &position)?;
         Ok(Tables {
             files,
@@ -154,7 +170,8 @@ impl Tables {
             reading,
             database,
             rights,
-            reader: who.role,
+            is_in_the_past: false,
+            reader: neighbours.role,
             view_role: None,
             is_in_present_view: false,
             looked_up: Arc::default(),
@@ -191,13 +208,15 @@ impl Tables {
         then.is_some_and(|then| self.rights.may_use(now.get(&then.oid).unwrap_or(then)))
     }
 
-    /// The names that the role and the database had then. Their present ones may have been others'.
-    pub fn login_at_position(&self) -> Result<(&str, &str)> {
-        let role = self.reading.catalog().roles.get(self.reader).ok_or_else(|| {
-            let message = format!("this role does not exist at {}", self.reading.position());
-            SqlState::INVALID_AUTHORIZATION.error(message)
-        })?;
-        Ok((&role.name, &self.database.name))
+    /// The names that the roles and the database had then. Their present ones may have been others'.
+    pub fn login_at_position(&self) -> Result<[(&str, &str); 3]> {
+        let name = |oid| match self.reading.catalog().roles.get(oid) {
+            Some(role) => Ok(&*role.name),
+            None => Err(SqlState::INVALID_AUTHORIZATION
+                .error(format!("this role does not exist at {}", self.reading.position()))),
+        };
+        let role = if self.reader == self.login() { "none" } else { name(self.reader)? };
+        Ok([("user", name(self.login())?), ("database", &self.database.name), ("role", role)])
     }
 
     /// The PostgreSQL that answers a query on the system catalogs has the grants of its position, and
@@ -209,8 +228,7 @@ impl Tables {
         if query.names_system_schema {
             sql::Catalog::check_usage(self, "pg_catalog")?;
         }
-        let (catalog, database) = (self.reading.catalog().clone(), self.database.clone());
-        let (now, then) = (&self.rights, Rights { role: self.reader, catalog, database });
+        let (now, then) = (&self.rights, self.rights_at_position());
         let may_differ = now.database.builtins != then.database.builtins
             || now.database.owner != then.database.owner
             || now.catalog.roles != then.catalog.roles;
@@ -236,6 +254,20 @@ impl Tables {
 
     pub fn reader(&self) -> u32 {
         self.reader
+    }
+
+    /// The role that has logged in.
+    pub fn login(&self) -> u32 {
+        self.neighbours.viewer.role
+    }
+
+    pub fn readers_rights(&self) -> Rights {
+        self.rights.of(self.reader)
+    }
+
+    pub fn rights_at_position(&self) -> Rights {
+        let (catalog, database) = (self.reading.catalog().clone(), self.database.clone());
+        Rights { role: self.reader, catalog, database }
     }
 
     pub fn table(&self, schema: &str, name: &str) -> Option<&Arc<Table>> {

@@ -1,10 +1,9 @@
 //! The output of `COPY TO`, as text, CSV or binary.
 
-use datafusion::arrow::array::RecordBatch;
 use types::text::Encoding;
 use types::{Error, Result, SqlState, Version, Zone};
 
-use crate::{Field, Format, encode};
+use crate::{Field, Format};
 
 #[derive(Clone, Debug)]
 pub struct CopyFormat {
@@ -125,21 +124,21 @@ impl CopyFormat {
         Ok(())
     }
 
+    /// `write` appends one column's value, and says whether there is one or it is null.
     pub fn row(
         &self,
-        batch: &RecordBatch,
-        row: usize,
-        columns: &[Field],
+        columns: usize,
+        mut write: impl FnMut(usize, &mut Vec<u8>) -> Result<bool>,
         zone: &Zone,
         out: &mut Vec<u8>,
     ) -> Result<()> {
         if self.format == Format::Binary {
-            out.extend((columns.len() as i16).to_be_bytes());
+            out.extend((columns as i16).to_be_bytes());
         }
         let mut value = vec![];
-        for (index, (values, column)) in batch.columns().iter().zip(columns).enumerate() {
+        for index in 0..columns {
             value.clear();
-            let present = encode(values, row, column, self.format, zone, &mut value)?;
+            let present = write(index, &mut value)?;
             if self.format == Format::Binary {
                 out.extend(if present { value.len() as i32 } else { -1 }.to_be_bytes());
                 out.extend_from_slice(&value);
@@ -147,7 +146,7 @@ impl CopyFormat {
             }
             out.extend((index > 0).then_some(self.delimiter));
             match present {
-                true => self.write_text(&value, self.force_quote, columns.len(), out),
+                true => self.write_text(&value, self.force_quote, columns, out),
                 false => zone.style.encoding.write(&self.null, out)?,
             }
         }

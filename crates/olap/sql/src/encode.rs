@@ -40,9 +40,14 @@ pub fn encode(
     Ok(true)
 }
 
+/// A value of an opaque type is kept as it came.
 pub fn decode(bytes: Option<&[u8]>, ty: &PgType, format: Format, zone: &Zone) -> Result<Value> {
     match (bytes, format) {
         (None, _) => Ok(Value::Null),
+        (Some(bytes), _) if let PgType::Opaque(_) = ty => Ok(match format {
+            Format::Text => Value::Text(zone.style.encoding.read(bytes)?.into_owned()),
+            Format::Binary => Value::Bytes(bytes.to_vec()),
+        }),
         (Some(bytes), Format::Text) => text::parse(&zone.style.encoding.read(bytes)?, ty, zone),
         (Some(bytes), Format::Binary) => binary::decode(bytes, ty, zone.style.encoding),
     }

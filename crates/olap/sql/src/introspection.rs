@@ -5,20 +5,15 @@
 
 use std::collections::BTreeSet;
 
-use pg_query::NodeEnum as Ast;
-use pg_query::protobuf::SelectStmt;
 use serde_json::Value as Json;
 
 use crate::Query;
-use crate::bind::{ast, child, names};
-use crate::query::text_of;
 
 const SYSTEM_SCHEMAS: [&str; 2] = ["pg_catalog", "information_schema"];
 
 /// A query that names some system catalog, and no table in another schema.
 #[derive(Debug, Default)]
 pub struct Introspection {
-    pub sql: String,
     /// Without their schemas, as are all names here.
     pub relations: BTreeSet<String>,
     /// The relations that were named without one. A table on the search path may be meant instead.
@@ -51,10 +46,8 @@ impl Query {
         if !search.names_catalogs || search.names_other_schemas || !is_closed {
             return None;
         }
-        let mut tree = self.tree().clone();
-        name_truth_values(&mut tree);
         let names_system_schema = names_system_schema(&json);
-        Some(Introspection { sql: text_of(&tree)?, names_system_schema, ..search.found })
+        Some(Introspection { names_system_schema, ..search.found })
     }
 }
 
@@ -75,21 +68,6 @@ fn names_system_schema(node: &Json) -> bool {
                 || items.iter().any(names_system_schema)
         }
         _ => false,
-    }
-}
-
-/// `'t'::boolean` is written back as `true`, which would give its column another name.
-fn name_truth_values(select: &mut SelectStmt) {
-    select.larg.iter_mut().for_each(|first| name_truth_values(first));
-    for target in &mut select.target_list {
-        if let Some(Ast::ResTarget(target)) = &mut target.node
-            && let Ok(Ast::TypeCast(cast)) = child(&target.val).and_then(ast)
-            && let Ok(Ast::AConst(_)) = child(&cast.arg).and_then(ast)
-            && cast.type_name.as_ref().is_some_and(|ty| names(&ty.names).last() == Some(&"bool"))
-            && target.name.is_empty()
-        {
-            target.name = "bool".to_owned();
-        }
     }
 }
 

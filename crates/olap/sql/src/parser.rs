@@ -24,9 +24,7 @@ pub fn parse(text: &str, version: Version) -> Result<Vec<RawStmt>> {
         SqlState::PROGRAM_LIMIT_EXCEEDED
             .error("the statement is too long: pass long lists as parameters")
     };
-    // Between two tokens there is nearly always a space or a sign.
-    let marks =
-        text.bytes().filter(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric()).count();
+    let marks = marks_in(text);
     if marks > MARKS_MAX {
         return Err(too_long());
     }
@@ -51,6 +49,32 @@ pub fn parse(text: &str, version: Version) -> Result<Vec<RawStmt>> {
     });
     let parsed = quota::foreign(text_bytes + tree_bytes.sum::<usize>(), parse);
     Ok(parsed.map_err(|error| syntax_error(error, false))?.protobuf.stmts)
+}
+
+/// Of a statement that has been parsed: what follows a keyword's first use.
+pub fn after(statement: &str, keyword: Token) -> Option<&str> {
+    let found = tokens_of(statement).into_iter().find(|it| it.token() == keyword)?;
+    statement.get(found.end as usize..)
+}
+
+/// The same for what is inside its first brackets.
+pub fn bracketed(statement: &str) -> Option<&str> {
+    let (inside, mut depth) = (after(statement, Token::Ascii40)?, 1);
+    let closing = tokens_of(inside).into_iter().find(|it| {
+        depth += i32::from(it.token() == Token::Ascii40) - i32::from(it.token() == Token::Ascii41);
+        depth == 0
+    })?;
+    inside.get(..closing.start as usize)
+}
+
+fn tokens_of(text: &str) -> Vec<ScanToken> {
+    let bytes = text.len() * BYTES_PER_BYTE + marks_in(text) * BYTES_PER_MARK;
+    quota::foreign(bytes, || pg_query::scan(text)).map_or(vec![], |scanned| scanned.tokens)
+}
+
+/// Between two tokens there is nearly always a space or a sign.
+fn marks_in(text: &str) -> usize {
+    text.bytes().filter(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric()).count()
 }
 
 fn syntax_error(error: pg_query::Error, is_scanning: bool) -> Error {

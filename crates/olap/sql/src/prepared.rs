@@ -3,7 +3,7 @@
 //! PostgreSQL reads them when it analyses the statement: at first, and again after a change of the
 //! search path or of one of its tables. An `ANALYZE` is such a change too, but one that we do not see.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use types::{Error, Result, Zone};
 
@@ -11,7 +11,7 @@ use crate::{Catalog, Definition, Session};
 
 /// All copies of a statement share it.
 #[derive(Clone, Debug, Default)]
-pub struct LastAnalysis(Arc<Mutex<Option<Analysis>>>);
+pub struct LastAnalysis(Arc<Mutex<Option<Analysis>>>, Arc<OnceLock<Zone>>);
 
 #[derive(Debug)]
 struct Analysis {
@@ -21,6 +21,11 @@ struct Analysis {
 }
 
 impl LastAnalysis {
+    /// That of the first session that it was given.
+    pub fn first_zone(&self, session: &Session) -> Zone {
+        self.1.get_or_init(|| session.zone.clone()).clone()
+    }
+
     /// To read the literals under, unless the relations turn out to have changed.
     pub fn zone(&self, session: &Session) -> Zone {
         let last = self.0.lock().unwrap_or_else(PoisonError::into_inner);

@@ -23,7 +23,14 @@ use crate::{Catalog, Scatter, Session};
 const DEPARSING_BYTES_PER_BYTE: usize = 250;
 
 #[derive(Clone, Debug)]
-pub struct Query(Arc<SelectStmt>, Purpose, Option<LastAnalysis>);
+pub struct Query(Arc<Written>, Purpose, Option<LastAnalysis>);
+
+#[derive(Debug)]
+struct Written {
+    tree: SelectStmt,
+    /// `None` for a tree that was made here.
+    text: Option<String>,
+}
 
 /// What a query's meaning depends on, apart from its text and its session.
 #[derive(Clone, Debug)]
@@ -46,6 +53,20 @@ pub struct Field {
     pub ty: PgType,
     /// Of one that holds rows: the type with all that their binary form names.
     pub in_binary: Option<PgType>,
+}
+
+impl Field {
+    /// A client reads the rows by the description that it was given once, so all of that must hold.
+    pub fn check_same(then: &[Field], now: &[Field]) -> Result<()> {
+        fn described(column: &Field) -> (&str, u32, i32) {
+            (&column.name, column.ty.oid(), column.ty.modifier())
+        }
+        match then.iter().map(described).eq(now.iter().map(described)) {
+            true => Ok(()),
+            false => Err(types::SqlState::FEATURE_NOT_SUPPORTED
+                .error("cached plan must not change result type")),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -73,7 +94,19 @@ pub struct Resolved {
 
 impl Query {
     pub(crate) fn new(tree: SelectStmt) -> Query {
-        Query(Arc::new(tree), Purpose::Plain, None)
+        Query::written(tree, None)
+    }
+
+    /// Of text that is nothing but one query.
+    pub fn parse(text: &str) -> Result<Query> {
+        match <[_; 1]>::try_from(crate::parse(text)?) {
+            Ok([crate::Statement::Query(query)]) => Ok(query),
+            _ => Err(Error::unsupported("a definition that is not one query")),
+        }
+    }
+
+    pub(crate) fn written(tree: SelectStmt, text: Option<&str>) -> Query {
+        Query(Written { tree, text: text.map(str::to_owned) }.into(), Purpose::Plain, None)
     }
 
     /// One that remembers how its literals were read, from when it is first described.
@@ -105,7 +138,7 @@ impl Query {
     }
 
     pub(crate) fn tree(&self) -> &SelectStmt {
-        &self.0
+        &self.0.tree
     }
 
     /// `declared` has the oids that the client gave its parameters, with 0 for "infer it".
@@ -115,6 +148,7 @@ impl Query {
         session: &Arc<Session>,
         declared: &[u32],
     ) -> Result<Description> {
+        self.2.iter().for_each(|last| drop(last.first_zone(session)));
         let types = declared.iter().map(|oid| match oid {
             0 => Ok(PgType::Unknown),
             _ => PgType::builtin(*oid, -1)
@@ -140,6 +174,9 @@ impl Query {
         parameters: &[(PgType, Value)],
     ) -> Result<Resolved> {
         let (types, values): (Vec<_>, Vec<_>) = parameters.iter().cloned().unzip();
+        if let Some(ty) = types.iter().find(|ty| matches!(ty, PgType::Opaque(_))) {
+            return Err(Error::unsupported(format!("a parameter of type {ty}")));
+        }
         bounds::enforced(|| {
             let (bound, columns) = {
                 let mut binder = Binder::new(catalog, session, types, Some(&values));
@@ -173,7 +210,7 @@ impl Query {
         })?;
         match &self.1 {
             Purpose::Plain | Purpose::WithSystemType => {}
-            Purpose::Arguments(types) => return binder.arguments_of_execute(&self.0, types),
+            Purpose::Arguments(types) => return binder.arguments_of_execute(self.tree(), types),
             Purpose::SetConfig { may_be_users } => {
                 binder.check_call("set_config", &[])?;
                 if *may_be_users {
@@ -181,7 +218,7 @@ impl Query {
                 }
             }
         }
-        let mut bound = binder.subquery(&self.0)?;
+        let mut bound = binder.subquery(self.tree())?;
         for field in &mut bound.fields {
             let value = binder.with_domains_modifier(field.value.clone())?;
             field.value = binder.with_domain_named(binder.with_row_type(value)?);
@@ -191,7 +228,13 @@ impl Query {
 
     /// As SQL that PostgreSQL reads the same way.
     pub fn text(&self) -> Option<String> {
-        text_of(&self.0)
+        self.0.text.clone().or_else(|| text_of(self.tree()))
+    }
+
+    /// Whether that text, read now, says all that it means.
+    pub fn is_as_its_text(&self, session: &Session) -> bool {
+        !matches!(self.1, Purpose::SetConfig { may_be_users: true })
+            && self.2.as_ref().is_none_or(|last| last.first_zone(session) == session.zone)
     }
 }
 

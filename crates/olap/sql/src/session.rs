@@ -17,7 +17,9 @@ pub struct Session {
     pub ties: Ties,
     /// Schema names, with `$user` already replaced.
     pub search_path: Vec<String>,
+    /// `current_user`, and `session_user`.
     pub user: String,
+    pub login: String,
     pub database: String,
     /// What stands for the process id of a backend.
     pub process: i32,

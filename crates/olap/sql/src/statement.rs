@@ -1,7 +1,7 @@
 //! Splits text into statements, and tells queries from those that only concern the session.
 
 use pg_query::NodeEnum as Ast;
-use pg_query::protobuf::{self as pb, Node as AstNode};
+use pg_query::protobuf::{self as pb, Node as AstNode, Token};
 use types::{Error, PgType, Result, SqlState};
 
 use crate::bind::{
@@ -90,20 +90,24 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
 }
 
 pub fn parse_as(text: &str, version: types::Version) -> Result<Vec<Statement>> {
-    parser::parse(text, version)?
-        .into_iter()
-        .map(|raw| statement(*raw.stmt.ok_or_else(incomplete)?, version))
-        .collect()
+    let one = |raw: pb::RawStmt| {
+        let rest = text.get(raw.stmt_location as usize..);
+        let own = rest
+            .and_then(|it| if raw.stmt_len > 0 { it.get(..raw.stmt_len as usize) } else { rest });
+        statement(*raw.stmt.ok_or_else(incomplete)?, own.ok_or_else(incomplete)?, version)
+    };
+    parser::parse(text, version)?.into_iter().map(one).collect()
 }
 
-fn query(node: &Option<Box<AstNode>>) -> Result<Query> {
-    Ok(Query::new(select_statement(child(node)?)?.clone()))
+fn query(node: &Option<Box<AstNode>>, text: Option<&str>) -> Result<Query> {
+    Ok(Query::written(select_statement(child(node)?)?.clone(), text))
 }
 
-fn statement(node: AstNode, version: types::Version) -> Result<Statement> {
+fn statement(node: AstNode, text: &str, version: types::Version) -> Result<Statement> {
     let named = |name: &String| Some(name.clone()).filter(|name| !name.is_empty());
     if let Some(Ast::SelectStmt(select)) = node.node {
-        return Ok(set_config(&select).unwrap_or_else(|| Statement::Query(Query::new(*select))));
+        return Ok(set_config(&select)
+            .unwrap_or_else(|| Statement::Query(Query::written(*select, Some(text)))));
     }
     Ok(match ast(&node)? {
         Ast::VariableSetStmt(set) => set_statement(set)?,
@@ -111,7 +115,7 @@ fn statement(node: AstNode, version: types::Version) -> Result<Statement> {
         Ast::TransactionStmt(transaction) => transaction_statement(transaction)?,
         Ast::DeclareCursorStmt(cursor) => Statement::Declare {
             name: cursor.portalname.clone(),
-            query: query(&cursor.query)?,
+            query: query(&cursor.query, parser::after(text, Token::For))?,
             binary: cursor.options & CURSOR_BINARY != 0,
             hold: cursor.options & CURSOR_HOLD != 0,
         },
@@ -134,7 +138,8 @@ fn statement(node: AstNode, version: types::Version) -> Result<Statement> {
             Statement::Prepare {
                 name: prepare.name.clone(),
                 types: types.collect::<Result<_>>()?,
-                query: query(&prepare.query)?.with_declared(&prepare.argtypes),
+                query: query(&prepare.query, parser::after(text, Token::As))?
+                    .with_declared(&prepare.argtypes),
             }
         }
         Ast::ExecuteStmt(execute) => Statement::Execute {
@@ -151,10 +156,10 @@ fn statement(node: AstNode, version: types::Version) -> Result<Statement> {
                 return Err(Error::unsupported("EXPLAIN in a format other than text"));
             }
             let analyze = options.iter().any(|(name, value)| *name == "analyze" && is_on(value));
-            Statement::Explain { query: query(&explain.query)?, analyze }
+            Statement::Explain { query: query(&explain.query, None)?, analyze }
         }
         Ast::UnlistenStmt(_) => Statement::Unlisten,
-        Ast::CopyStmt(copy) => copy_statement(copy, version)?,
+        Ast::CopyStmt(copy) => copy_statement(copy, text, version)?,
         other @ (Ast::DiscardStmt(_)
         | Ast::ListenStmt(_)
         | Ast::DoStmt(_)
@@ -187,7 +192,7 @@ fn select(values: Vec<AstNode>, from_clause: Vec<AstNode>) -> Query {
     })
 }
 
-fn copy_statement(copy: &pb::CopyStmt, version: types::Version) -> Result<Statement> {
+fn copy_statement(copy: &pb::CopyStmt, text: &str, version: types::Version) -> Result<Statement> {
     if copy.is_from {
         return Err(read_only("COPY FROM"));
     }
@@ -199,7 +204,7 @@ fn copy_statement(copy: &pb::CopyStmt, version: types::Version) -> Result<Statem
         Box::new(CopiedTable { table: pb::RangeVar { inh: false, ..table.clone() }, listed })
     });
     let query = match &table {
-        None => query(&copy.query)?,
+        None => query(&copy.query, parser::bracketed(text))?,
         Some(table) if copy.attlist.is_empty() => table.select([node(Ast::AStar(pb::AStar {}))]),
         Some(table) => table.select(copy.attlist.clone()),
     };

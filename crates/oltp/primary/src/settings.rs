@@ -64,7 +64,6 @@ const PROMOTE_TRIGGER_FILE: &str = "promote_trigger_file";
 const SOCKET_DIRECTORIES: &str = "unix_socket_directories";
 
 /// The shim's own.
-const CATALOGS_ONLY: &str = "tidemark.catalogs_only";
 const PREPARE_TRANSACTIONS: &str = "tidemark.prepare_transactions";
 const MEMORY_RESERVE: &str = "tidemark.memory_reserve";
 const MEMORY_GROUP: &str = "tidemark.memory_group";
@@ -110,8 +109,17 @@ const PRIVATE: &[(&str, &str)] = &[
     ("min_dynamic_shared_memory", "0"),
     ("max_connections", "32"),
     ("max_parallel_workers_per_gather", "0"),
-    ("temp_file_limit", "256MB"),
     ("jit", "off"),
+];
+
+/// Its bounds, which not even a superuser's function may lift.
+const PINNED_IN_PRIVATE: &[(&str, &str)] = &[
+    (SOCKET_DIRECTORIES, "/proc/self/cwd"),
+    ("tidemark.confined", "on"),
+    // A query is stopped by closing its connection.
+    ("client_connection_check_interval", "200ms"),
+    ("max_parallel_workers", "0"),
+    ("temp_file_limit", "1GB"),
 ];
 
 const TRIAL: &[(&str, &str)] = &[
@@ -228,8 +236,7 @@ impl Settings {
     pub fn for_private_standby(config: &PostgresConfig) -> Result<Settings> {
         let mut settings = Settings::for_standby(config, ":5432")?;
         settings.pinned.retain(|(name, _)| *name != SOCKET_DIRECTORIES);
-        settings.pinned.push((SOCKET_DIRECTORIES, "/proc/self/cwd".to_owned()));
-        settings.pinned.push((CATALOGS_ONLY, "on".to_owned()));
+        settings.pinned.extend(PINNED_IN_PRIVATE.iter().map(|&(name, it)| (name, it.to_owned())));
         (settings.admission, settings.ignore_stored) = (OWN_SOCKET, true);
         PRIVATE.iter().for_each(|(name, value)| settings.set(name, value));
         Ok(settings)

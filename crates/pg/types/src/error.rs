@@ -5,6 +5,7 @@
 pub struct SqlState(pub &'static str);
 
 impl SqlState {
+    pub const SUCCESS: Self = Self("00000");
     pub const CONNECTION_FAILURE: Self = Self("08006");
     pub const PROTOCOL_VIOLATION: Self = Self("08P01");
     pub const FEATURE_NOT_SUPPORTED: Self = Self("0A000");

@@ -239,6 +239,7 @@ impl PgType {
     pub fn size(&self) -> i16 {
         match self {
             PgType::Enum(_) => 4,
+            PgType::Opaque(own) if let Kind::Described { size, .. } = own.kind => size,
             _ => self.as_builtin().map_or(-1, |b| b.size),
         }
     }
@@ -258,6 +259,7 @@ impl PgType {
             | PgType::Timestamptz(Some(precision)) => i32::from(*precision),
             PgType::Interval(Some(modifier)) => *modifier,
             PgType::Array(array) => array.element.modifier(),
+            PgType::Opaque(own) if let Kind::Described { modifier, .. } = own.kind => modifier,
             _ if let Kind::Bits(length) = self.kind() => *length,
             _ => -1,
         }

@@ -108,7 +108,9 @@ impl Cluster {
 
     pub async fn try_up(&self, options: &[&str]) -> Result<String, String> {
         let port = self.port().to_string();
-        let mut up = [&["up", "--detach", "--port", &port], options].concat();
+        // The row store would hide a refusal by the engine. A test's own options come later, and win.
+        let strictly = ["up", "--detach", "--port", &port, "--set", "tidemark.fallback=off"];
+        let mut up = [&strictly, options].concat();
         if std::env::var_os("TIDEMARK_POOL_ALL").is_some() && !up.contains(&"--own-backends") {
             up.extend(["--own-backends", "0"]);
         }

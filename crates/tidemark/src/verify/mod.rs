@@ -283,8 +283,8 @@ impl Verification<'_> {
 
     /// On the first query node that answers.
     async fn analytic(&self, database: &str) -> Result<Client> {
-        // A serializable session could not read at every position.
-        let level = r"-c default_transaction_isolation=read\ committed";
+        // A serializable session could not read at every position. A fallback would compare rows with rows.
+        let level = r"-c default_transaction_isolation=read\ committed -c tidemark.fallback=off";
         let options = format!(
             "{SESSION} {level} -c tidemark.read_at={} -c tidemark.max_wait=5min",
             self.position

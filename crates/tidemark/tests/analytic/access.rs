@@ -133,7 +133,7 @@ async fn privileges_are_those_of_now_even_in_the_past() {
             assert_eq!(outcome, expected, "{query} at {read_at} after {change:?}");
         }
     }
-    assert_eq!(refusal(&ann, "SET ROLE postgres").await, "0A000");
+    assert_eq!(refusal(&ann, "SET ROLE postgres").await, "42501");
     answer(&admin, "DROP OWNED BY ann; DROP ROLE ann").await;
     assert_eq!(refusal(&ann, "RESET tidemark.read_at; SELECT").await, "28000");
 }

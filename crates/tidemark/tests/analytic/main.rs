@@ -2,6 +2,7 @@
 
 mod access;
 mod bench;
+mod fallback;
 mod freshness;
 mod hostile;
 mod isolation;
@@ -21,6 +22,7 @@ mod styles;
 mod ties;
 mod tools;
 mod totals;
+mod twins;
 mod verify;
 
 use base::Lsn;

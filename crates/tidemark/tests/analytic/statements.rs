@@ -96,7 +96,7 @@ async fn outcome(client: Client, sql: &str) -> Result<Vec<String>, String> {
 
 /// A value of any type, as it is sent in binary.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Sent(Vec<u8>);
+pub struct Sent(Vec<u8>);
 
 impl tokio_postgres::types::FromSql<'_> for Sent {
     fn from_sql(

@@ -7,7 +7,7 @@ use testkit::manual::assert_section;
 async fn the_manual_has_every_setting_of_both_endpoints() {
     let cluster = Cluster::start().await;
     let rows = "SELECT format('| `%s` | %s |', name, short_desc) FROM pg_settings
-        WHERE name LIKE 'tidemark.%' AND name <> 'tidemark.catalogs_only' ORDER BY name COLLATE \"C\"";
+        WHERE name LIKE 'tidemark.%' AND name <> 'tidemark.confined' ORDER BY name COLLATE \"C\"";
     let table = format!("| Setting | Meaning |\n|---|---|\n{}", cluster.psql(rows).await);
     assert_section("settings.md", "On the transaction endpoint", &table);
 

@@ -210,7 +210,8 @@ impl Roles {
         table: &'t Table,
     ) -> Option<Vec<&'t Policy>> {
         let own = self.holder(role, database).roles;
-        let applies = |it: &&Policy| it.roles.is_empty() || it.roles.iter().any(|r| own.contains(r));
+        let applies =
+            |it: &&Policy| it.roles.is_empty() || it.roles.iter().any(|r| own.contains(r));
         Some(table.access.policies.as_ref()?.iter().filter(applies).collect())
     }
 
@@ -232,7 +233,12 @@ impl Roles {
         })
     }
 
-    fn granted_to(&self, role: Oid, database: &Database, counts: fn(bool) -> bool) -> BTreeSet<Oid> {
+    fn granted_to(
+        &self,
+        role: Oid,
+        database: &Database,
+        counts: fn(bool) -> bool,
+    ) -> BTreeSet<Oid> {
         let (mut roles, mut pending) = (BTreeSet::new(), vec![role]);
         while let Some(next) = pending.pop() {
             if roles.insert(next) {

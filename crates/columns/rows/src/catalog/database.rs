@@ -5,8 +5,8 @@ use std::sync::Arc;
 use pgformat::Version;
 use pgformat::catalog::{
     FIRST_USER_OID, Grant, PgAttrDef, PgAttribute, PgCast, PgClass, PgCollation, PgConstraint,
-    PgDatabase, PgEnum, PgIndex, PgInherits, PgNamespace, PgOperator, PgPolicy, PgProc, PgRange, PgRewrite,
-    PgType, Privilege,
+    PgDatabase, PgEnum, PgIndex, PgInherits, PgNamespace, PgOperator, PgPolicy, PgProc, PgRange,
+    PgRewrite, PgType, Privilege,
 };
 use pgformat::relation::Oid;
 
@@ -185,7 +185,9 @@ impl Rows {
         scanner.advance(&mut self.rules, touched, |it| {
             it.view_query.as_ref().and(class(it.relation))
         })?;
-        scanner.advance(&mut self.policies, touched, |it| it.condition.as_ref().and(class(it.table)))?;
+        scanner.advance(&mut self.policies, touched, |it| {
+            it.condition.as_ref().and(class(it.table))
+        })?;
         scanner.advance(&mut self.types, touched, |it| {
             let oids = within(it.namespace, Some(it.oid)).map(|oid| [oid, it.array]);
             oids.into_iter().flatten().filter(|oid| *oid != 0)

@@ -27,7 +27,8 @@ impl Builder<'_, '_> {
         let names = source.names.as_ref().map(|it| self.paid_for(it)).transpose()?;
         let names = names.map(|it| found(Packed::texts(&it).ok())).transpose()?.unwrap_or_default();
         let name = |place| names.get(place).cloned().unwrap_or_default();
-        let has_mode = |place, modes: &[u8]| modes.contains(source.modes.get(place).unwrap_or(&b'i'));
+        let has_mode =
+            |place, modes: &[u8]| modes.contains(source.modes.get(place).unwrap_or(&b'i'));
         let results = (0..source.all_types.len()).filter(|place| has_mode(*place, RESULT_MODES));
         let result = |place: usize| Ok((name(place), self.plain_type(source.all_types[place])?));
         let mut results: Vec<(String, _)> = results.map(result).collect::<Result<_>>()?;
@@ -45,7 +46,9 @@ impl Builder<'_, '_> {
         Ok(SqlBody {
             sql: match &source.tree {
                 Some(tree) => written(tree, view::body_to_sql)?,
-                None => found(String::from_utf8(self.paid_for(found(source.text.as_ref())?)?).ok())?,
+                None => {
+                    found(String::from_utf8(self.paid_for(found(source.text.as_ref())?)?).ok())?
+                }
             },
             is_resolved: source.tree.is_some(),
             parameter_names: parameters.map(name).collect(),

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use pgformat::catalog::{FIRST_USER_OID, PgAttrDef, PgAttribute, PgClass, PgIndex, PgPolicy, Privilege};
+use pgformat::catalog::{
+    FIRST_USER_OID, PgAttrDef, PgAttribute, PgClass, PgIndex, PgPolicy, Privilege,
+};
 use pgformat::relation::{Oid, RelFile};
 use pgformat::view::row_expression_to_sql;
 

@@ -125,7 +125,9 @@ impl Names for Builder<'_, '_> {
     fn called_function(&self, function: Oid) -> Result {
         let row = found(self.under(|rows| &rows.functions, function).next())?;
         match self.sql_source(row) {
-            Some(_) => self.function(function).or_else(|_| self.qualified(row.namespace, &row.name)),
+            Some(_) => {
+                self.function(function).or_else(|_| self.qualified(row.namespace, &row.name))
+            }
             None => self.function(function),
         }
     }

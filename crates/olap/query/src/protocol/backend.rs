@@ -36,6 +36,7 @@ pub enum Authentication {
 
 #[derive(Clone, Copy)]
 pub enum Severity {
+    Notice,
     Warning,
     Error,
     Fatal,
@@ -125,6 +126,7 @@ impl Output {
 
     pub fn report(&mut self, severity: Severity, error: &Error) {
         let (tag, severity) = match severity {
+            Severity::Notice => (b'N', "NOTICE"),
             Severity::Warning => (b'N', "WARNING"),
             Severity::Error => (b'E', "ERROR"),
             Severity::Fatal => (b'E', "FATAL"),
@@ -139,6 +141,11 @@ impl Output {
             }
             body.put_u8(0);
         });
+    }
+
+    /// One that the row store has sent.
+    pub fn pass_on_notice(&mut self, fields: &[u8]) {
+        self.message(b'N', |body| body.put_slice(fields));
     }
 
     pub fn parameter_description(&mut self, types: &[PgType]) {

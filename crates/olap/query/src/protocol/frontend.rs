@@ -6,7 +6,7 @@ use std::io;
 use bytes::{Buf, Bytes, BytesMut};
 use node::Stream;
 use sql::Format;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncRead, AsyncReadExt};
 use types::text::Encoding;
 use types::{Error, Result, SqlState};
 use wire::ReadHalf;
@@ -114,13 +114,13 @@ impl Formats {
     }
 }
 
-pub struct Input {
-    socket: ReadHalf,
+pub struct Input<S = ReadHalf> {
+    socket: S,
     buffer: BytesMut,
 }
 
-impl Input {
-    pub fn new(socket: ReadHalf) -> Input {
+impl<S: AsyncRead + Unpin> Input<S> {
+    pub fn new(socket: S) -> Input<S> {
         Input { socket, buffer: BytesMut::new() }
     }
 
@@ -165,6 +165,10 @@ pub struct Body {
 impl Body {
     pub fn new(bytes: Bytes) -> Body {
         Body { bytes, encoding: Encoding::default() }
+    }
+
+    pub fn encoded(self, encoding: Encoding) -> Body {
+        Body { encoding, ..self }
     }
 
     pub fn opening(mut self) -> Result<Opening> {
@@ -241,19 +245,19 @@ impl Body {
         }
     }
 
-    fn take(&mut self, bytes: usize) -> Result<Bytes> {
+    pub fn take(&mut self, bytes: usize) -> Result<Bytes> {
         if bytes <= self.bytes.len() { Ok(self.bytes.split_to(bytes)) } else { Err(malformed()) }
     }
 
-    fn u16(&mut self) -> Result<u16> {
+    pub fn u16(&mut self) -> Result<u16> {
         self.bytes.try_get_u16().map_err(|_| malformed())
     }
 
-    fn u32(&mut self) -> Result<u32> {
+    pub fn u32(&mut self) -> Result<u32> {
         self.bytes.try_get_u32().map_err(|_| malformed())
     }
 
-    fn list<T>(&mut self, item: impl Fn(&mut Body) -> Result<T>) -> Result<Vec<T>> {
+    pub fn list<T>(&mut self, item: impl Fn(&mut Body) -> Result<T>) -> Result<Vec<T>> {
         (0..self.u16()?).map(|_| item(self)).collect()
     }
 

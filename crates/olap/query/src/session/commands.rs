@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use sql::{Field, Format, Query, Statement};
+use tokio::time::Instant;
 use types::{Error, PgType, Result, SqlState, Value};
 
 use super::extended::no_portal;
-use super::portal::{Life, Parameters, Portal, Rows, Work, text_column};
+use super::portal::{Life, Parameters, Portal, Work};
 use super::queries::milliseconds;
-use super::settings::{LAST_POSITION, LAST_WAIT};
+use super::rows::{Rows, text_column};
+use super::settings::{LAST_POSITION, LAST_WAIT, NO_ROLE, ROLE};
 use super::{Session, Settings};
+use crate::choice::Choice;
 use crate::protocol::backend::{Signal, TransactionStatus};
 use crate::protocol::frontend::Formats;
 
@@ -39,7 +42,7 @@ impl Session {
             }
             _ => return Ok(Portal::new(Work::Command(statement, parameters))),
         };
-        Ok(Portal::new(Work::Rows(rows)))
+        Ok(Portal::new(Work::Rows(rows.into())))
     }
 
     pub(super) async fn run_portal(
@@ -88,7 +91,7 @@ impl Session {
                 if *local {
                     self.warn_unless_in_block(name);
                 }
-                self.set(name, value.as_deref(), *local)?;
+                self.set_any(name, value.as_deref(), *local).await?;
                 if value.is_some() { "SET" } else { "RESET" }
             }
             Statement::ResetAll => {
@@ -114,7 +117,7 @@ impl Session {
                     self.block("DECLARE CURSOR")?;
                 }
                 self.check_new_portal(name)?;
-                let work = Work::Rows(self.start_query(query, parameters).await?);
+                let work = Work::Rows(self.start_query(query, parameters).await?.into());
                 let formats = Formats::all(if *binary { Format::Binary } else { Format::Text });
                 let life = if *hold { Life::UnlessRolledBack } else { Life::Transaction };
                 self.portals.insert(name.clone(), Portal { formats, life, ..Portal::new(work) });
@@ -169,7 +172,7 @@ impl Session {
                     rows.send(count, formats, self.settings.zone(), &mut self.output).await?
                 )
             }
-            None => format!("MOVE {}", rows.skip(count).await?),
+            None => format!("MOVE {}", rows.skip(count, &mut self.output).await?),
         };
         self.portals.insert(name.to_owned(), cursor);
         Ok(tag)
@@ -184,12 +187,12 @@ impl Session {
                 SqlState::SYNTAX_ERROR.error("wrong number of parameters for prepared statement")
             );
         }
-        let row = rows.only_row().await?;
+        let row = rows.only_row(&mut self.output).await?;
         let parameter = |(index, wanted): (usize, &PgType)| {
-            // Arguments that read the system catalogs come back without their casts.
+            // Arguments from the row store come back without their casts.
             let given = &rows.columns[index].ty;
-            let is_for_catalogs = (given, wanted) == (&PgType::Text, &PgType::Unknown);
-            match row[index].is_null() || given.oid() == wanted.oid() || is_for_catalogs {
+            let is_for_row_store = matches!((given, wanted), (PgType::Text, PgType::Opaque(_)));
+            match row[index].is_null() || given.oid() == wanted.oid() || is_for_row_store {
                 true => Ok((wanted.clone(), row[index].clone())),
                 false => {
                     Err(Error::unsupported(format!("passing {given} as {wanted} without a cast")))
@@ -206,13 +209,14 @@ impl Session {
         parameters: &Parameters,
     ) -> Result<Rows> {
         let mut rows = self.start_query(arguments, parameters).await?;
-        let (mut row, columns) = (rows.only_row().await?, set_config_columns(&rows.columns, calls));
+        let (mut row, columns) =
+            (rows.only_row(&mut self.output).await?, set_config_columns(&rows.columns, calls));
         for [name, value, is_local] in row.split_off(columns.len() - calls.len()).as_chunks().0 {
             let Value::Text(name) = name else {
                 return Err(SqlState::NULL_NOT_ALLOWED.error("SET requires parameter name"));
             };
             let value = if let Value::Text(value) = value { Some(value.as_str()) } else { None };
-            self.set(name, value, *is_local == Value::Bool(true))?;
+            self.set_any(name, value, *is_local == Value::Bool(true)).await?;
             row.push(Value::Text(self.settings.get(name)?.to_owned()));
         }
         Rows::of_one(columns, &row)
@@ -226,7 +230,25 @@ impl Session {
         self.portals.clear();
         self.statements.clear();
         (self.last_read, self.seen) = Default::default();
+        self.set(ROLE, None, false)?;
         self.change_settings(false, Settings::reset_all)
+    }
+
+    /// The role too, which takes the present roles to check.
+    async fn set_any(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
+        let Some(role) = value.filter(|_| name.eq_ignore_ascii_case(ROLE)) else {
+            return self.set(name, value, is_local);
+        };
+        let (positions, who) = (&self.server.positions, &self.seat.occupant.identity);
+        let role = Some(role).filter(|role| *role != NO_ROLE);
+        if role.is_some() && self.settings.read_at() != Choice::Available {
+            positions.latest(Instant::now() + self.settings.max_wait()).await?;
+        }
+        let catalog = positions.available()?.catalog.clone();
+        let current = who.taken_role(role, &catalog)?.or(catalog.roles.get(who.role));
+        self.change_settings(is_local, |settings| {
+            settings.set(ROLE, value).map(|()| settings.note_current_role(current))
+        })
     }
 
     /// By lower-case name.

@@ -32,24 +32,17 @@ pub struct Prepared {
 }
 
 impl Prepared {
-    /// The client reads the rows by the description that it was given once, so all of that must hold.
     fn check_columns(&self, now: Option<Vec<Field>>) -> Result<()> {
-        fn described(column: &Field) -> (&str, u32, i32) {
-            (&column.name, column.ty.oid(), column.ty.modifier())
-        }
-        match self.columns.as_ref().zip(now) {
-            Some((then, now)) if !then.iter().map(described).eq(now.iter().map(described)) => {
-                Err(SqlState::FEATURE_NOT_SUPPORTED
-                    .error("cached plan must not change result type"))
-            }
-            _ => Ok(()),
-        }
+        self.columns.as_ref().zip(now).map_or(Ok(()), |(then, now)| Field::check_same(then, &now))
     }
 }
 
 /// The oid by which a client could have declared a parameter of this type, or 0 for "infer it".
 fn declarable(ty: &PgType) -> u32 {
-    PgType::builtin(ty.oid(), -1).map_or(0, |ty| ty.oid())
+    match ty {
+        PgType::Opaque(_) => ty.oid(),
+        _ => PgType::builtin(ty.oid(), -1).map_or(0, |ty| ty.oid()),
+    }
 }
 
 impl Session {

@@ -2,8 +2,10 @@
 
 mod commands;
 mod extended;
+mod fallback;
 mod portal;
 mod queries;
+mod rows;
 mod settings;
 mod stored;
 mod transaction;

@@ -8,14 +8,14 @@ use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use futures::StreamExt;
 use quota::Holder;
 use rows::TableKind;
-use sql::{CopiedTable, Description, Field, Introspection, Query, Resolved};
+use sql::{CopiedTable, Description, Field, Query, Resolved};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use tokio::time::Instant;
 use types::{Error, PgType, Result, SqlState, Value};
 
-use super::portal::{Rows, text_column};
+use super::rows::{Rows, text_column};
 use super::transaction::Progress;
 use super::{Session, Stored};
 use crate::choice::Choice;
@@ -27,15 +27,14 @@ use crate::scan::Tally;
 use crate::scatter::Asking;
 use crate::server::Server;
 use crate::sessions::Neighbours;
-use crate::system_catalogs::blames_query;
 use crate::tables::{Identity, Tables};
 
 /// All that a query's answer depends on.
 #[derive(Clone)]
-struct Context {
-    tables: Tables,
-    session: Arc<sql::Session>,
-    memory: Arc<Holder>,
+pub(super) struct Context {
+    pub tables: Tables,
+    pub session: Arc<sql::Session>,
+    pub memory: Arc<Holder>,
 }
 
 struct Planned {
@@ -68,9 +67,7 @@ impl Session {
             Ok(description) => return Ok(description),
             Err(refusal) => refusal,
         };
-        let query = self.server.reconsider(query, types, refusal, &context).await?;
-        let catalogs = &self.server.catalogs;
-        catalogs.visit(&query, &context.tables, &context.session).await?.describe(types).await
+        Ok(self.refer(query, types, refusal, &context).await?.description)
     }
 
     /// The types of a prepared statement's parameters. An enum may have other labels by now.
@@ -99,31 +96,43 @@ impl Session {
         described: &Query,
     ) -> Result<Rows> {
         let (context, probed, _) = self.plan(&copied.probe(), &[]).await?;
-        if probed.is_err() && !copied.is_system_view() {
-            return self.start_planned(described, &[], context, probed).await;
-        }
         let ((schema, name), Context { tables, session, .. }) = (copied.name(), &context);
         let table = match schema {
             "" => session.search_path.iter().find_map(|schema| tables.table(schema, name)),
             _ => tables.table(schema, name),
         };
+        let is_found =
+            probed.as_ref().err().is_none_or(|it| it.code == SqlState::FEATURE_NOT_SUPPORTED);
         let has_own_rows = |kind: &TableKind| match kind {
             TableKind::MaterializedView => session.zone.style.version >= types::Version::V18,
             kind => *kind == TableKind::Table,
         };
-        let Some(table) = table.filter(|table| probed.is_ok() && has_own_rows(&table.kind)) else {
+        let is_hidden = probed.is_err() && name.starts_with("pg_");
+        let Some(table) = table.filter(|it| is_found && !is_hidden && has_own_rows(&it.kind))
+        else {
+            if !copied.is_system_view()
+                && let Err(refusal) = probed
+            {
+                return match table.is_none() || is_hidden {
+                    true => self.start_planned(described, &[], context, Err(refusal)).await,
+                    false => Err(refusal),
+                };
+            }
             let message =
                 format!("cannot copy from \"{name}\", which is not a table: use COPY (SELECT ...)");
             return Err(SqlState::WRONG_OBJECT_TYPE.error(message));
         };
         let columns: Vec<_> = table.all_columns().map(|column| column.name.clone()).collect();
-        let generated =
-            self.server.catalogs.generated_columns(table.id.oid, tables, session).await?;
+        let generated = self.generated_columns(table.id.oid, &context).await?;
         let query = copied.query(&columns, &generated)?;
-        let Draft::Planned(planned) = self.server.draft(&query, &[], &context).await? else {
-            return Err(Error::internal("the table to copy was not loaded"));
+        let planned = match self.server.draft(&query, &[], &context).await {
+            Ok(Draft::Waiting(_)) => {
+                return Err(Error::internal("the table to copy was not loaded"));
+            }
+            Ok(Draft::Planned(planned)) => Ok(planned),
+            Err(refusal) => Err(refusal),
         };
-        Ok(self.stream(planned, context.tables.reading, drop))
+        self.start_planned(&query, &[], context, planned).await
     }
 
     async fn start_planned(
@@ -134,17 +143,19 @@ impl Session {
         planned: Result<Planned>,
     ) -> Result<Rows> {
         let refusal = match planned {
-            Ok(planned) => return Ok(self.stream(planned, context.tables.reading, drop)),
+            Ok(planned) => {
+                let fallback = self.fallback(query, &context);
+                return Ok(self
+                    .stream(planned, context.tables.reading, drop)
+                    .or_else(fallback, parameters));
+            }
             Err(refusal) => refusal,
         };
-        let query = self.server.reconsider(query, &oids(parameters), refusal, &context).await?;
-        let catalogs = &self.server.catalogs;
-        let (columns, batch) = catalogs
-            .visit(&query, &context.tables, &context.session)
-            .await?
-            .run(parameters)
-            .await?;
-        Ok(Rows::new(columns, futures::stream::iter([Ok(batch)]).boxed()))
+        let referral = self.refer(query, &oids(parameters), refusal, &context).await?;
+        let mut rows = Rows::refused(referral.description.columns, referral.why);
+        rows.computed_in = Some(context.session.zone.clone());
+        self.note_seen(&context);
+        Ok(rows.or_else(referral.requests, parameters))
     }
 
     pub(super) async fn explain(
@@ -163,7 +174,9 @@ impl Session {
         ];
         let shown = if analyze {
             let (began, (tell, queued)) = (Instant::now(), oneshot::channel());
-            self.stream(planned, reading, |wait| _ = tell.send(wait)).skip(None).await?;
+            self.stream(planned, reading, |wait| _ = tell.send(wait))
+                .skip(None, &mut self.output)
+                .await?;
             let queued = queued.await.unwrap_or_default();
             lines.push(format!("Wait: {} ms", milliseconds(wait)));
             lines.push(format!("Queued: {} ms", milliseconds(queued)));
@@ -214,13 +227,18 @@ impl Session {
             METRICS.wait_seconds.observe(wait.as_secs_f64());
         }
         let (context, planned) = outcome?;
-        let position = context.tables.reading.position();
-        if planned.is_ok() && matches!(choice, Choice::Latest | Choice::Available) {
-            self.seen = self.seen.max(position);
+        if planned.is_ok() {
+            self.note_seen(&context);
         }
-        self.last_read = Some((position, wait));
+        self.last_read = Some((context.tables.reading.position(), wait));
         METRICS.queries.inc();
         Ok((context, planned, wait))
+    }
+
+    fn note_seen(&mut self, Context { tables, .. }: &Context) {
+        if !tables.is_in_the_past {
+            self.seen = self.seen.max(tables.reading.position());
+        }
     }
 
     /// Its names are looked up again only if it moves to another position, where they may mean others.
@@ -345,15 +363,22 @@ impl Session {
         self.check_stored_settings()?;
         self.settings.require_honoured()?;
         let (server, who) = (&self.server, &self.seat.occupant.identity);
+        let catalog = server.positions.available()?.catalog.clone();
+        let taken =
+            who.taken_role(self.settings.role(), &catalog)?.map(|it| (it.oid, it.name.clone()));
         let neighbours = Arc::new(Neighbours {
             sessions: server.sessions.clone(),
             viewer: who.clone(),
-            catalog: server.positions.available()?.catalog.clone(),
+            role: taken.as_ref().map_or(who.role, |(oid, _)| *oid),
+            catalog,
         });
-        let tables = Tables::new(server.files.clone(), reading, neighbours.clone())?
+        let mut tables = Tables::new(server.files.clone(), reading, neighbours.clone())?
             .keeping_totals(self.settings.keeps_totals());
-        let (user, database) = who.names(&neighbours.catalog);
-        let (user, database) = (user.clone(), database.clone());
+        tables.is_in_the_past =
+            matches!(self.settings.read_at(), Choice::Exactly(_) | Choice::AtTime(_));
+        let (login, database) = who.names(&neighbours.catalog);
+        let (login, database) = (login.clone(), database.clone());
+        let user = taken.map_or_else(|| login.clone(), |(_, name)| name);
         let mut search_path = self.settings.search_path(&user);
         search_path.retain(|schema| tables.may_search(schema));
         let statement_start =
@@ -364,6 +389,7 @@ impl Session {
             ties: Default::default(),
             search_path,
             user,
+            login,
             database,
             process: self.seat.occupant.key.process.cast_signed(),
             backends: Some(neighbours),
@@ -377,47 +403,7 @@ impl Session {
     }
 }
 
-impl Context {
-    /// A query that was refused, if it is one for the system catalogs.
-    fn introspection(&self, query: &Query, refusal: &Error) -> Option<Introspection> {
-        let unknown = [
-            SqlState::FEATURE_NOT_SUPPORTED,
-            SqlState::UNDEFINED_FUNCTION,
-            SqlState::UNDEFINED_OBJECT,
-        ];
-        let is_table = |name: &String| {
-            self.session.search_path.iter().any(|it| self.tables.table(it, name).is_some())
-        };
-        let query = unknown.contains(&refusal.code).then(|| query.as_introspection())??;
-        (!query.unqualified.iter().any(is_table)).then_some(query)
-    }
-}
-
 impl Server {
-    /// A query that could not be planned may be one for the system catalogs. If it is not, and the
-    /// error says that the query is wrong, PostgreSQL has the last word on that.
-    async fn reconsider(
-        &self,
-        query: &Query,
-        types: &[u32],
-        refusal: Error,
-        context: &Context,
-    ) -> Result<Introspection> {
-        let work = (query.clone(), context.clone(), refusal.clone());
-        let examine = move || {
-            let introspection = work.1.introspection(&work.0, &work.2);
-            Ok(introspection.ok_or_else(|| blames_query(&work.2).then(|| work.0.text()).flatten()))
-        };
-        match apart(&context.memory, examine).await? {
-            Ok(introspection) => Ok(introspection),
-            Err(None) => Err(refusal),
-            Err(Some(sql)) => Err(self
-                .catalogs
-                .review(&sql, types, refusal, &context.tables, &context.session)
-                .await),
-        }
-    }
-
     async fn draft(
         self: &Arc<Self>,
         query: &Query,

@@ -18,6 +18,11 @@ pub const LAST_POSITION: &str = "tidemark.last_position";
 pub const LAST_WAIT: &str = "tidemark.last_wait";
 pub const ISOLATION: &str = "transaction_isolation";
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
+pub const ROLE: &str = "role";
+pub const NO_ROLE: &str = "none";
+const IS_SUPERUSER: &str = "is_superuser";
+const FALLBACK: &str = "tidemark.fallback";
+const FALLBACK_TIMEOUT: &str = "tidemark.fallback_timeout";
 const KEEP_TOTALS: &str = "tidemark.keep_totals";
 const SCATTER: &str = "tidemark.scatter";
 const MAX_WAIT: &str = "tidemark.max_wait";
@@ -56,13 +61,14 @@ const OFF: Kind = Kind::Only(TRUTHS[1]);
 const C_LOCALE: Kind = Kind::Only(&["c", "c.utf-8", "c.utf8", "posix"]);
 
 /// Name, default and kind. Every setting of PostgreSQL's that changes what a query answers must be
-/// here, since a stored one that is not is taken to be for the primary alone. Those of text search
-/// and XML are not, as long as all their functions are refused.
+/// here, since a stored one that is not is taken to be for the primary alone.
 static KNOWN: &[(&str, &str, Kind)] = &[
     (READ_AT, "latest", Kind::Position),
     (MAX_WAIT, "5s", Kind::Time),
     (KEEP_TOTALS, "on", Kind::Switch),
     (SCATTER, "on", Kind::SwitchOr("always")),
+    (FALLBACK, "on", Kind::Switch),
+    (FALLBACK_TIMEOUT, "10min", Kind::Time),
     (LAST_POSITION, "", Kind::Fixed),
     (LAST_WAIT, "", Kind::Fixed),
     (STATEMENT_TIMEOUT, "0", Kind::Time),
@@ -76,6 +82,7 @@ static KNOWN: &[(&str, &str, Kind)] = &[
     ("client_encoding", "UTF8", Kind::Style),
     ("client_min_messages", "notice", Kind::Text),
     ("DateStyle", "ISO, MDY", Kind::Style),
+    ("default_text_search_config", "pg_catalog.english", Kind::Text),
     ("default_transaction_deferrable", "off", Kind::Text),
     (DEFAULT_ISOLATION, READ_COMMITTED, Kind::Isolation),
     ("default_transaction_read_only", "on", Kind::Exceeded),
@@ -83,7 +90,7 @@ static KNOWN: &[(&str, &str, Kind)] = &[
     ("in_hot_standby", "on", Kind::Fixed),
     ("integer_datetimes", "on", Kind::Fixed),
     ("IntervalStyle", "postgres", Kind::Style),
-    ("is_superuser", "off", Kind::Fixed),
+    (IS_SUPERUSER, "off", Kind::Fixed),
     ("jit", "off", Kind::Text),
     ("lc_collate", "", Kind::Fixed),
     ("lc_ctype", "", Kind::Fixed),
@@ -95,7 +102,8 @@ static KNOWN: &[(&str, &str, Kind)] = &[
     ("max_index_keys", "32", Kind::Fixed),
     ("quote_all_identifiers", "off", OFF),
     ("restrict_nonsystem_relation_kind", "", Kind::Only(&[""])),
-    ("role", "none", Kind::Only(&["none"])),
+    (ROLE, NO_ROLE, Kind::Text),
+    ("row_security", "on", Kind::Switch),
     ("server_encoding", "UTF8", Kind::Fixed),
     ("server_version", "", Kind::Fixed),
     ("server_version_num", "", Kind::Fixed),
@@ -106,6 +114,8 @@ static KNOWN: &[(&str, &str, Kind)] = &[
     (ISOLATION, READ_COMMITTED, Kind::Isolation),
     ("transaction_read_only", "on", Kind::Exceeded),
     ("transform_null_equals", "off", OFF),
+    ("xmlbinary", "base64", Kind::Text),
+    ("xmloption", "content", Kind::Text),
 ];
 
 /// Those that a client is told of whenever they change.
@@ -126,7 +136,7 @@ const REPORTED: [&str; 13] = [
 ];
 
 /// How the names begin of settings that only tune PostgreSQL. Scripts set them, and they do nothing.
-const IDLE_PREFIXES: [&str; 18] = [
+const IDLE_PREFIXES: [&str; 17] = [
     "check_function_bodies",
     "cpu_",
     "cursor_tuple_fraction",
@@ -141,7 +151,6 @@ const IDLE_PREFIXES: [&str; 18] = [
     "max_parallel_",
     "plan_cache_mode",
     "random_page_cost",
-    "row_security",
     "synchron",
     "transaction_timeout",
     "work_mem",
@@ -194,7 +203,6 @@ impl Settings {
         mut asked: BTreeMap<String, String>,
     ) -> Result<Settings> {
         let defaults = KNOWN.iter().map(|(name, default, _)| (*name, *default));
-        let is_superuser = if role.is_superuser { "on" } else { "off" };
         let version = format!("{major_version}.{minor_version} (Tidemark)");
         let (collate, ctype) = match &collation.provider {
             Provider::Libc { collate, ctype } => (collate, ctype),
@@ -202,8 +210,7 @@ impl Settings {
         };
         let version_number = format!("{major_version}{minor_version:04}");
         let values = defaults.chain([
-            ("is_superuser", is_superuser),
-            ("session_authorization", &role.name),
+            ("session_authorization", &*role.name),
             ("server_version", &version),
             ("lc_collate", collate),
             ("lc_ctype", ctype),
@@ -219,18 +226,18 @@ impl Settings {
             unhonoured_at_login: Arc::default(),
         };
         settings.zone.style.version = major_version;
+        settings.note_current_role(Some(role));
         let options = parse_options(&asked.remove("options").unwrap_or_default())?;
         let asked = Vec::from_iter(options.into_iter().chain(asked));
         let is_asked = |name: &str| asked.iter().any(|(own, _)| own.eq_ignore_ascii_case(name));
         let of_session = stored.session.iter().filter(|(name, _)| !is_asked(name));
-        let of_server = stored.server.iter().filter(|(name, _)| *name != "role" || !is_asked(name));
-        let all = of_server.chain(of_session).map(|(name, value)| (name, value, true));
+        let all = stored.server.iter().chain(of_session).map(|(name, value)| (name, value, true));
         let mut all = Vec::from_iter(all.chain(asked.iter().map(|it| (&it.0, &it.1, false))));
         // It may be a time, which is read in the zone and the style that the login ends up with.
         all.sort_by_key(|(name, ..)| name.eq_ignore_ascii_case(READ_AT));
         for (name, value, is_stored) in all {
             match (settings.set(name, Some(value)), known(name)) {
-                (Err(error), _) if !is_stored || name == "role" => return Err(error),
+                (Err(error), _) if !is_stored => return Err(error),
                 (Err(_), Some((_, _, Kind::Only(_) | Kind::Style | Kind::Zone))) => {
                     Arc::make_mut(&mut settings.unhonoured).insert(name.clone(), value.clone());
                 }
@@ -253,6 +260,22 @@ impl Settings {
         Ok(Settings { values: values.into(), at_login, zone, unhonoured, unhonoured_at_login })
     }
 
+    /// Of a login whose settings name a role.
+    pub fn log_in_as(&mut self, role: &Role) {
+        self.note_current_role(Some(role));
+        self.at_login = self.values.clone();
+    }
+
+    pub fn note_current_role(&mut self, role: Option<&Role>) {
+        let is_superuser = if role.is_some_and(|it| it.is_superuser) { "on" } else { "off" };
+        Arc::make_mut(&mut self.values).insert(IS_SUPERUSER.to_owned(), is_superuser.to_owned());
+    }
+
+    /// The one that `SET ROLE` has named.
+    pub fn role(&self) -> Option<&str> {
+        Some(&*self.values[ROLE]).filter(|name| *name != NO_ROLE)
+    }
+
     /// `None` resets it.
     pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
         let key = name.to_lowercase();
@@ -261,6 +284,10 @@ impl Settings {
         if value.is_none() && is_never_reset {
             let message = format!("parameter \"{key}\" cannot be reset");
             return Err(SqlState::FEATURE_NOT_SUPPORTED.error(message));
+        }
+        if key == ROLE && value.is_none() {
+            let at_login = self.at_login[IS_SUPERUSER].clone();
+            Arc::make_mut(&mut self.values).insert(IS_SUPERUSER.to_owned(), at_login);
         }
         let returning = self.unhonoured_at_login.get(&key).filter(|_| value.is_none()).cloned();
         let value = match value {
@@ -311,7 +338,10 @@ impl Settings {
 
     pub fn reset_all(&mut self) -> Result<()> {
         let level = self.isolation().to_owned();
-        self.restore(Settings { values: self.at_login.clone(), ..self.clone() });
+        let mut values = Values::clone(&self.at_login);
+        values
+            .extend([ROLE, IS_SUPERUSER].map(|kept| (kept.to_owned(), self.values[kept].clone())));
+        self.restore(Settings { values: values.into(), ..self.clone() });
         self.set(ISOLATION, Some(&level))?;
         let printing = KNOWN.iter().filter(|(_, _, kind)| matches!(kind, Kind::Zone | Kind::Style));
         printing.into_iter().try_for_each(|(name, _, _)| self.set(name, None))?;
@@ -366,6 +396,14 @@ impl Settings {
 
     pub fn keeps_totals(&self) -> bool {
         self.values[KEEP_TOTALS] == "on"
+    }
+
+    pub fn falls_back(&self) -> bool {
+        self.values[FALLBACK] == "on"
+    }
+
+    pub fn fallback_timeout(&self) -> Duration {
+        self.time(FALLBACK_TIMEOUT).unwrap_or(Duration::MAX)
     }
 
     pub fn max_wait(&self) -> Duration {

@@ -156,8 +156,8 @@ impl Binder<'_> {
             matches!(ty, Int2 | Int4 | Int8 | Float4 | Float8 | Numeric(_))
         };
         for (field, wanted) in bound.fields.iter_mut().zip(types) {
-            // That is a type which only the system catalogs have, and they take it as text.
-            let wanted = if *wanted == PgType::Unknown { &PgType::Text } else { wanted };
+            // Only the row store knows such a type, and takes it as text.
+            let wanted = if let PgType::Opaque(_) = wanted { &PgType::Text } else { wanted };
             let wanted = &self.definitions.renewed(wanted);
             let given = &field.value.ty;
             if !(cast::is_implicit(given, wanted)

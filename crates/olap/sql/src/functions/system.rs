@@ -18,7 +18,8 @@ pub fn register(table: &mut Table) {
             micros: local_now(call).rem_euclid(MICROS_PER_DAY),
             seconds_west: -call.session.zone.offset_at(call.session.whole().transaction_start),
         };
-        "current_user" | "current_role" | "session_user" | "user"() -> Name = call.session.whole().user.as_str();
+        "current_user" | "current_role" | "user"() -> Name = call.session.whole().user.as_str();
+        "session_user"() -> Name = call.session.whole().login.as_str();
         "current_database" | "current_catalog"() -> Name = call.session.whole().database.as_str();
         "current_schema"() -> Name = call.session.whole().search_path.first().map(String::as_str);
         "version"() -> Text = format!("PostgreSQL {} (Tidemark's analytic endpoint)", setting(call, "server_version")?);

@@ -175,7 +175,17 @@ fn copy_writes_postgresqls_bytes() {
             for (batch, row) in
                 batches.iter().flat_map(|batch| (0..batch.num_rows()).map(move |row| (batch, row)))
             {
-                format.row(batch, row, &columns, &Zone::utc(), &mut ours).unwrap();
+                let write = |at, out: &mut _| {
+                    sql::encode(
+                        batch.column(at),
+                        row,
+                        &columns[at],
+                        format.format,
+                        &Zone::utc(),
+                        out,
+                    )
+                };
+                format.row(columns.len(), write, &Zone::utc(), &mut ours).unwrap();
             }
             format.trailer(&mut ours);
             assert!(ours == expected.concat(), "{text}: {}", String::from_utf8_lossy(&ours));

@@ -48,7 +48,9 @@ impl Scope<'_> {
         Ok(match node.kind.as_str() {
             "VAR" => self.variable(node)?,
             "CONST" => self.constant(node)?,
-            "PARAM" if node.word("paramkind") == "0" => format!("${}", node.number::<u16>("paramid")?),
+            "PARAM" if node.word("paramkind") == "0" => {
+                format!("${}", node.number::<u16>("paramid")?)
+            }
             "TARGETENTRY" => self.expression(node.get("expr"))?,
             "FUNCEXPR" => self.function(node)?,
             "AGGREF" => self.aggregate(node)?,

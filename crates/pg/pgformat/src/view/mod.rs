@@ -90,7 +90,12 @@ pub fn defaults_to_sql(list: &str, names: &dyn Names, bytes_max: usize) -> Resul
 
 /// A generated column's `adbin` or a policy's `polqual`, as an expression of its table's columns.
 /// Its subqueries call that table [`OWN_TABLE`].
-pub fn row_expression_to_sql(tree: &str, table: Oid, names: &dyn Names, bytes_max: usize) -> Result {
+pub fn row_expression_to_sql(
+    tree: &str,
+    table: Oid,
+    names: &dyn Names,
+    bytes_max: usize,
+) -> Result {
     let (tree, effort) = (Tree::parse(tree)?, Effort::new(bytes_max));
     Scope { table: Some(table), ..Scope::outermost(names, tree.node()?, &effort) }.expression(&tree)
 }

@@ -17,7 +17,7 @@ const FAMILY_IPV6: u8 = 3;
 pub fn encode(text: &str, ty: &NamedType, encoding: Encoding, out: &mut Vec<u8>) -> Result<()> {
     let simple = |printer| simple(text, printer).ok_or_else(|| misfit(text));
     match &ty.kind {
-        Kind::Other => return Err(no_binary_format(&ty.name)),
+        Kind::Other | Kind::Described { .. } => return Err(no_binary_format(&ty.name)),
         // PostgreSQL would name the encoding in the document.
         Kind::Simple(Printer::Xml) if encoding.converts() => {
             return Err(no_binary_format(&ty.name));

@@ -57,6 +57,11 @@ pub enum Kind {
     Other,
     /// A `bit` or `varbit` with a declared length. Without one it is `Simple`.
     Bits(i32),
+    /// Of a parameter or a result that only the row store can read, as that has described it.
+    Described {
+        size: i16,
+        modifier: i32,
+    },
 }
 
 pub const INET: u32 = 869;

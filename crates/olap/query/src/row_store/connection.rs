@@ -1,0 +1,200 @@
+//! Speaks to one backend of the row store. Drivers hide the bytes of values, which are passed on here.
+
+use std::collections::BTreeSet;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use parking_lot::Mutex;
+use postgres_protocol::IsNull;
+use postgres_protocol::message::frontend;
+use sql::{Description, Field, Format};
+use tokio::io::AsyncWriteExt;
+use tokio::net::UnixStream;
+use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use types::named::Kind;
+use types::text::Encoding;
+use types::{Definitions, Error, NamedType, PgType, Result, SqlState};
+
+use crate::protocol::frontend::{Body, Input, MESSAGE_BYTES_MAX};
+
+/// The hint of a notice by which the shim says that the answer would not be the primary's.
+const CAUGHT: &str = "tidemark.caught";
+/// Users' functions can make up codes.
+const CODES_MAX: usize = 10_000;
+const RAISE_EXCEPTION: SqlState = SqlState("P0001");
+const STATEMENT: &str = "query";
+
+pub struct Connection {
+    input: Input<OwnedReadHalf>,
+    socket: OwnedWriteHalf,
+    unsent: BytesMut,
+    encoding: Encoding,
+}
+
+pub enum Reply {
+    Row(Body),
+    Notice(Bytes),
+    End,
+}
+
+impl Connection {
+    pub async fn open(socket: &std::path::Path, parameters: &[(&str, &str)]) -> Result<Connection> {
+        let (input, socket) = UnixStream::connect(socket).await.map_err(lost)?.into_split();
+        let (unsent, encoding) = Default::default();
+        let mut connection = Connection { input: Input::new(input), socket, unsent, encoding };
+        frontend::startup_message(parameters.iter().copied(), &mut connection.unsent)
+            .map_err(lost)?;
+        connection.until_ready().await?.map(|()| connection)
+    }
+
+    /// The inner error is the statement's, and leaves the connection as it was.
+    pub async fn command(&mut self, sql: &str) -> Result<Result<()>> {
+        frontend::query(sql, &mut self.unsent).map_err(lost)?;
+        self.until_ready().await
+    }
+
+    /// `declared` has 0 for a type that is to be inferred.
+    pub async fn prepare(
+        &mut self,
+        sql: &str,
+        declared: &[u32],
+        known: &Definitions,
+    ) -> Result<Description> {
+        frontend::parse(STATEMENT, sql, declared.iter().copied(), &mut self.unsent)
+            .map_err(lost)?;
+        frontend::describe(b'S', STATEMENT, &mut self.unsent).map_err(lost)?;
+        frontend::flush(&mut self.unsent);
+        let parameters = self.next(b't').await?.list(|it| Ok(ty(it.u32()?, -1, -1, known)))?;
+        let columns = self.next(b'T').await?.list(|column| {
+            let (name, _table, _number) = (column.string()?, column.u32()?, column.u16()?);
+            let (oid, size, modifier) = (column.u32()?, column.u16()?, column.u32()?);
+            let ty = ty(oid, size.cast_signed(), modifier.cast_signed(), known);
+            column.u16().map(|_format| Field { name, ty, in_binary: None })
+        })?;
+        Ok(Description { parameters, columns })
+    }
+
+    /// Starts what was prepared.
+    pub async fn execute(
+        &mut self,
+        parameters: &[(Format, Option<Vec<u8>>)],
+        formats: &[Format],
+        encoding: Encoding,
+    ) -> Result<()> {
+        if encoding.converts() {
+            self.command(&format!("SET client_encoding = '{}'", encoding.name)).await??;
+            self.encoding = encoding;
+        }
+        let code = |format: &Format| i16::from(*format == Format::Binary);
+        let write = |(_, value): &(Format, Option<Vec<u8>>), out: &mut BytesMut| {
+            out.put_slice(value.as_deref().unwrap_or_default());
+            Ok(if value.is_some() { IsNull::No } else { IsNull::Yes })
+        };
+        let (given, wanted) = (parameters.iter().map(|it| code(&it.0)), formats.iter().map(code));
+        frontend::bind("", STATEMENT, given, parameters, write, wanted, &mut self.unsent)
+            .map_err(|_| SqlState::PROGRAM_LIMIT_EXCEEDED.error("the parameters are too long"))?;
+        frontend::execute("", 0, &mut self.unsent).map_err(lost)?;
+        frontend::flush(&mut self.unsent);
+        Ok(())
+    }
+
+    /// Cancelling this loses nothing.
+    pub async fn reply(&mut self) -> Result<Reply> {
+        loop {
+            return match self.frame().await? {
+                (b'D', row) => Ok(Reply::Row(row)),
+                (b'C', _) => Ok(Reply::End),
+                (b'E', fields) => Err(report(fields)?.0),
+                (b'N', fields) => {
+                    let fields = fields.rest();
+                    match report(Body::new(fields.clone()).encoded(self.encoding))? {
+                        (error, hint) if hint == CAUGHT => Err(error),
+                        _ => Ok(Reply::Notice(fields)),
+                    }
+                }
+                _ => continue,
+            };
+        }
+    }
+
+    /// Waits until the backend no longer counts against its role's limit of connections.
+    pub async fn close(&mut self) {
+        frontend::terminate(&mut self.unsent);
+        while self.frame().await.is_ok() {}
+    }
+
+    async fn until_ready(&mut self) -> Result<Result<()>> {
+        let mut outcome = Ok(());
+        loop {
+            match self.frame().await {
+                Ok((b'Z', _)) => return Ok(outcome),
+                Ok((b'E', fields)) => outcome = Err(report(fields)?.0),
+                Ok(_) => {}
+                Err(lost) => return outcome.and(Err(lost)),
+            }
+        }
+    }
+
+    async fn next(&mut self, wanted: u8) -> Result<Body> {
+        loop {
+            match self.frame().await? {
+                (tag, body) if tag == wanted => return Ok(body),
+                (b'E', fields) => return Err(report(fields)?.0),
+                (b'n', _) => return Err(Error::unsupported("a query that gives no rows")),
+                _ => {}
+            }
+        }
+    }
+
+    async fn frame(&mut self) -> Result<(u8, Body)> {
+        self.socket.write_all_buf(&mut self.unsent).await.map_err(lost)?;
+        match self.input.frame(MESSAGE_BYTES_MAX).await {
+            Ok((tag, body)) => Ok((tag, body.encoded(self.encoding))),
+            Err(error) if error.kind() == std::io::ErrorKind::InvalidData => {
+                Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error("a row from the row store is too long"))
+            }
+            Err(error) => Err(lost(error)),
+        }
+    }
+}
+
+fn ty(oid: u32, size: i16, modifier: i32, known: &Definitions) -> PgType {
+    let builtin = PgType::builtin(oid, modifier);
+    let builtin = builtin.filter(|ty| !ty.has_part(&|part| part.oid() == types::named::JSONPATH));
+    let users = known.types.get(&oid).map(|it| &it.ty);
+    let listed = users.filter(|ty| matches!(ty, PgType::Enum(own) if own.oid == oid));
+    builtin.or(listed.cloned()).unwrap_or_else(|| {
+        let name = known.types.get(&oid).map_or_else(|| oid.to_string(), |it| it.name.clone());
+        let kind = Kind::Described { size, modifier };
+        PgType::Opaque(NamedType { oid, array_oid: 0, name, kind }.into())
+    })
+}
+
+/// An error or a notice, and its hint.
+fn report(mut fields: Body) -> Result<(Error, String)> {
+    let (mut error, mut hint) = (Error::internal("the row store has failed"), String::new());
+    loop {
+        match fields.take(1)?[0] {
+            0 => return Ok((error, hint)),
+            b'C' => error.code = lasting(&fields.string()?),
+            b'M' => error.message = fields.string()?,
+            b'H' => hint = fields.string()?,
+            _ => drop(fields.string()?),
+        }
+    }
+}
+
+/// A code must last for ever, so each is kept the first time it is seen.
+fn lasting(code: &str) -> SqlState {
+    static CODES: Mutex<BTreeSet<&str>> = Mutex::new(BTreeSet::new());
+    quota::unowned(|| {
+        let mut codes = CODES.lock();
+        if codes.len() < CODES_MAX && !codes.contains(code) {
+            codes.insert(code.to_owned().leak());
+        }
+        codes.get(code).map_or(RAISE_EXCEPTION, |known| SqlState(known))
+    })
+}
+
+fn lost(error: std::io::Error) -> Error {
+    SqlState::IO_ERROR.error(format!("cannot reach this node's row store: {error}"))
+}

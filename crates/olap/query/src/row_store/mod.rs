@@ -1,0 +1,277 @@
+//! Answers queries on `pg_catalog` and `information_schema`, and others that the engine refuses.
+//!
+//! They go to a small read-only PostgreSQL that this node starts on the pageservers' pages at the
+//! statement's position, and reaches as the session's own role. So the answer is PostgreSQL's, and the
+//! primary does no work for it. The same PostgreSQL is asked before a user is told that a query is wrong.
+//! What it will not do, however it is asked, is in the shim's `confinement.c`.
+
+mod connection;
+mod relay;
+mod withdrawn;
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use base::Lsn;
+use itertools::Itertools;
+use node::ClusterConfig;
+use parking_lot::Mutex;
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+use primary::PrivateRows;
+use quota::Holder;
+use rows::Catalog;
+use sql::{Description, Query};
+use tokio::sync::OnceCell;
+use tokio::time::timeout;
+use types::{Error, Result, SqlState};
+
+use crate::engine::work::{apart, canceled};
+use crate::engine::{Permits, Shares};
+use crate::tables::Tables;
+use connection::Connection;
+pub use relay::{Form, Relayed};
+
+/// Of one role. Each may need a server of its own.
+const CATALOG_QUERIES_MAX: usize = 8;
+const FALLBACKS_MAX: usize = 4;
+const SERVERS_KEPT_MAX: usize = 2;
+const SERVER_KEPT: Duration = Duration::from_secs(10);
+/// After this an error goes to the client as the binder made it.
+const REVIEW_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// With those that users and extensions make up. They also override what was stored for the role then.
+const PASSED_SETTINGS: [&str; 21] = [
+    "array_nulls",
+    "backslash_quote",
+    "bytea_output",
+    "client_min_messages",
+    "datestyle",
+    "default_text_search_config",
+    "extra_float_digits",
+    "intervalstyle",
+    "lc_monetary",
+    "lc_numeric",
+    "lc_time",
+    "quote_all_identifiers",
+    "row_security",
+    "search_path",
+    "standard_conforming_strings",
+    "statement_timeout",
+    "timezone",
+    "timezone_abbreviations",
+    "transform_null_equals",
+    "xmlbinary",
+    "xmloption",
+];
+
+/// Started by whichever query comes first.
+type Server = Arc<OnceCell<PrivateRows>>;
+
+pub struct RowStore {
+    cluster: ClusterConfig,
+    dir: PathBuf,
+    catalog_turns: Shares,
+    fallback_turns: Shares,
+    /// The most recently asked for first.
+    servers: Mutex<VecDeque<Kept>>,
+}
+
+struct Kept {
+    position: Lsn,
+    catalog: Weak<Catalog>,
+    used_at: Instant,
+    server: Server,
+}
+
+/// A query, with all that its answer depends on.
+#[derive(Clone)]
+pub struct Request {
+    pub store: Arc<RowStore>,
+    pub query: Query,
+    pub tables: Tables,
+    pub session: Arc<sql::Session>,
+    pub memory: Arc<Holder>,
+    pub reach: Reach,
+    /// From asking for a turn to the last row.
+    pub time_max: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    Catalogs,
+    /// Users' tables and functions too.
+    Everything,
+}
+
+/// One query's use of a server. Dropping it stops the query.
+struct Visit {
+    connection: Connection,
+    description: Description,
+    _server: Server,
+    _turn: Permits,
+}
+
+impl RowStore {
+    pub fn new(cluster: ClusterConfig, dir: PathBuf) -> RowStore {
+        let [catalog_turns, fallback_turns] = [CATALOG_QUERIES_MAX, FALLBACKS_MAX].map(Shares::new);
+        RowStore { cluster, dir, catalog_turns, fallback_turns, servers: Mutex::default() }
+    }
+
+    pub fn stop_idle_servers(&self) {
+        self.servers.lock().retain(|kept| kept.used_at.elapsed() < SERVER_KEPT);
+    }
+
+    /// One that is running, at any position that has the same definitions.
+    fn server_like(&self, tables: &Tables) -> Option<Server> {
+        let is_alike = |kept: &&Kept| {
+            kept.server.initialized()
+                && kept.catalog.as_ptr() == Arc::as_ptr(tables.reading.catalog())
+        };
+        self.servers.lock().iter().find(is_alike).map(|kept| kept.server.clone())
+    }
+
+    fn server_at(&self, tables: &Tables) -> Server {
+        let (position, catalog) =
+            (tables.reading.position(), Arc::downgrade(tables.reading.catalog()));
+        let mut servers = self.servers.lock();
+        let known = servers.iter().position(|kept| kept.position == position);
+        let server = known
+            .and_then(|index| servers.remove(index))
+            .map(|kept| kept.server)
+            .unwrap_or_default();
+        servers.push_front(Kept {
+            position,
+            catalog,
+            used_at: Instant::now(),
+            server: server.clone(),
+        });
+        servers.truncate(SERVERS_KEPT_MAX);
+        server
+    }
+}
+
+impl Request {
+    /// No row is read, so it need not start a server. Only an error must come from the very position.
+    pub async fn describe(&self, declared: &[u32]) -> Result<Description> {
+        self.in_time(async {
+            if let Some(alike) = self.store.server_like(&self.tables)
+                && let Ok(Ok(description)) = self.describe_on(Some(alike), declared).await
+            {
+                return Ok(description);
+            }
+            self.describe_on(None, declared).await?
+        })
+        .await
+    }
+
+    /// What to tell the client of a query that our binder takes to be wrong. The binder knows only a part
+    /// of SQL, so it is wrong only if PostgreSQL cannot prepare it either.
+    pub async fn review(&self, declared: &[u32], ours: Error) -> Error {
+        let prepare = self.describe_on(self.store.server_like(&self.tables), declared);
+        match timeout(REVIEW_TIME_MAX, prepare).await {
+            Ok(Ok(Ok(_))) => {
+                Error::unsupported(format!("this query, which PostgreSQL accepts (here: {ours}),"))
+            }
+            Ok(Ok(Err(theirs)))
+                if theirs.code != ours.code
+                    && (blames_query(&theirs)
+                        || theirs.code == SqlState::FEATURE_NOT_SUPPORTED) =>
+            {
+                theirs
+            }
+            _ => ours,
+        }
+    }
+
+    async fn in_time<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        timeout(self.time_max, work).await.map_err(|_| canceled("tidemark.fallback_timeout"))?
+    }
+
+    async fn describe_on(
+        &self,
+        server: Option<Server>,
+        declared: &[u32],
+    ) -> Result<Result<Description>> {
+        let mut visit = self.visit(server, &self.store.catalog_turns, declared).await?;
+        if let Ok(visit) = &mut visit {
+            visit.connection.close().await;
+        }
+        Ok(visit.map(|visit| visit.description))
+    }
+
+    /// Prepares the query, at its own position unless a server is given. The inner error is the query's.
+    async fn visit(
+        &self,
+        server: Option<Server>,
+        turns: &Shares,
+        declared: &[u32],
+    ) -> Result<Result<Visit>> {
+        let request = self.clone();
+        let (sql, beginning) = apart(&self.memory, move || request.statements()).await?;
+        let turn = turns.take(self.tables.login(), 0).await;
+        let server = server.unwrap_or_else(|| self.store.server_at(&self.tables));
+        let mut connection = self.connect(&server).await?;
+        connection.command(&beginning).await??;
+        let known = sql::Catalog::definitions(&self.tables);
+        let description = connection.prepare(&sql, declared, known).await;
+        Ok(description.map(|description| Visit {
+            connection,
+            description,
+            _server: server,
+            _turn: turn,
+        }))
+    }
+
+    /// The query, and what comes before it.
+    fn statements(&self) -> Result<(String, String)> {
+        let sql = self.query.text().ok_or_else(|| Error::unsupported("this query"))?;
+        let mut beginning = "BEGIN ISOLATION LEVEL REPEATABLE READ".to_owned();
+        if self.reach == Reach::Everything {
+            let sql::Session { transaction_start, statement_start, .. } = *self.session;
+            let withdrawn = withdrawn::objects(&self.tables)?.iter().join(" ");
+            beginning += &format!(
+                "; SET tidemark.open = '{transaction_start} {statement_start} {withdrawn}'"
+            );
+        }
+        Ok((sql, beginning))
+    }
+
+    async fn connect(&self, server: &Server) -> Result<Connection> {
+        let (store, position) = (&self.store, self.tables.reading.position());
+        let mut parameters = Vec::from(self.tables.login_at_position()?);
+        let start = || PrivateRows::start(&store.cluster, &store.dir, position);
+        let rows = server.get_or_try_init(start).await.map_err(|error| {
+            SqlState::IO_ERROR.error(format!("cannot open the row store at {position}: {error:#}"))
+        })?;
+        let settings = || self.session.settings.iter().map(|(name, value)| (&**name, &**value));
+        parameters.extend(settings().filter(|(name, _)| PASSED_SETTINGS.contains(name)));
+        parameters.push(("client_encoding", "UTF8"));
+        let opened = Connection::open(&rows.socket_dir().join(".s.PGSQL.5432"), &parameters).await;
+        let mut connection = opened.inspect_err(|error| {
+            if error.code == SqlState::IO_ERROR {
+                store.servers.lock().retain(|kept| !Arc::ptr_eq(&kept.server, server));
+            }
+        })?;
+
+        let is_made_up = |name: &str| name.contains('.') && !name.starts_with("tidemark.");
+        for (name, value) in settings().filter(|it| is_made_up(it.0) || it.0 == "application_name")
+        {
+            let name = name.split('.').map(escape_identifier).join(".");
+            let set =
+                connection.command(&format!("SET {name} = {}", escape_literal(value))).await?;
+            // A preloaded library's may be the server's, and not for a session to set.
+            let not_its_own = [SqlState::INSUFFICIENT_PRIVILEGE, SqlState::CANNOT_CHANGE_PARAMETER];
+            set.or_else(
+                |error| if not_its_own.contains(&error.code) { Ok(()) } else { Err(error) },
+            )?;
+        }
+        Ok(connection)
+    }
+}
+
+/// Whether an error says that a query breaks SQL's rules, or names what does not exist.
+pub fn blames_query(error: &Error) -> bool {
+    error.code.0.starts_with("42") && error.code != SqlState::INSUFFICIENT_PRIVILEGE
+}

@@ -1,0 +1,150 @@
+//! Runs a query in the row store, and gives its values as PostgreSQL has sent them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::arrow::array::{ArrayRef, BinaryBuilder, RecordBatch, RecordBatchOptions};
+use datafusion::arrow::datatypes::{DataType, Field as ArrowField, Schema};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
+use quota::Work;
+use sql::{Field, Format};
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+use types::text::Encoding;
+use types::{Error, PgType, Result, Value, Zone, text};
+
+use super::connection::Reply;
+use super::{Reach, Request};
+use crate::engine::work::{fault, in_place};
+use crate::metrics::METRICS;
+
+const BATCH_BYTES: usize = 64 << 10;
+/// A result that fits gives up its turn, however slowly the client reads.
+const BATCHES_AHEAD: usize = 256;
+
+/// How the values are wanted.
+#[derive(Clone, PartialEq)]
+pub struct Form {
+    pub formats: Vec<Format>,
+    pub encoding: Encoding,
+}
+
+pub enum Relayed {
+    Rows(RecordBatch),
+    Notice(Bytes),
+}
+
+impl Request {
+    /// `columns` are those that the client expects. Each comes as a `BinaryArray`.
+    pub fn run(
+        self,
+        parameters: Vec<(PgType, Value)>,
+        columns: Vec<Field>,
+        form: Form,
+    ) -> BoxStream<'static, Result<Relayed>> {
+        let (work, (give, given)) =
+            (Work::careful(self.memory.clone()), mpsc::channel(BATCHES_AHEAD));
+        // In a task of its own, the time runs out even for a cursor that nobody reads.
+        let task = AbortOnDropHandle::new(tokio::spawn(in_place(work, async move {
+            self.in_time(self.relay(&parameters, &columns, &form, give)).await
+        })));
+        let next = async |(mut given, task): (
+            mpsc::Receiver<_>,
+            AbortOnDropHandle<Result<Result<()>>>,
+        )| {
+            match given.recv().await {
+                Some(relayed) => Ok(Some((relayed, (given, task)))),
+                None => task.await.map_err(|_| fault())??.map(|()| None),
+            }
+        };
+        futures::stream::try_unfold((given, task), next).boxed()
+    }
+
+    async fn relay(
+        &self,
+        parameters: &[(PgType, Value)],
+        columns: &[Field],
+        form: &Form,
+        give: mpsc::Sender<Relayed>,
+    ) -> Result<()> {
+        let turns = match self.reach {
+            Reach::Catalogs => &self.store.catalog_turns,
+            Reach::Everything => &self.store.fallback_turns,
+        };
+        let declared = Vec::from_iter(parameters.iter().map(|(ty, _)| ty.oid()));
+        let mut visit = self.visit(None, turns, &declared).await??;
+        Field::check_same(columns, &visit.description.columns)?;
+        METRICS.fallbacks.inc_by((self.reach == Reach::Everything).into());
+        let values = parameters.iter().map(|(ty, value)| self.sent(value, ty, form.encoding));
+        let values = values.collect::<Result<Vec<_>>>()?;
+        visit.connection.execute(&values, &form.formats, form.encoding).await?;
+
+        let mut batch = Batch::new(columns.len());
+        loop {
+            let at_hand = visit.connection.reply().now_or_never();
+            let goes_on = matches!(at_hand, Some(Ok(Reply::Row(_)))) && batch.bytes < BATCH_BYTES;
+            if batch.rows > 0 && !goes_on {
+                let _ = give.send(Relayed::Rows(batch.take()?)).await;
+            }
+            let reply = match at_hand {
+                Some(reply) => reply,
+                None => visit.connection.reply().await,
+            };
+            match reply? {
+                Reply::Row(mut row) => {
+                    row.u16()?;
+                    for column in &mut batch.columns {
+                        let value = row.value()?;
+                        batch.bytes += size_of::<u32>() + value.as_ref().map_or(0, Bytes::len);
+                        column.append_option(value);
+                    }
+                    (batch.rows, batch.bytes) = (batch.rows + 1, batch.bytes + 1);
+                }
+                Reply::Notice(fields) => _ = give.send(Relayed::Notice(fields)).await,
+                Reply::End => break,
+            }
+        }
+        visit.connection.close().await;
+        Ok(())
+    }
+
+    fn sent(&self, value: &Value, ty: &PgType, to: Encoding) -> Result<(Format, Option<Vec<u8>>)> {
+        let (mut zone, mut bytes) = (Zone::utc(), vec![]);
+        zone.style.version = self.session.zone.style.version;
+        match (value, ty) {
+            (Value::Null, _) => return Ok((Format::Text, None)),
+            (Value::Bytes(own), PgType::Opaque(_)) => {
+                return Ok((Format::Binary, Some(own.clone())));
+            }
+            (Value::Text(own), _) if !matches!(ty.kind(), types::named::Kind::Range(_)) => {
+                to.write(own, &mut bytes)?
+            }
+            _ => to.write(&text::to_string(value, ty, &zone)?, &mut bytes)?,
+        }
+        Ok((Format::Text, Some(bytes)))
+    }
+}
+
+struct Batch {
+    schema: Arc<Schema>,
+    columns: Vec<BinaryBuilder>,
+    rows: usize,
+    bytes: usize,
+}
+
+impl Batch {
+    fn new(width: usize) -> Batch {
+        let schema = Schema::new(vec![ArrowField::new("", DataType::Binary, true); width]).into();
+        let columns = (0..width).map(|_| BinaryBuilder::with_capacity(0, 0)).collect();
+        Batch { schema, columns, rows: 0, bytes: 0 }
+    }
+
+    fn take(&mut self) -> Result<RecordBatch> {
+        let arrays = self.columns.iter_mut().map(|it| Arc::new(it.finish()) as ArrayRef).collect();
+        let options = RecordBatchOptions::new().with_row_count(Some(self.rows));
+        (self.rows, self.bytes) = (0, 0);
+        RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options)
+            .map_err(Error::internal)
+    }
+}

@@ -1,0 +1,114 @@
+//! What becomes of a query that the engine has refused.
+
+use datafusion::arrow::array::AsArray;
+use sql::{Description, Field, Introspection, Query};
+use types::{Error, PgType, Result, SqlState};
+
+use super::Session;
+use super::queries::Context;
+use super::rows::{Rows, text_column};
+use crate::engine::work::apart;
+use crate::row_store::{Reach, Request, blames_query};
+
+/// A query that the row store is to answer.
+pub struct Referral {
+    pub description: Description,
+    pub why: String,
+    /// To be tried in turn.
+    pub requests: Vec<Request>,
+}
+
+impl Session {
+    /// A query that could not be planned may be one for the system catalogs. If the error says that the
+    /// query is wrong, PostgreSQL has the last word on that. What is only unsupported falls back.
+    pub(super) async fn refer(
+        &mut self,
+        query: &Query,
+        types: &[u32],
+        mut refusal: Error,
+        context: &Context,
+    ) -> Result<Referral> {
+        let catalogs = self.request(query, context, Reach::Catalogs);
+        let mut requests = self.fallback(query, context);
+        let work = (query.clone(), context.clone(), refusal.clone());
+        match apart(&context.memory, move || Ok(work.1.introspection(&work.0, &work.2))).await? {
+            Some(introspection) => {
+                context.tables.check_introspection(&introspection)?;
+                requests.insert(0, catalogs);
+            }
+            None => {
+                if blames_query(&refusal) {
+                    refusal = catalogs.review(types, refusal).await;
+                }
+                requests.retain(|_| refusal.code == SqlState::FEATURE_NOT_SUPPORTED);
+            }
+        }
+        while let Some(request) = requests.first() {
+            match request.describe(types).await {
+                Ok(description) => {
+                    return Ok(Referral { description, why: refusal.message, requests });
+                }
+                Err(error) if error.code == SqlState::FEATURE_NOT_SUPPORTED => refusal = error,
+                // Only the engine has that function.
+                Err(error) if error.message.contains("tidemark_position()") => break,
+                Err(error) => return Err(error),
+            }
+            requests.remove(0);
+        }
+        Err(refusal)
+    }
+
+    /// One, or none if the session or the query does not allow it.
+    pub(super) fn fallback(&self, query: &Query, context: &Context) -> Vec<Request> {
+        let is_allowed = self.settings.falls_back() && query.is_as_its_text(&context.session);
+        Vec::from_iter(is_allowed.then(|| self.request(query, context, Reach::Everything)))
+    }
+
+    /// Their names. The catalog that is kept with each cut does not say which they are.
+    pub(super) async fn generated_columns(
+        &mut self,
+        table: u32,
+        context: &Context,
+    ) -> Result<Vec<String>> {
+        let query = Query::parse(&format!(
+            "SELECT attname FROM pg_catalog.pg_attribute WHERE NOT attisdropped
+            AND attrelid OPERATOR(pg_catalog.=) '{table}' AND attgenerated OPERATOR(pg_catalog.<>) ''"
+        ))?;
+        let column = Field { ty: PgType::Name, ..text_column("attname") };
+        let request = self.request(&query, context, Reach::Catalogs);
+        let mut rows = Rows::refused(vec![column], String::new()).or_else(vec![request], &[]);
+        let mut names = vec![];
+        while let Some((columns, _)) = rows.values(u64::MAX, &mut self.output).await? {
+            names.extend(columns[0].as_string_view().iter().flatten().map(str::to_owned));
+        }
+        Ok(names)
+    }
+
+    fn request(&self, query: &Query, context: &Context, reach: Reach) -> Request {
+        Request {
+            store: self.server.row_store.clone(),
+            query: query.clone(),
+            tables: context.tables.clone(),
+            session: context.session.clone(),
+            memory: context.memory.clone(),
+            reach,
+            time_max: self.settings.fallback_timeout(),
+        }
+    }
+}
+
+impl Context {
+    /// A query that was refused, if it is one for the system catalogs.
+    fn introspection(&self, query: &Query, refusal: &Error) -> Option<Introspection> {
+        let unknown = [
+            SqlState::FEATURE_NOT_SUPPORTED,
+            SqlState::UNDEFINED_FUNCTION,
+            SqlState::UNDEFINED_OBJECT,
+        ];
+        let is_table = |name: &String| {
+            self.session.search_path.iter().any(|it| self.tables.table(it, name).is_some())
+        };
+        let query = unknown.contains(&refusal.code).then(|| query.as_introspection())??;
+        (!query.unqualified.iter().any(is_table)).then_some(query)
+    }
+}

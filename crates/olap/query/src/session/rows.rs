@@ -1,0 +1,306 @@
+//! A statement's rows, from the engine or from the row store, and their sending.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringViewArray};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use sql::{CopyFormat, Field, Format};
+use types::text::Style;
+use types::{ColumnBuilder, Error, PgType, Result, SqlState, Value, Zone};
+
+use super::portal::Parameters;
+use crate::metrics::METRICS;
+use crate::protocol::backend::{Output, Severity, Signal};
+use crate::protocol::frontend::Formats;
+use crate::row_store::{Form, Reach, Relayed, Request};
+
+/// Rows that are computed as they are asked for.
+pub struct Rows {
+    pub columns: Vec<Field>,
+    /// The command's name, unless it is a query.
+    pub command: Option<&'static str>,
+    /// The settings that a plan goes on computing under.
+    pub computed_in: Option<Zone>,
+    batches: BoxStream<'static, Result<Relayed>>,
+    /// Taken from the stream and not yet sent.
+    rest: Option<RecordBatch>,
+    /// Whom to ask next, if the stream is refused before it has given a row.
+    instead: VecDeque<(Request, Parameters)>,
+    is_refused: bool,
+    /// Once the row store has been asked, how it sends the values.
+    relayed_as: Option<Form>,
+}
+
+impl Rows {
+    pub fn new(columns: Vec<Field>, batches: BoxStream<'static, Result<RecordBatch>>) -> Rows {
+        Rows {
+            columns,
+            command: None,
+            computed_in: None,
+            batches: batches.map_ok(Relayed::Rows).fuse().boxed(),
+            rest: None,
+            instead: VecDeque::new(),
+            is_refused: false,
+            relayed_as: None,
+        }
+    }
+
+    /// Of a query that the engine has refused.
+    pub fn refused(columns: Vec<Field>, why: String) -> Rows {
+        let refusal = SqlState::FEATURE_NOT_SUPPORTED.error(why);
+        Rows {
+            is_refused: true,
+            ..Rows::new(columns, futures::stream::iter([Err(refusal)]).boxed())
+        }
+    }
+
+    /// The row store is asked only when the first row is wanted, and so the form of its values is known.
+    pub fn or_else(mut self, requests: Vec<Request>, parameters: &[(PgType, Value)]) -> Rows {
+        self.instead.extend(requests.into_iter().map(|it| (it, parameters.to_vec())));
+        self
+    }
+
+    /// What a command prints, column by column.
+    pub fn of_text(command: &'static str, columns: Vec<Field>, values: Vec<Vec<String>>) -> Rows {
+        let array = |values| ("", Arc::new(StringViewArray::from(values)) as ArrayRef);
+        let batch =
+            RecordBatch::try_from_iter(values.into_iter().map(array)).map_err(Error::internal);
+        Rows {
+            command: Some(command),
+            ..Rows::new(columns, futures::stream::iter([batch]).boxed())
+        }
+    }
+
+    pub fn of_one(columns: Vec<Field>, row: &[Value]) -> Result<Rows> {
+        let array = |(column, value): (&Field, &Value)| {
+            Ok(("", ColumnBuilder::collect(&column.ty, [value])?))
+        };
+        let arrays = columns.iter().zip(row).map(array).collect::<Result<Vec<_>>>()?;
+        let batch = RecordBatch::try_from_iter(arrays).map_err(Error::internal);
+        Ok(Rows::new(columns, futures::stream::iter([batch]).boxed()))
+    }
+
+    /// PostgreSQL computes the rest of a cursor as its transaction ends, so later settings change only how
+    /// that is printed. But the row store prints too.
+    pub fn hold(&mut self, zone: &Zone) {
+        if !self.is_refused {
+            self.instead.clear();
+            self.computed_in.take_if(|then| computes_alike(then, zone));
+        }
+    }
+
+    /// PostgreSQL would compute some of the rest under the new settings, and its plan decides which.
+    pub fn check_settings(&self, zone: &Zone) -> Result<()> {
+        match self.computed_in.as_ref().is_none_or(|then| computes_alike(then, zone)) {
+            true => Ok(()),
+            false => {
+                Err(Error::unsupported("reading a cursor after a change of time zone or style"))
+            }
+        }
+    }
+
+    /// At most so many rows, or `None` at the end. Without a form they are only to be counted.
+    async fn next(
+        &mut self,
+        rows_max: u64,
+        form: Option<&Form>,
+        output: &mut Output,
+    ) -> Result<Option<RecordBatch>> {
+        if form.zip(self.relayed_as.as_ref()).is_some_and(|(now, first)| now != first) {
+            return Err(Error::unsupported("reading on from the row store in another format"));
+        }
+        while self.rest.is_none() && rows_max > 0 {
+            match self.batches.try_next().await {
+                Ok(Some(Relayed::Rows(batch))) if batch.num_rows() == 0 => {}
+                Ok(Some(Relayed::Rows(batch))) => {
+                    (self.rest, self.instead) = (Some(batch), [].into())
+                }
+                Ok(Some(Relayed::Notice(fields))) => {
+                    output.pass_on_notice(&fields);
+                    output.flush().await?
+                }
+                Ok(None) => break,
+                Err(error) => self.ask_row_store(error, form, output).await?,
+            }
+        }
+        let Some(batch) = self.rest.take_if(|_| rows_max > 0) else { return Ok(None) };
+        let taken = batch.num_rows().min(rows_max as usize);
+        self.rest =
+            (taken < batch.num_rows()).then(|| batch.slice(taken, batch.num_rows() - taken));
+        Ok(Some(batch.slice(0, taken)))
+    }
+
+    async fn ask_row_store(
+        &mut self,
+        error: Error,
+        form: Option<&Form>,
+        output: &mut Output,
+    ) -> Result<()> {
+        let is_refusal = error.code == SqlState::FEATURE_NOT_SUPPORTED;
+        let Some((request, parameters)) = self.instead.pop_front().filter(|_| is_refusal) else {
+            return Err(error);
+        };
+        let least = request.session.settings["client_min_messages"].to_lowercase();
+        if request.reach == Reach::Everything && !["warning", "error"].contains(&&*least) {
+            let why = error.message.replace("on the analytic endpoint", "by the columnar engine");
+            let notice = format!("the row store answers this query, more slowly: {why}");
+            output.report(Severity::Notice, &SqlState::SUCCESS.error(notice));
+            output.flush().await?;
+        }
+        let formats = vec![Format::Text; self.columns.len()];
+        let form = form.cloned().unwrap_or(Form { formats, encoding: output.encoding });
+        self.batches = request.run(parameters, self.columns.clone(), form.clone()).fuse().boxed();
+        (self.is_refused, self.relayed_as) = (true, Some(form));
+        Ok(())
+    }
+
+    /// Appends one value, unless it is null. Says whether it has.
+    fn write(
+        &self,
+        (batch, row, index): (&RecordBatch, usize, usize),
+        format: Format,
+        zone: &Zone,
+        out: &mut Vec<u8>,
+    ) -> Result<bool> {
+        let values = batch.column(index);
+        if self.relayed_as.is_none() {
+            return sql::encode(values, row, &self.columns[index], format, zone, out);
+        }
+        out.extend_from_slice(values.as_binary::<i32>().value(row));
+        Ok(values.is_valid(row))
+    }
+
+    /// The next columns in their types' own Arrow forms, and their length. An opaque value is its text.
+    pub async fn values(
+        &mut self,
+        rows_max: u64,
+        output: &mut Output,
+    ) -> Result<Option<(Vec<ArrayRef>, usize)>> {
+        let format = |column: &Field| match column.ty {
+            PgType::Opaque(_) => Format::Text,
+            _ => Format::Binary,
+        };
+        let (formats, zone) = (self.columns.iter().map(format).collect(), Zone::utc());
+        let form = Form { formats, encoding: zone.style.encoding };
+        let Some(batch) = self.next(rows_max, Some(&form), output).await? else { return Ok(None) };
+        let decoded = |(sent, column): (&ArrayRef, &Field)| {
+            if self.relayed_as.is_none() {
+                return Ok(sent.clone());
+            }
+            let mut values = ColumnBuilder::new(&column.ty, sent.len());
+            for bytes in sent.as_binary::<i32>() {
+                values.push(&sql::decode(bytes, &column.ty, Format::Binary, &zone)?)?;
+            }
+            Ok(values.finish())
+        };
+        let arrays = batch.columns().iter().zip(&self.columns).map(decoded);
+        Ok(Some((arrays.collect::<Result<_>>()?, batch.num_rows())))
+    }
+
+    /// Of a query that computes a command's arguments.
+    pub async fn only_row(&mut self, output: &mut Output) -> Result<Vec<Value>> {
+        let (Some((row, _)), None) = (self.values(1, output).await?, self.values(1, output).await?)
+        else {
+            return Err(Error::unsupported("a set among a command's arguments"));
+        };
+        let value = |(values, column): (&ArrayRef, &Field)| {
+            Ok(match (Value::at(values, 0, &column.ty)?, &column.ty) {
+                (Value::Bytes(text), PgType::Opaque(_)) => {
+                    Value::Text(String::from_utf8(text).map_err(Error::internal)?)
+                }
+                (value, _) => value,
+            })
+        };
+        row.iter().zip(&self.columns).map(value).collect()
+    }
+
+    /// Gives the number that there were.
+    pub async fn skip(&mut self, rows_max: Option<u64>, output: &mut Output) -> Result<u64> {
+        let mut count = 0;
+        while let Some(batch) =
+            self.next(rows_max.unwrap_or(u64::MAX) - count, None, output).await?
+        {
+            count += batch.num_rows() as u64;
+        }
+        Ok(count)
+    }
+
+    /// Gives the number sent. It goes no faster than the client reads.
+    pub async fn send(
+        &mut self,
+        rows_max: Option<u64>,
+        formats: &Formats,
+        zone: &Zone,
+        output: &mut Output,
+    ) -> Result<u64> {
+        let formats = formats.for_each_of(self.columns.len())?;
+        let (form, mut count) = (Form { formats, encoding: zone.style.encoding }, 0);
+        while let Some(batch) =
+            self.next(rows_max.unwrap_or(u64::MAX) - count, Some(&form), output).await?
+        {
+            for row in 0..batch.num_rows() {
+                output.data_row(self.columns.len(), |index, out| {
+                    self.write((&batch, row, index), form.formats[index], zone, out)
+                })?;
+                if output.is_full() {
+                    output.flush().await?;
+                }
+            }
+            count += batch.num_rows() as u64;
+            METRICS.rows_sent.inc_by(batch.num_rows() as u64);
+        }
+        Ok(count)
+    }
+
+    /// Gives the number sent.
+    pub async fn copy(
+        &mut self,
+        format: &CopyFormat,
+        mut zone: Zone,
+        output: &mut Output,
+    ) -> Result<u64> {
+        let (mut line, mut count) = (Vec::new(), 0);
+        zone.style.encoding = format.encoding.unwrap_or(zone.style.encoding);
+        output.copy_out(self.columns.len(), format.format);
+        let send = |line: &mut Vec<u8>, output: &mut Output| {
+            let sent = if line.is_empty() { Ok(()) } else { output.copy_data(line) };
+            line.clear();
+            sent
+        };
+        format.header(&self.columns, &zone, &mut line)?;
+        // Clients that take a binary copy row by row expect the signature with the first.
+        if matches!(format.format, Format::Text) {
+            send(&mut line, output)?;
+        }
+        let formats = vec![format.format; self.columns.len()];
+        let form = Form { formats, encoding: zone.style.encoding };
+        while let Some(batch) = self.next(u64::MAX, Some(&form), output).await? {
+            for row in 0..batch.num_rows() {
+                let write = |index, out: &mut _| {
+                    self.write((&batch, row, index), format.format, &zone, out)
+                };
+                format.row(self.columns.len(), write, &zone, &mut line)?;
+                send(&mut line, output)?;
+                if output.is_full() {
+                    output.flush().await?;
+                }
+            }
+            count += batch.num_rows() as u64;
+            METRICS.rows_sent.inc_by(batch.num_rows() as u64);
+        }
+        format.trailer(&mut line);
+        send(&mut line, output)?;
+        output.signal(Signal::CopyDone);
+        Ok(count)
+    }
+}
+
+fn computes_alike(a: &Zone, b: &Zone) -> bool {
+    a.name() == b.name() && a.style == Style { encoding: a.style.encoding, ..b.style }
+}
+
+pub fn text_column(name: &str) -> Field {
+    Field { name: name.to_owned(), ty: PgType::Text, in_binary: None }
+}

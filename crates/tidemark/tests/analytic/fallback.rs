@@ -1,0 +1,177 @@
+//! What the engine refuses is answered by a read-only PostgreSQL at the same position.
+
+use futures::TryStreamExt;
+use testkit::{Cluster, wait_until};
+use tokio_postgres::Client;
+
+use crate::twins::Twins;
+use crate::{ONE_POSITION, answer, attempt, query_metric, refusal};
+
+const SETUP: &str = "CREATE ROLE ann LOGIN PASSWORD 'x';
+    CREATE FUNCTION same(anyelement) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'";
+
+pub async fn cluster() -> Cluster {
+    let cluster = Cluster::start_with(&["--set", "tidemark.fallback=on"]).await;
+    cluster.psql(SETUP).await;
+    cluster
+}
+
+async fn copied(client: &Client, sql: &str) -> Vec<u8> {
+    client.copy_out(sql).await.unwrap().try_collect::<Vec<_>>().await.unwrap().concat()
+}
+
+#[tokio::test]
+async fn refused_queries_get_postgresqls_answers() {
+    let cluster = cluster().await;
+    let ann = Twins::of(&cluster, "ann").await;
+    ann.play(include_str!("fallback.sql")).await;
+
+    let Twins { rows, columns, .. } = Twins::of(&cluster, "ann").await;
+    for sql in [
+        "COPY box TO STDOUT",
+        "COPY box (tags, n) TO STDOUT (FORMAT binary)",
+        "COPY (SELECT (twice(n)), more FROM box) TO STDOUT (FORMAT csv, HEADER, ENCODING 'latin1')",
+    ] {
+        assert_eq!(copied(&columns, sql).await, copied(&rows, sql).await, "{sql}");
+    }
+    let tags = std::collections::HashMap::from([("k".to_owned(), Some("3".to_owned()))]);
+    let sql = "SELECT n FROM box WHERE tags = $1 AND n < $2";
+    assert_eq!(columns.query_one(sql, &[&tags, &9]).await.unwrap().get::<_, i32>(0), 3);
+    let times = answer(&columns, "BEGIN; SELECT now(); SELECT same(now()); COMMIT").await;
+    assert_eq!(times.lines().next(), times.lines().last());
+
+    let mut psql = testkit::postgres_program("psql");
+    let said = psql.args([&cluster.olap_url(), "-Xc", "TABLE box"]).output().await.unwrap().stderr;
+    let said = String::from_utf8(said).unwrap();
+    assert!(said.contains("NOTICE:  the row store answers") && said.contains("hstore"), "{said}");
+}
+
+#[tokio::test]
+async fn it_reads_at_the_statements_position() {
+    let cluster = cluster().await;
+    let Twins { admin, columns, .. } = Twins::of(&cluster, "postgres").await;
+    answer(&admin, "CREATE TABLE t AS SELECT 0 AS n").await;
+    let (first, read) = (cluster.position().await, "SELECT same(n) FROM t");
+    for n in 1..4 {
+        answer(&admin, &format!("UPDATE t SET n = {n}")).await;
+        assert_eq!(answer(&columns, read).await, n.to_string());
+    }
+    answer(&columns, &format!("{ONE_POSITION}; TABLE t")).await;
+    answer(&admin, "UPDATE t SET n = 4").await;
+    assert_eq!(answer(&columns, &format!("{read}; COMMIT")).await, "3");
+    assert_eq!(answer(&columns, &format!("SET tidemark.read_at = '{first}'; {read}")).await, "0");
+    assert_eq!(query_metric(&cluster, "fallbacks_total").await, 5.0);
+}
+
+#[tokio::test]
+async fn not_even_a_superuser_reaches_a_file_or_the_network() {
+    let cluster = cluster().await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let script = "
+!CREATE EXTENSION dblink; CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw
+!CREATE FOREIGN TABLE lines (line text) SERVER files OPTIONS (filename 'FILE')
+!CREATE FUNCTION alias(text) RETURNS text IMMUTABLE LANGUAGE internal AS 'pg_read_file_all'
+!CREATE FUNCTION inlined(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT pg_read_file($1)'
+!CREATE FUNCTION run(command text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE command; RETURN 1; END'
+!CREATE VIEW verifiers AS SELECT rolpassword FROM pg_authid
+SELECT same(pg_read_file('FILE')) -- 0A000
+SELECT alias('FILE') -- 0A000
+SELECT inlined('FILE') -- 0A000
+TABLE lines -- 0A000
+SELECT dblink_exec('URL', 'CREATE TABLE t ()') -- 0A000
+SELECT run($$COPY (SELECT) TO 'FILE'$$) -- 0A000
+SELECT run($$LOAD 'FILE'$$) -- 0A000
+SELECT run($$DO 'BEGIN END'$$) -- 0A000
+SELECT same(rolpassword) FROM pg_authid -- 0A000
+TABLE verifiers -- 0A000";
+    let script =
+        script.replace("FILE", file.path().to_str().unwrap()).replace("URL", &cluster.url());
+    Twins::of(&cluster, "postgres").await.play(&script).await;
+}
+
+#[tokio::test]
+async fn an_old_position_lends_no_right_that_has_been_withdrawn() {
+    let cluster = cluster().await;
+    let Twins { admin, columns: ann, .. } = Twins::of(&cluster, "ann").await;
+    let setup = "DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; SET search_path = s; GRANT staff TO ann;
+        CREATE TABLE t AS SELECT 7 AS n, 7 AS m; CREATE TABLE hidden AS SELECT 7 AS n; ALTER TABLE hidden OWNER TO keepers;
+        CREATE TABLE p (n int) PARTITION BY LIST (n); CREATE TABLE part PARTITION OF p DEFAULT; INSERT INTO p VALUES (7);
+        CREATE VIEW v AS SELECT public.same(n) AS n FROM hidden; GRANT keepers TO lender; ALTER VIEW v OWNER TO lender;
+        CREATE FUNCTION f() RETURNS TABLE (n int) LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT 7; END';
+        GRANT USAGE ON SCHEMA s TO staff; GRANT SELECT ON t, p, v TO staff";
+    answer(&admin, "CREATE ROLE staff; CREATE ROLE keepers; CREATE ROLE lender").await;
+    for (source, change, expected) in [
+        (
+            "t",
+            "CREATE TABLE other (); CREATE ROLE bo; GRANT ALL ON t TO bo; ALTER TABLE t ADD k int",
+            "7",
+        ),
+        ("t", "REVOKE SELECT ON t FROM staff", "denied"),
+        ("t", "REVOKE staff FROM ann", "denied"),
+        ("t", "REVOKE USAGE ON SCHEMA s FROM staff", "denied"),
+        ("t", "ALTER TABLE t DROP n", "denied"),
+        ("t", "ALTER TABLE t ENABLE ROW LEVEL SECURITY", "denied"),
+        ("t", "DROP TABLE t", "denied"),
+        ("p", "ALTER TABLE p DETACH PARTITION part", "denied"),
+        ("v", "CREATE OR REPLACE VIEW v AS SELECT public.same(0) AS n", "denied"),
+        ("v", "ALTER VIEW v SET (security_invoker)", "denied"),
+        ("v", "REVOKE keepers FROM lender", "denied"),
+        ("f()", "REVOKE ALL ON FUNCTION f FROM PUBLIC", "denied"),
+    ] {
+        // The engine stops at the first item, and so checks nothing of the second.
+        let query = format!("SELECT n FROM same(1), s.{source}");
+        answer(&admin, setup).await;
+        let past = cluster.position().await;
+        assert_eq!(answer(&ann, &format!("{ONE_POSITION}; {query}")).await, "7");
+        answer(&admin, change).await;
+        for start in [String::new(), format!("BEGIN; SET LOCAL tidemark.read_at = '{past}';")] {
+            let outcome = match attempt(&ann, &format!("{start} {query}")).await {
+                Err((code, _)) if ["0A000", "42501"].contains(&&*code) => "denied".to_owned(),
+                outcome => outcome.unwrap(),
+            };
+            assert_eq!(outcome, expected, "{start} {query}, after {change}");
+            answer(&ann, "ROLLBACK").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn it_keeps_to_its_bounds() {
+    let cluster = cluster().await;
+    let endless = "CREATE FUNCTION endless() RETURNS int LANGUAGE plpgsql
+        AS 'BEGIN LOOP BEGIN PERFORM pg_sleep(1); EXCEPTION WHEN query_canceled THEN END; END LOOP; END'";
+    cluster.psql(endless).await;
+    let reader = cluster.connect_olap().await;
+    for limit in ["statement_timeout", "tidemark.fallback_timeout"] {
+        assert_eq!(
+            refusal(&reader, &format!("SET {limit} = 500; SELECT endless()")).await,
+            "57014"
+        );
+    }
+    let greedy = "SELECT same(length(repeat('x', 1000000000)))";
+    assert_eq!(refusal(&reader, greedy).await, "53200");
+
+    // A role that has used up its turns holds up neither the engine, the catalogs nor another role.
+    let (before, mut running) = (query_metric(&cluster, "fallbacks_total").await, vec![]);
+    for _ in 0..6 {
+        let session = cluster.connect_olap().await;
+        let cancel = session.cancel_token();
+        running.push((
+            cancel,
+            tokio::spawn(async move { refusal(&session, "SELECT endless()").await }),
+        ));
+    }
+    let started = async || query_metric(&cluster, "fallbacks_total").await - before;
+    wait_until("the role's turns to be taken", async || started().await >= 4.0).await;
+    assert_eq!(answer(&reader, "SELECT 1; SELECT 2 FROM pg_am LIMIT 1").await, "1\n2");
+    assert_eq!(answer(&Twins::of(&cluster, "ann").await.columns, "SELECT same(3)").await, "3");
+    assert_eq!(started().await, 5.0);
+    for (cancel, query) in running {
+        wait_until("the query to be cancelled", async || {
+            cancel.cancel_query(tokio_postgres::NoTls).await.is_ok() && query.is_finished()
+        })
+        .await;
+        assert_eq!(query.await.unwrap(), "57014");
+    }
+    assert_eq!(answer(&reader, "SELECT same(4)").await, "4");
+}
