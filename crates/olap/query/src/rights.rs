@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use rows::catalog::{CAST, Schema};
 use rows::{Catalog, Column, Database, Table};
+use types::definitions::Routine;
 use types::{Error, Result, SqlState};
 
 const TABLE_OID_COLUMN: i16 = -6;
@@ -69,18 +70,14 @@ impl Rights {
             (true, false) => was_owner(),
             (false, is_all_kept) => now.is_some_and(is_granted) && (is_all_kept || was_owner()),
         };
-        if !is_allowed {
-            return Err(denied("table", &then.name));
-        }
-        self.check_no_policies(then)
+        if is_allowed { Ok(()) } else { Err(denied("table", &then.name)) }
     }
 
     /// Every column of every row.
     pub fn may_read_all(&self, then: &Table) -> bool {
         let all = Vec::from_iter(then.all_columns().map(|column| column.number));
-        let checks =
-            [self.check_schema(then, None), self.check(then, &all), self.check_no_policies(then)];
-        checks.iter().all(Result::is_ok)
+        self.check_schema(then, None).and(self.check(then, &all)).is_ok()
+            && !self.is_under_policies(then)
     }
 
     /// The places of the columns that the table still has, and that are not granted.
@@ -123,7 +120,13 @@ impl Rights {
             return Ok(());
         }
         self.check_schema(member, None)?;
-        self.check(member, &own)
+        self.check(member, &own)?;
+        match self.is_under_policies(member) {
+            true => {
+                Err(Error::unsupported(format!("the row-level security of \"{}\"", member.name)))
+            }
+            false => Ok(()),
+        }
     }
 
     fn descends(&self, member: &Table, head: &Arc<Table>) -> bool {
@@ -160,12 +163,32 @@ impl Rights {
         }
     }
 
-    pub fn check_no_policies(&self, then: &Table) -> Result<()> {
+    pub fn is_under_policies(&self, then: &Table) -> bool {
         let table = self.present(then).map_or(then, |now| now);
-        if self.catalog.roles.is_under_row_security(self.role, &self.database, table) {
-            return Err(Error::unsupported(format!("the row-level security of \"{}\"", then.name)));
+        self.catalog.roles.is_under_row_security(self.role, &self.database, table)
+    }
+
+    /// For putting a user's function's body in the place of its call.
+    pub fn check_function(&self, then: &Routine) -> Result<()> {
+        let is_same = |now: &&Arc<Routine>| {
+            (&now.schema, &now.name, &now.body) == (&then.schema, &then.name, &then.body)
+        };
+        let Some(now) = self.database.definitions.functions.get(&then.oid).filter(is_same) else {
+            return Err(Error::unsupported(format!(
+                "function {}, which has changed since,",
+                then.name
+            )));
+        };
+        let roles = &self.catalog.roles;
+        let is_let = |it: &Option<u32>| {
+            it.is_none_or(|it| roles.has_privileges_of(self.role, it, &self.database))
+        };
+        let is_superuser = roles.get(self.role).is_some_and(|role| role.is_superuser);
+        if is_superuser || now.callers.iter().any(is_let) {
+            Ok(())
+        } else {
+            Err(denied("function", &then.name))
         }
-        Ok(())
     }
 }
 

@@ -252,6 +252,7 @@ impl Neighbours {
             columns,
             parts: vec![sql::Part { oid: 0, rows: Arc::new(table), storage: None }],
             is_partitioned: false,
+            policy: None,
         })
     }
 

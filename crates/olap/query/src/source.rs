@@ -40,6 +40,8 @@ pub struct Source {
     pub rights: Rights,
     /// A view lends nothing for a member that it no longer covers.
     pub reader: u32,
+    /// They may be read without a grant. The binder has checked those that the query itself names.
+    pub policys_columns: Vec<i16>,
     /// The statement's id, unless it is to do without kept totals.
     pub keeping_statement: Option<u64>,
 }
@@ -145,8 +147,9 @@ impl TableProvider for Source {
         };
         let read = self.table.columns.iter().enumerate().filter(is_read);
         let numbers: Vec<_> = read.map(|(_, column)| column.number).collect();
+        let named = numbers.iter().copied().filter(|it| !self.policys_columns.contains(it));
         self.rights
-            .check(&self.table, &numbers)
+            .check(&self.table, &Vec::from_iter(named))
             .and_then(|()| {
                 self.rights.of(self.reader).check_member(&self.table, &self.member, &numbers)
             })

@@ -8,6 +8,7 @@ use datafusion::catalog::TableProvider;
 use datafusion::logical_expr::Expr;
 use datafusion::physical_plan::ExecutionPlan;
 use serde::{Deserialize, Serialize};
+use types::definitions::Routine;
 use types::{Collation, Definitions, PgType, Result};
 
 use crate::{Recipe, Share, Sieve};
@@ -67,13 +68,18 @@ pub trait Catalog: Send + Sync {
         Ok(())
     }
 
+    /// Where to look up what a user's function reads. Fails unless the reader may call it.
+    fn inside_function(&self, _function: &Routine) -> Result<Option<Box<dyn Catalog>>> {
+        Ok(None)
+    }
+
     /// Where to look up what a view reads, if that is done with other privileges.
     fn inside_view(&self, _schema: &str, _name: &str) -> Option<Box<dyn Catalog>> {
         None
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub enum Relation {
     Table {
         columns: Vec<TableColumn>,
@@ -81,10 +87,24 @@ pub enum Relation {
         parts: Vec<Part>,
         /// Otherwise the first part is its own rows.
         is_partitioned: bool,
+        policy: Option<Policy>,
     },
     View {
         sql: String,
+        /// The reader's own expressions must not see the rows that it hides.
+        is_barrier: bool,
     },
+}
+
+/// Which of a table's rows the reader sees.
+#[derive(Clone)]
+pub struct Policy {
+    /// On the table's stored columns.
+    pub condition: String,
+    /// What its subqueries call the table.
+    pub alias: &'static str,
+    /// Where to look up what it reads.
+    pub catalog: Arc<dyn Catalog>,
 }
 
 #[derive(Clone, Debug)]

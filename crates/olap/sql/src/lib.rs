@@ -25,7 +25,7 @@ mod statement;
 mod totals;
 
 pub use catalog::{
-    Catalog, Definition, Estimates, KeptTotals, Part, Relation, Replicated, Storage, TableColumn,
+    Catalog, Definition, Estimates, KeptTotals, Part, Policy, Relation, Replicated, Storage, TableColumn,
     VirtualColumn,
 };
 pub use copy::CopyFormat;

@@ -219,7 +219,8 @@ static Datum passed_setting(PG_FUNCTION_ARGS)
         refuse("in this query, the setting", name);
     if (is_open && strchr(name, '.') == NULL) {
         for each_setting(setting) {
-            if (pg_strcasecmp(setting->name, name) == 0 && setting->source != PGC_S_CLIENT && setting->group != PRESET_OPTIONS)
+            if (pg_strcasecmp(setting->name, name) == 0 && setting->group != PRESET_OPTIONS &&
+                setting->source != PGC_S_CLIENT && setting->source != PGC_S_SESSION)
                 refuse("in this query, the setting", name);
         }
     }

@@ -123,7 +123,7 @@ async fn privileges_are_those_of_now_even_in_the_past() {
         ("", "SELECT name AS salary FROM pay JOIN pay p USING (name) ORDER BY salary", "bo"),
         ("GRANT SELECT ON hr.pay TO analysts", "TABLE pay", "bo|7"),
         ("", "TABLE payroll", "7"),
-        ("ALTER TABLE hr.pay ENABLE ROW LEVEL SECURITY", "TABLE pay", "0A000"),
+        ("ALTER TABLE hr.pay ENABLE ROW LEVEL SECURITY", "TABLE pay", ""),
         ("REVOKE analysts FROM ann", "TABLE hr.pay", "42501"),
     ] {
         answer(&admin, change).await;

@@ -42,13 +42,12 @@ const SERVER_KEPT: Duration = Duration::from_secs(10);
 const REVIEW_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// With those that users and extensions make up. They also override what was stored for the role then.
-const PASSED_SETTINGS: [&str; 21] = [
+const PASSED_SETTINGS: [&str; 20] = [
     "array_nulls",
     "backslash_quote",
     "bytea_output",
     "client_min_messages",
     "datestyle",
-    "default_text_search_config",
     "extra_float_digits",
     "intervalstyle",
     "lc_monetary",
@@ -65,6 +64,9 @@ const PASSED_SETTINGS: [&str; 21] = [
     "xmlbinary",
     "xmloption",
 ];
+
+/// At login the first could make it an operator's session, and the second takes a privilege.
+const SET_AFTER_LOGIN: [&str; 2] = ["application_name", "default_text_search_config"];
 
 /// Started by whichever query comes first.
 type Server = Arc<OnceCell<PrivateRows>>;
@@ -256,7 +258,8 @@ impl Request {
         })?;
 
         let is_made_up = |name: &str| name.contains('.') && !name.starts_with("tidemark.");
-        for (name, value) in settings().filter(|it| is_made_up(it.0) || it.0 == "application_name")
+        for (name, value) in
+            settings().filter(|it| is_made_up(it.0) || SET_AFTER_LOGIN.contains(&it.0))
         {
             let name = name.split('.').map(escape_identifier).join(".");
             let set =

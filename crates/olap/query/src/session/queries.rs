@@ -165,13 +165,16 @@ impl Session {
         analyze: bool,
     ) -> Result<Rows> {
         let (context, planned, wait) = self.plan(query, parameters).await?;
-        let planned = planned?;
+        let (planned, hides_rows) = (planned?, context.tables.hides_rows());
         let (plan, tally, reading) = (planned.plan.clone(), planned.tally, context.tables.reading);
         let mut lines = vec![
             format!("Position: {}", reading.position()),
             format!("Files: {} read, {} pruned", tally.files, tally.files_pruned),
             format!("Tail Rows: {} read, {} pruned", tally.tail_rows, tally.tail_rows_pruned),
         ];
+        if hides_rows {
+            lines.truncate(1);
+        }
         let shown = if analyze {
             let (began, (tell, queued)) = (Instant::now(), oneshot::channel());
             self.stream(planned, reading, |wait| _ = tell.send(wait))
@@ -185,7 +188,11 @@ impl Session {
         } else {
             DisplayableExecutionPlan::new(&*plan)
         };
-        lines.extend(sql::explained(&shown.indent(false).to_string()));
+        for mut line in sql::explained(&shown.indent(false).to_string()) {
+            // Only the operator's name, since its figures count hidden rows too.
+            line.truncate(line.find([':', ',']).filter(|_| hides_rows).unwrap_or(line.len()));
+            lines.push(line);
+        }
         Ok(Rows::of_text("EXPLAIN", explain_columns(), vec![lines]))
     }
 
@@ -374,6 +381,7 @@ impl Session {
         });
         let mut tables = Tables::new(server.files.clone(), reading, neighbours.clone())?
             .keeping_totals(self.settings.keeps_totals());
+        tables.applies_policies = self.settings.applies_policies();
         tables.is_in_the_past =
             matches!(self.settings.read_at(), Choice::Exactly(_) | Choice::AtTime(_));
         let (login, database) = who.names(&neighbours.catalog);

@@ -398,6 +398,10 @@ impl Settings {
         self.values[KEEP_TOTALS] == "on"
     }
 
+    pub fn applies_policies(&self) -> bool {
+        self.values["row_security"] == "on"
+    }
+
     pub fn falls_back(&self) -> bool {
         self.values[FALLBACK] == "on"
     }

@@ -30,7 +30,14 @@ const WRITING: [&str; 14] = [
 
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &pb::FuncCall) -> Result<Scalar> {
-        let name = builtin_name(&call.funcname)?;
+        let name = match builtin_name(&call.funcname) {
+            Ok(name) => name,
+            Err(refusal) => {
+                let arguments = self.exprs(&call.args)?;
+                return self
+                    .inline(self.sql_function(call, &arguments)?.ok_or(refusal)?, arguments);
+            }
+        };
         if WRITING.contains(&name) {
             return Err(read_only(&format!("{name}()")));
         }
@@ -41,6 +48,11 @@ impl Binder<'_> {
             return Err(Error::unsupported("VARIADIC"));
         }
         let mut arguments = self.arguments(name, &call.args)?;
+        if PARAMETER_NAMES.iter().all(|it| it.0 != name)
+            && let Some(function) = self.sql_function(call, &arguments)?
+        {
+            return self.inline(function, arguments);
+        }
         self.check_call(name, &arguments)?;
         let syntax = if call.funcname.len() > 1 { Syntax::Builtin } else { Syntax::Function };
         let is_only_builtin = self.rivals(name, syntax).is_empty();
@@ -281,7 +293,7 @@ fn key_is_no_argument() -> Error {
         .error("in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
 }
 
-fn check_is_plain(name: &str, call: &pb::FuncCall) -> Result<()> {
+pub fn check_is_plain(name: &str, call: &pb::FuncCall) -> Result<()> {
     if call.agg_star
         || call.agg_distinct
         || call.agg_filter.is_some()

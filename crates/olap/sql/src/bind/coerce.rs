@@ -144,34 +144,35 @@ impl Binder<'_> {
         self.cast(value, to)
     }
 
-    /// One row, with the commonest of the casts that PostgreSQL makes in an assignment.
+    /// The commonest of the casts that PostgreSQL makes in an assignment.
+    pub(super) fn assigned(&mut self, value: Scalar, to: &PgType) -> Result<Scalar> {
+        use PgType::*;
+        let is_number =
+            |ty: &PgType| matches!(ty, Int2 | Int4 | Int8 | Float4 | Float8 | Numeric(_));
+        let is_allowed = match (&value.ty, to) {
+            (_, Text | Varchar(_) | Bpchar(_) | Name) | (Json, Jsonb) | (Jsonb, Json) => true,
+            (Timestamp(_) | Timestamptz(_), Date | Time(_) | Timestamp(_)) => true,
+            (from, _) => cast::is_implicit(from, to) || is_number(from) && is_number(to),
+        };
+        match is_allowed {
+            true => self.cast(value, to),
+            false => {
+                Err(Error::unsupported(format!("passing {} as {to} without a cast", value.ty)))
+            }
+        }
+    }
+
+    /// One row.
     pub fn arguments_of_execute(
         &mut self,
         row: &pb::SelectStmt,
         types: &[PgType],
     ) -> Result<Bound> {
         let mut bound = self.query(row)?;
-        let is_number = |ty: &PgType| {
-            use PgType::*;
-            matches!(ty, Int2 | Int4 | Int8 | Float4 | Float8 | Numeric(_))
-        };
         for (field, wanted) in bound.fields.iter_mut().zip(types) {
             // Only the row store knows such a type, and takes it as text.
             let wanted = if let PgType::Opaque(_) = wanted { &PgType::Text } else { wanted };
-            let wanted = &self.definitions.renewed(wanted);
-            let given = &field.value.ty;
-            if !(cast::is_implicit(given, wanted)
-                || is_number(given) && is_number(wanted)
-                || matches!(
-                    wanted,
-                    PgType::Text | PgType::Varchar(_) | PgType::Bpchar(_) | PgType::Name
-                ))
-            {
-                return Err(Error::unsupported(format!(
-                    "passing {given} as {wanted} without a cast"
-                )));
-            }
-            field.value = self.cast(field.value.clone(), wanted)?;
+            field.value = self.assigned(field.value.clone(), &self.definitions.renewed(wanted))?;
         }
         for field in &mut bound.fields {
             field.value = self.settle(field.value.clone())?;

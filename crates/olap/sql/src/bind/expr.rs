@@ -37,10 +37,21 @@ impl Binder<'_> {
     fn expr_of(&mut self, node: &Ast) -> Result<Scalar> {
         match node {
             Ast::AConst(constant) => constant_of(constant),
+            Ast::ParamRef(it)
+                if let Some(value) = self.arguments.values.get((it.number - 1) as usize) =>
+            {
+                Ok(value.clone())
+            }
             Ast::ParamRef(parameter) => self.parameter(parameter.number),
             Ast::ColumnRef(column) => match names(&column.fields) {
                 path if path.len() < column.fields.len() => self.whole_row(&path),
-                path => self.column(&path),
+                path => self.column(&path).or_else(|error| {
+                    let unknown = [SqlState::UNDEFINED_COLUMN, SqlState::UNDEFINED_TABLE];
+                    self.arguments
+                        .named(&path)
+                        .filter(|_| unknown.contains(&error.code))
+                        .ok_or(error)
+                }),
             },
             Ast::TypeCast(cast) => self.type_cast(cast),
             Ast::AExpr(it) if it.kind() == pb::AExprKind::AexprNullif => self.operator_expr(it),

@@ -11,7 +11,7 @@ use crate::plan::subquery::{Guarded, has_subquery};
 use crate::plan::{
     Column, Comparison, JoinKind, Named, Node, Over, Rel, Scan, SortKey, bounds, filters,
 };
-use crate::{Part, Relation, Statement, TableColumn};
+use crate::{Part, Query, Relation, TableColumn};
 
 /// Joins are made only once the `WHERE` is known, which keeps rows from the lateral items after them.
 pub struct Joined {
@@ -195,11 +195,15 @@ impl Binder<'_> {
         };
         source.schema = Some(schema.clone());
         let bound = match relation {
-            Relation::View { sql } => self.view(&schema, name, &sql)?,
+            Relation::View { sql, is_barrier: false } => self.view(&schema, name, &sql)?,
+            Relation::View { sql, is_barrier: true } => {
+                let view = self.view(&schema, name, &sql)?;
+                Bound { rel: Node::Barrier.over([view.rel]), ..view }
+            }
             Relation::Table { is_partitioned: true, .. } if !table.inh => {
                 return Err(Error::unsupported("ONLY, or COPY, of a partitioned table"));
             }
-            Relation::Table { columns, mut parts, .. } => {
+            Relation::Table { columns, mut parts, policy, .. } => {
                 if !table.inh {
                     parts.truncate(1);
                 }
@@ -224,6 +228,9 @@ impl Binder<'_> {
                     .flatten()
                     .filter_map(|at| Some(bound.fields.get(*at)?.value.clone()))
                     .collect();
+                if let Some(policy) = &policy {
+                    bound = self.under_policy(bound, policy)?;
+                }
                 let virtual_columns = self.catalog.virtual_columns(&schema, name);
                 bound = self.with_virtual_columns(bound, &virtual_columns);
                 for place in self.catalog.denied_columns(&schema, name, &columns) {
@@ -273,9 +280,7 @@ impl Binder<'_> {
     }
 
     fn view(&mut self, schema: &str, name: &str, sql: &str) -> Result<Bound> {
-        let Some(Statement::Query(query)) = crate::parse(sql)?.pop() else {
-            return Err(incomplete());
-        };
+        let query = Query::parse(sql)?;
         let own = self.catalog.inside_view(schema, name);
         self.for_stored_sql(own.as_deref().unwrap_or(self.catalog)).subquery(query.tree())
     }

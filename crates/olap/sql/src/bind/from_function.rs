@@ -15,6 +15,9 @@ use crate::plan::{Column, Named, Node, Rel, Scan, SortKey};
 
 impl Binder<'_> {
     pub(super) fn table_function(&mut self, item: &pb::RangeFunction) -> Result<Item> {
+        if let Some(query) = self.sql_function_in_from(item)? {
+            return Ok(query);
+        }
         let mut calls = vec![];
         for function in &item.functions {
             let node = list(function)?.first().ok_or_else(incomplete)?;
@@ -26,7 +29,7 @@ impl Binder<'_> {
                     calls.push((self.column_name(node), self.with_columns(node, &item.coldeflist)?))
                 }
                 Ast::FuncCall(call)
-                    if call.args.len() > 1 && builtin_name(&call.funcname)? == "unnest" =>
+                    if call.args.len() > 1 && builtin_name(&call.funcname) == Ok("unnest") =>
                 {
                     for array in &call.args {
                         let one = pb::FuncCall { args: vec![array.clone()], ..(**call).clone() };

@@ -113,6 +113,32 @@ impl Binder<'_> {
     }
 }
 
+/// PostgreSQL may inline a function before it looks for the keys, and so find one that was not written.
+fn check_calls_are_distinct(keys: &[Named], scalars: &[&mut Scalar]) -> Result<()> {
+    let all = || keys.iter().map(|key| &key.value).chain(scalars.iter().map(|it| &**it));
+    if !all().any(|it| it.has(|op| matches!(op, Op::Inlined(_)))) {
+        return Ok(());
+    }
+    let marked = |mut value: Scalar, form: fn(Scalar) -> Scalar| {
+        let keys = Vec::from_iter(keys.iter().map(|key| (form(key.value.clone()), &key.column)));
+        value.replace(&mut |part| match part.op {
+            Op::Aggregate(_) => Some(Scalar::null(part.ty.clone())),
+            _ => keys.iter().find(|(key, _)| key == part).map(|(_, column)| column.scalar()),
+        });
+        value
+    };
+    let agrees = |value: &Scalar| {
+        let expand = crate::plan::Inlined::all_expanded;
+        expand(marked(value.clone(), |it| it)) == marked(expand(value.clone()), expand)
+    };
+    match all().all(agrees) {
+        true => Ok(()),
+        false => {
+            Err(Error::unsupported("a key of grouping sets that a function's body spells out"))
+        }
+    }
+}
+
 fn product(left: &Sets, right: &Sets) -> Result<Sets> {
     if left.len() * right.len() > SETS_MAX {
         return Err(Error::unsupported(format!("more than {SETS_MAX} grouping sets")));
@@ -151,6 +177,7 @@ impl Grouping {
         }
         if self.sets.len() > 1 {
             check_keys_are_distinct(&keys, &scalars)?;
+            check_calls_are_distinct(&keys, &scalars)?;
         }
         let (mut aggregates, mut groupings) = (vec![], vec![]);
         for scalar in scalars {

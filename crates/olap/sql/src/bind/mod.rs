@@ -14,6 +14,7 @@ mod group;
 mod naming;
 mod operator;
 mod parameter;
+mod policy;
 mod query;
 mod resolve;
 mod rollup;
@@ -21,6 +22,7 @@ mod row;
 mod scope;
 mod select;
 mod set_operation;
+mod sql_function;
 mod sublink;
 pub mod system_names;
 pub mod type_name;
@@ -84,6 +86,9 @@ pub struct Binder<'a> {
     names_default_collation: bool,
     /// PostgreSQL would not call the operators that are being bound, so they take no privilege.
     are_operators_ours: bool,
+    /// The users' functions in whose bodies this SQL is, and the arguments of the innermost.
+    callers: Vec<u32>,
+    arguments: sql_function::Arguments,
     depth: usize,
 }
 
@@ -118,6 +123,8 @@ impl<'a> Binder<'a> {
             is_in_view: false,
             names_default_collation: false,
             are_operators_ours: false,
+            callers: vec![],
+            arguments: Default::default(),
             depth: 0,
         }
     }
@@ -139,7 +146,7 @@ impl<'a> Binder<'a> {
         'a: 'b,
     {
         let fresh = Binder::new(catalog, self.session, vec![], Some(&[]));
-        Binder { depth: self.depth, is_in_view: true, ..fresh }
+        Binder { depth: self.depth, is_in_view: true, callers: self.callers.clone(), ..fresh }
     }
 
     fn deeper<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {

@@ -376,7 +376,7 @@ fn keep_best(candidates: &mut Vec<&Function>, score: impl Fn(&Function) -> usize
     candidates.retain(|function| Some(score(function)) == best);
 }
 
-fn choose<'a>(
+pub fn choose<'a>(
     all: impl Iterator<Item = &'a Function>,
     types: &[&PgType],
     syntax: Syntax,

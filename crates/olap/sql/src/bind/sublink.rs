@@ -14,6 +14,8 @@ pub struct KnownSubquery {
     kind: Kind,
     text: String,
     location: i32,
+    /// Of a call of a user's function, whose oid is then the text.
+    arguments: Vec<Scalar>,
     value: Scalar,
 }
 
@@ -45,9 +47,33 @@ impl Binder<'_> {
         if let (Some(text), Some(all), false) =
             (text, &mut self.scope().subqueries, value.is_volatile())
         {
-            all.push(KnownSubquery { kind, text, location, value: value.clone() });
+            all.push(KnownSubquery {
+                kind,
+                text,
+                location,
+                arguments: vec![],
+                value: value.clone(),
+            });
         }
         Ok(value)
+    }
+
+    /// The same for a call of a function that becomes a subquery.
+    pub(super) fn known_call(
+        &mut self,
+        function: u32,
+        arguments: Vec<Scalar>,
+        bind: impl FnOnce(&mut Self, Vec<Scalar>) -> Result<Scalar>,
+    ) -> Result<Scalar> {
+        let text = function.to_string();
+        let mut known = self.scope().subqueries.iter().flatten();
+        if let Some(known) = known.find(|it| it.text == text && it.arguments == arguments) {
+            return Ok(known.value.clone());
+        }
+        let value = bind(self, arguments.clone())?;
+        let known = KnownSubquery { kind: Kind::Undefined, text, location: -1, arguments, value };
+        self.scope().subqueries.iter_mut().for_each(|all| all.push(known.clone()));
+        Ok(known.value)
     }
 
     /// An aggregate belongs to the innermost query whose columns it reads. To a subquery of that one it
@@ -106,13 +132,7 @@ impl Binder<'_> {
             let empty = Scalar::constant(Value::Array(Array::default()), array.ty.clone());
             return Ok(aggregated(inner.rel, array.or_else(empty)));
         }
-        if is_one_row(&inner.rel) {
-            return Ok(Subquery::value(inner.rel, value).of_domain(domain));
-        }
-        let (input, ty) = (Input::default(), value.ty.clone());
-        let only =
-            Scalar::call("only_row", only_row, vec![input.count_rows(), input.first(value)], ty);
-        Ok(aggregated(inner.rel, only).of_domain(domain))
+        Ok(only_value(inner.rel, value).of_domain(domain))
     }
 
     /// `ANY` is true if some row passes the test, and null if none does but some test is null.
@@ -194,7 +214,19 @@ fn aggregated(rel: Rel, mut result: Scalar) -> Scalar {
     Subquery::value(rel.aggregate(vec![], aggregates), result)
 }
 
-fn is_one_row(rel: &Rel) -> bool {
+/// It is an error if there are several rows.
+pub fn only_value(rel: Rel, value: Scalar) -> Scalar {
+    if is_one_row(&rel) {
+        return Subquery::value(rel, value);
+    }
+    let (input, ty) = (Input::default(), value.ty.clone());
+    aggregated(
+        rel,
+        Scalar::call("only_row", only_row, vec![input.count_rows(), input.first(value)], ty),
+    )
+}
+
+pub fn is_one_row(rel: &Rel) -> bool {
     match &rel.node {
         Node::Project(_) => is_one_row(&rel.inputs[0]),
         Node::Aggregate { keys, .. } => keys.is_empty(),

@@ -7,7 +7,7 @@ use types::named::Kind;
 use super::resolve::Syntax;
 use super::scope::{Field, Source};
 use super::*;
-use crate::Statement;
+use crate::Query;
 use crate::functions::text::quote_identifier;
 use crate::functions::{Call, Declared, Function, system};
 use crate::plan::{Collated, Comparison};
@@ -22,12 +22,19 @@ impl<'a> Binder<'a> {
     /// The users' routines that a call might mean, as signatures to choose among.
     pub(super) fn rivals(&self, name: &str, syntax: Syntax) -> Vec<(Function, &'a Routine)> {
         let path = self.schemas("");
-        let is_seen = |routine: &&Routine| match syntax {
+        self.signatures(name, |routine| match syntax {
             Syntax::Builtin => false,
             // Its calls were resolved when it was made, and only these may have been chosen.
             _ if self.is_in_view => is_of_citext(routine),
             _ => path.contains(&routine.schema.as_str()),
-        };
+        })
+    }
+
+    pub(super) fn signatures(
+        &self,
+        name: &str,
+        is_seen: impl Fn(&&Routine) -> bool,
+    ) -> Vec<(Function, &'a Routine)> {
         let mut rivals = vec![];
         for routine in self.definitions.routines(name).filter(is_seen) {
             let count = routine.parameters.len();
@@ -131,9 +138,7 @@ impl<'a> Binder<'a> {
             let refusal =
                 |construct| Error::unsupported(format!("{construct}, in the domain {},", to.name));
             let sql = format!("SELECT WHERE {}", check.as_ref().map_err(refusal)?);
-            let Some(Statement::Query(query)) = crate::parse(&sql)?.pop() else {
-                return Err(incomplete());
-            };
+            let query = Query::parse(&sql)?;
             let mut inside = self.for_stored_sql(self.catalog);
             let fields = vec![Field { name: "value".to_owned(), value: value.clone() }];
             inside.scope().sources.push(Source { fields, ..Source::default() });

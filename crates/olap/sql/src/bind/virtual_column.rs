@@ -4,7 +4,7 @@ use super::scope::{Field, Source};
 use super::*;
 use crate::functions::cast;
 use crate::plan::{Collated, Named};
-use crate::{Statement, VirtualColumn};
+use crate::{Query, VirtualColumn};
 
 impl Binder<'_> {
     /// Adds them after the stored ones. One that cannot be computed here fails only a query that names it.
@@ -34,9 +34,7 @@ impl Binder<'_> {
             Error::unsupported(format!("{construct}, in the generated column \"{}\",", column.name))
         };
         let sql = format!("SELECT WHERE {}", sql.as_ref().map_err(refusal)?);
-        let Some(Statement::Query(query)) = crate::parse(&sql)?.pop() else {
-            return Err(incomplete());
-        };
+        let query = Query::parse(&sql)?;
         let mut inside = self.for_stored_sql(self.catalog);
         inside.scope().sources.push(Source { fields: stored.to_vec(), ..Source::default() });
         cast::convert(inside.expr(child(&query.tree().where_clause)?)?, &column.ty)

@@ -99,6 +99,7 @@ impl Lowering {
                 let input = self.sifted(&rel.inputs[0], &sieves::below(rel, 0, siftings))?.into();
                 LogicalPlan::Filter(Filter::try_new(self.predicate(conditions)?, input)?)
             }
+            Node::Barrier => self.sifted(&rel.inputs[0], &sieves::below(rel, 0, siftings))?,
             Node::Join { kind, conditions } => {
                 self.join(rel, (kind, conditions), rel.columns(), siftings)?
             }

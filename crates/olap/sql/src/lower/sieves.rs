@@ -37,7 +37,7 @@ pub fn below(rel: &Rel, input: usize, siftings: &[Sifting]) -> Vec<Sifting> {
         let defined =
             |list: &[Named]| Some(list.iter().find(|it| it.column.id == *column)?.value.clone());
         let key = match &rel.node {
-            Node::Filter(_) | Node::Unnest(_) => same(),
+            Node::Filter(_) | Node::Barrier | Node::Unnest(_) => same(),
             Node::Project(outputs) => defined(outputs),
             Node::Aggregate { keys, .. } if !is_fragile => defined(keys),
             Node::Union(all) => Some(own[all.iter().position(|it| it.id == *column)?].scalar()),

@@ -45,6 +45,9 @@ pub fn push(mut rel: Rel, conditions: Vec<Scalar>, session: &Session) -> Rel {
         Node::Aggregate { keys, .. } if !keys.is_empty() => {
             below[0] = take_through(keys, &mut conditions, session)
         }
+        Node::Barrier if !inputs[0].any(&computes_what_may_fail) => {
+            below[0] = conditions.extract_if(.., |condition| is_plain(condition)).collect()
+        }
         Node::Unnest(_) | Node::Sort(_) => below[0] = take_for(&inputs[0], &mut conditions),
         Node::Union(columns) => {
             for (input, below) in inputs.iter().zip(&mut below) {
@@ -58,6 +61,14 @@ pub fn push(mut rel: Rel, conditions: Vec<Scalar>, session: &Session) -> Rel {
     }
     let inputs = inputs.into_iter().zip(below).map(|(input, below)| push(input, below, session));
     node.over(inputs.collect::<Vec<_>>()).filter(conditions)
+}
+
+/// A condition on such a column would take its expression further down.
+fn computes_what_may_fail(node: &Node) -> bool {
+    let (Node::Project(outputs) | Node::Aggregate { keys: outputs, .. }) = node else {
+        return false;
+    };
+    outputs.iter().any(|output| output.value.may_fail())
 }
 
 /// Takes the conditions that `rel` can test alone.

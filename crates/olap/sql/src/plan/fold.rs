@@ -16,6 +16,10 @@ pub fn fold(scalar: &mut Scalar, session: &Session) -> Result<()> {
         Op::Case => return fold_case(scalar, session),
         _ => scalar.args.iter_mut().try_for_each(|arg| fold(arg, session))?,
     }
+    if let Op::Inlined(function) = &scalar.op {
+        *scalar = function.expanded(take(&mut scalar.args));
+        return fold(scalar, session);
+    }
     if matches!(scalar.op, Op::Collate { .. }) || collation::is_needless(scalar, session) {
         *scalar = scalar.args.remove(0);
         return Ok(());

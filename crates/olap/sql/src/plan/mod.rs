@@ -10,6 +10,7 @@ pub mod failure;
 pub mod filters;
 pub mod fold;
 mod guard;
+mod inlined;
 mod joins;
 mod prune;
 mod scalar;
@@ -29,6 +30,7 @@ use types::{Result, Value};
 
 pub use collation::Collated;
 pub use estimate::{estimate_rows, held_side, is_endless, least_groups};
+pub use inlined::Inlined;
 pub use scalar::*;
 pub use sharing::Optimized;
 pub use window::*;
@@ -51,6 +53,9 @@ pub enum Node {
     Project(Vec<Named>),
     /// No condition is tried on a row that an earlier one rejects, unless it cannot fail.
     Filter(Vec<Scalar>),
+    /// Its input hides rows from the reader. Nothing that can fail may be moved beneath it, since an error
+    /// would tell of them.
+    Barrier,
     Join {
         kind: JoinKind,
         conditions: Vec<Scalar>,
@@ -300,7 +305,7 @@ impl Rel {
             | Node::Sort(_)
             | Node::Limit { .. }
             | Node::Shared(_)
-            | Node::Gather(_) => input(0),
+            | Node::Barrier | Node::Gather(_) => input(0),
         }
     }
 

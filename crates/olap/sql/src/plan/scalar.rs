@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use types::{PgType, Value};
 
 use super::subquery::Subquery;
-use super::{Collated, WindowCall, bounds};
+use super::{Collated, Inlined, WindowCall, bounds};
 use crate::functions::aggregate::Aggregator;
 use crate::functions::{Kernel, Traits};
 
@@ -91,12 +91,23 @@ pub enum Op {
     },
     /// Its arguments are the values of its parameters.
     Subquery(Arc<Subquery>),
+    Inlined(Arc<Inlined>),
     /// `GROUPING(...)`.
     Grouping,
     /// True in one row of each group for each combination of its arguments: `DISTINCT`.
     FirstOccurrence,
     /// A row for each element of its argument.
     Unnest,
+}
+
+impl Op {
+    pub fn may_fail(&self) -> bool {
+        match self {
+            Op::Call(callee) => !callee.traits.total,
+            Op::Inlined(function) => function.may_fail,
+            _ => false,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -252,7 +263,15 @@ impl Scalar {
 
     /// How many parts it has.
     pub fn size(&self) -> usize {
-        1 + self.args.iter().map(Scalar::size).sum::<usize>()
+        self.weighed(&|_| 1)
+    }
+
+    pub(super) fn weighed(&self, weight: &dyn Fn(&Scalar) -> usize) -> usize {
+        let arguments = self.args.iter().map(|it| it.weighed(weight));
+        match &self.op {
+            Op::Inlined(function) => function.size(arguments),
+            _ => arguments.fold(weight(self), usize::saturating_add),
+        }
     }
 
     pub fn has(&self, test: impl Fn(&Op) -> bool) -> bool {
@@ -273,7 +292,7 @@ impl Scalar {
     }
 
     pub fn may_fail(&self) -> bool {
-        self.has(|op| matches!(op, Op::Call(callee) if !callee.traits.total))
+        self.has(Op::may_fail)
     }
 
     /// The columns that it reads, with repeats.

@@ -77,10 +77,7 @@ impl Subquery {
     fn as_groups(&self, arguments: &[Scalar]) -> Option<(Rel, Vec<Scalar>, Scalar)> {
         let Node::Aggregate { keys, aggregates } = &self.rel.node else { return None };
         // It will also be computed for groups that no outer row asks for.
-        let fails = |part: &Scalar| {
-            matches!(part.op, Op::Call(callee) if !callee.traits.total)
-                && !part.columns().is_empty()
-        };
+        let fails = |part: &Scalar| part.op.may_fail() && !part.columns().is_empty();
         let is_risky = |it: &Scalar| it.is_volatile() || it.any(&mut { fails });
         if self.exists
             || arguments.is_empty()

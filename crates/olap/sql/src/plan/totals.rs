@@ -98,7 +98,7 @@ fn totalled(rel: &Rel, keys: Vec<Named>, measures: Vec<Named>, session: &Session
             let columns = [Named::columns(&keys), Named::columns(&measures)].concat();
             return Some(Rel::union(columns, branches.into_iter().collect::<Option<_>>()?));
         }
-        Node::Filter(_) => 0,
+        Node::Filter(_) | Node::Barrier => 0,
         Node::Join { kind: JoinKind::Inner, .. } => {
             let has_measures = |side: &usize| {
                 let columns = rel.inputs[*side].columns();

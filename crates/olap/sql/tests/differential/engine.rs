@@ -270,6 +270,7 @@ impl Engine {
         let table =
             MemTable::try_new(schema.clone(), partitions).unwrap().with_constraints(constraints);
         Relation::Table {
+            policy: None,
             columns,
             parts: vec![Part { oid, rows: Arc::new(table), storage: None }],
             is_partitioned: false,
@@ -333,7 +334,7 @@ impl Endpoint for Engine {
         self.relations.clear();
         for row in reference.query(relations, &[]).await.unwrap() {
             let relation = match row.get(4) {
-                Some(sql) => Relation::View { sql },
+                Some(sql) => Relation::View { sql, is_barrier: false },
                 None => self.copy_table(reference, row.get(0), row.get(1)).await,
             };
             self.relations.insert((row.get(2), row.get(3)), relation);

@@ -1,13 +1,17 @@
 //! The tables as one statement sees them: their shape and rows at its position, and its role's
 //! privileges as they are now.
 
+mod policies;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use rows::catalog::{CAST, Role, View};
 use rows::{Catalog, Column, Database, Table, TableId, TableKind};
 use sql::{Introspection, Part, Relation, TableColumn};
+use types::definitions::Routine;
 use types::{Definitions, Error, Result, SqlState};
 
 use crate::reading::Reading;
@@ -122,6 +126,11 @@ pub struct Tables {
     view_role: Option<u32>,
     /// Inside a view whose query is the same today.
     is_in_present_view: bool,
+    /// The tables inside whose policies this is.
+    guarded: Vec<TableId>,
+    /// The setting `row_security`.
+    pub applies_policies: bool,
+    hides_rows: Arc<AtomicBool>,
     missing: Arc<Mutex<Vec<Arc<Source>>>>,
     keeping_statement: Option<u64>,
     looked_up: Arc<Mutex<BTreeMap<TableId, Arc<Table>>>>,
@@ -174,6 +183,9 @@ impl Tables {
             reader: neighbours.role,
             view_role: None,
             is_in_present_view: false,
+            guarded: vec![],
+            applies_policies: true,
+            hides_rows: Arc::default(),
             looked_up: Arc::default(),
             missing: Arc::default(),
             keeping_statement: None,
@@ -285,12 +297,21 @@ impl Tables {
         Ok(own)
     }
 
+    /// A view that is not today's has no grants to go by, and is left to the check at the scan.
+    fn has_grants(&self, table: &Table) -> bool {
+        self.view_role.is_none() || self.is_in_present_view && self.rights.has_kept_its_names(table)
+    }
+
     fn view(&self, table: &Arc<Table>, view: &View, rights: &Rights) -> Result<Relation> {
         let all: Vec<_> = table.columns.iter().map(|column| column.number).collect();
         rights.check(table, &all)?;
         let refusal =
             |construct| Error::unsupported(format!("{construct}, in the view \"{}\",", table.name));
-        Ok(Relation::View { sql: view.sql.clone().map_err(refusal)? })
+        self.hides_rows.fetch_or(view.is_security_barrier, Ordering::Relaxed);
+        Ok(Relation::View {
+            sql: view.sql.clone().map_err(refusal)?,
+            is_barrier: view.is_security_barrier,
+        })
     }
 
     /// The rows of one member of `head`'s family, in `head`'s columns.
@@ -299,6 +320,7 @@ impl Tables {
         head: &Arc<Table>,
         member: &Arc<Table>,
         rights: &Rights,
+        policys_columns: &[i16],
     ) -> Result<Option<Arc<Source>>> {
         let columns = if member.id == head.id {
             head.columns.clone()
@@ -329,6 +351,7 @@ impl Tables {
             member: member.clone(),
             rights: rights.clone(),
             reader: self.reader,
+            policys_columns: policys_columns.to_vec(),
             keeping_statement: self.keeping_statement,
         });
         if !source.load(&self.reading)? {
@@ -363,18 +386,20 @@ impl sql::Catalog for Tables {
             };
         };
         self.looked_up.lock().insert(table.id, table.clone());
+        self.check_read_by_policy(table)?;
         let rights = self.rights_on(table)?;
         rights.check(table, &[])?;
         if let TableKind::View(view) = &table.kind {
             return self.view(table, view, &rights).map(Some);
         }
-        // PostgreSQL would apply the policies of a view's owner, even for a reader who is exempt.
-        if let Some(role) = self.view_role {
-            rights.of(role).check_no_policies(table)?;
-        }
+        let policy = self.policy(table, &rights)?;
+        let condition = policy.iter().filter(|_| self.has_grants(table)).map(|it| &it.condition);
+        let policys_columns = condition
+            .flat_map(|it| policies::columns_in(it, rights.present(table).unwrap_or(table)));
+        let policys_columns = Vec::from_iter(policys_columns.map(|column| column.number));
         let mut parts = Vec::new();
         for member in self.database.family(table) {
-            parts.extend(self.part(table, member, &rights)?.map(|rows| Part {
+            parts.extend(self.part(table, member, &rights, &policys_columns)?.map(|rows| Part {
                 oid: member.id.oid,
                 rows: rows.clone(),
                 storage: Some(rows),
@@ -384,6 +409,7 @@ impl sql::Catalog for Tables {
             columns: table.columns.iter().map(declared).collect(),
             parts,
             is_partitioned: table.kind == TableKind::Partitioned,
+            policy,
         }))
     }
 
@@ -411,13 +437,8 @@ impl sql::Catalog for Tables {
             let is_denied = |column| self.rights.check_builtin(ACTIVITY, Some(column)).is_err();
             return (0..columns.len()).filter(|place| is_denied(&columns[*place].name)).collect();
         }
-        // A view that is not today's has no grants to go by, and is left to the check at the scan.
-        let has_grants = |table: &&Arc<Table>| {
-            self.view_role.is_none()
-                || self.is_in_present_view && self.rights.has_kept_its_names(table)
-        };
         let rights = self.rights.of(self.view_role.unwrap_or(self.reader));
-        let table = self.database.table(schema, name).filter(has_grants);
+        let table = self.database.table(schema, name).filter(|table| self.has_grants(table));
         table.map_or(vec![], |table| rights.denied_columns(table))
     }
 
@@ -447,13 +468,21 @@ impl sql::Catalog for Tables {
         self.database.tables.values().map(|it| (it.id.oid, &*it.schema, &*it.name)).collect()
     }
 
-    /// A view lends its owner's privileges, unless that could show more than was meant: our planner
-    /// keeps no barrier, and a grant is on the view as it is now, not as it once was.
+    /// A function runs with the reader's own rights. A grant is on the function as it is now.
+    fn inside_function(&self, then: &Routine) -> Result<Option<Box<dyn sql::Catalog>>> {
+        let rights = self.readers_rights();
+        rights.check_function(then)?;
+        let is_in_present_view = then.body.as_ref().is_some_and(|body| body.is_resolved);
+        Ok(Some(Box::new(Tables { rights, view_role: None, is_in_present_view, ..self.clone() })))
+    }
+
+    /// A view lends its owner's privileges, unless that could show more than was meant: a grant is on
+    /// the view as it is now, not as it once was.
     fn inside_view(&self, schema: &str, name: &str) -> Option<Box<dyn sql::Catalog>> {
         let then = self.database.table(schema, name)?;
         let TableKind::View(view) = &then.kind else { return None };
         let now = self.rights.present(then).filter(|now| now.kind == then.kind);
-        let lender = now.filter(|_| !view.is_security_invoker && !view.is_security_barrier);
+        let lender = now.filter(|_| !view.is_security_invoker);
         let mut inside = self.clone();
         inside.rights.role = lender.map_or(self.reader, |view| view.access.owner);
         inside.is_in_present_view = now.is_some();
