@@ -219,6 +219,16 @@ fn moment(micros: Option<i64>) -> Value {
 }
 
 impl Neighbours {
+    pub fn new(
+        sessions: Arc<Sessions>,
+        viewer: &Identity,
+        taken_role: Option<&str>,
+        catalog: Arc<Catalog>,
+    ) -> Result<Arc<Neighbours>> {
+        let role = viewer.taken_role(taken_role, &catalog)?.map_or(viewer.role, |it| it.oid);
+        Ok(Neighbours { sessions, viewer: viewer.clone(), role, catalog }.into())
+    }
+
     /// `pg_stat_activity`, whose columns are read with these rights.
     pub fn activity(&self, rights: Rights) -> Result<Relation> {
         let all: Vec<_> = self.sessions.0.lock().values().cloned().collect();

@@ -25,8 +25,8 @@ mod statement;
 mod totals;
 
 pub use catalog::{
-    Catalog, Definition, Estimates, KeptTotals, Part, Policy, Relation, Replicated, Storage, TableColumn,
-    VirtualColumn,
+    Catalog, Definition, Estimates, KeptTotals, Part, Policy, Relation, Replicated, Storage,
+    TableColumn, VirtualColumn,
 };
 pub use copy::CopyFormat;
 pub use encode::{Format, decode, encode};

@@ -122,19 +122,17 @@ impl Server {
         ensure!(statement.release == env!("CARGO_PKG_VERSION"), "it is of another release");
         let deadline = Instant::now() + POSITION_WAIT_MAX;
         let reading = self.positions.anothers(statement.position, deadline).await?;
-        let neighbours = Arc::new(Neighbours {
-            sessions: Arc::default(),
-            viewer: statement.who.clone(),
-            catalog: self.positions.available()?.catalog.clone(),
-        });
         let settings = Settings::of_another_node(statement.settings.clone(), self.version.0)?;
-        let tables = Tables::new(self.files.clone(), reading, neighbours)?
-            .keeping_totals(settings.keeps_totals());
+        let catalog = self.positions.available()?.catalog.clone();
+        let neighbours = Neighbours::new(Arc::default(), &statement.who, settings.role(), catalog)?;
+        let login = statement.who.names(&neighbours.catalog).0.clone();
+        let tables = Tables::new(self.files.clone(), reading, neighbours, &settings)?;
         let session = sql::Session {
             zone: settings.zone().clone(),
             collation: sql::Catalog::definitions(&tables).default_collation.clone(),
             search_path: statement.search_path.clone(),
             user: statement.user.clone(),
+            login,
             database: statement.database.clone(),
             process: statement.process,
             transaction_start: statement.transaction_start,

@@ -371,22 +371,13 @@ impl Session {
         self.settings.require_honoured()?;
         let (server, who) = (&self.server, &self.seat.occupant.identity);
         let catalog = server.positions.available()?.catalog.clone();
-        let taken =
-            who.taken_role(self.settings.role(), &catalog)?.map(|it| (it.oid, it.name.clone()));
-        let neighbours = Arc::new(Neighbours {
-            sessions: server.sessions.clone(),
-            viewer: who.clone(),
-            role: taken.as_ref().map_or(who.role, |(oid, _)| *oid),
-            catalog,
-        });
-        let mut tables = Tables::new(server.files.clone(), reading, neighbours.clone())?
-            .keeping_totals(self.settings.keeps_totals());
-        tables.applies_policies = self.settings.applies_policies();
-        tables.is_in_the_past =
-            matches!(self.settings.read_at(), Choice::Exactly(_) | Choice::AtTime(_));
+        let neighbours =
+            Neighbours::new(server.sessions.clone(), who, self.settings.role(), catalog)?;
+        let tables =
+            Tables::new(server.files.clone(), reading, neighbours.clone(), &self.settings)?;
         let (login, database) = who.names(&neighbours.catalog);
         let (login, database) = (login.clone(), database.clone());
-        let user = taken.map_or_else(|| login.clone(), |(_, name)| name);
+        let user = self.settings.role().unwrap_or(&login).to_owned();
         let mut search_path = self.settings.search_path(&user);
         search_path.retain(|schema| tables.may_search(schema));
         let statement_start =

@@ -14,10 +14,11 @@ use sql::{Introspection, Part, Relation, TableColumn};
 use types::definitions::Routine;
 use types::{Definitions, Error, Result, SqlState};
 
+use crate::choice::Choice;
 use crate::reading::Reading;
 use crate::rights::{Rights, denied};
 use crate::scan::{Files, TableScan, Tally, fresh_id};
-use crate::session::Stored;
+use crate::session::{Settings, Stored};
 use crate::sessions::{ACTIVITY, Neighbours};
 use crate::source::{Source, primary_key};
 
@@ -129,7 +130,7 @@ pub struct Tables {
     /// The tables inside whose policies this is.
     guarded: Vec<TableId>,
     /// The setting `row_security`.
-    pub applies_policies: bool,
+    applies_policies: bool,
     hides_rows: Arc<AtomicBool>,
     missing: Arc<Mutex<Vec<Arc<Source>>>>,
     keeping_statement: Option<u64>,
@@ -137,7 +138,12 @@ pub struct Tables {
 }
 
 impl Tables {
-    pub fn new(files: Arc<Files>, reading: Reading, neighbours: Arc<Neighbours>) -> Result<Tables> {
+    pub fn new(
+        files: Arc<Files>,
+        reading: Reading,
+        neighbours: Arc<Neighbours>,
+        settings: &Settings,
+    ) -> Result<Tables> {
         let (who, now) = (&neighbours.viewer, neighbours.catalog.clone());
         let (name, position) = (&who.database_name, reading.position());
         // A session that is on no database of that time, or on one that is gone, goes by the name.
@@ -179,16 +185,16 @@ impl Tables {
             reading,
             database,
             rights,
-            is_in_the_past: false,
+            is_in_the_past: matches!(settings.read_at(), Choice::Exactly(_) | Choice::AtTime(_)),
             reader: neighbours.role,
             view_role: None,
             is_in_present_view: false,
             guarded: vec![],
-            applies_policies: true,
+            applies_policies: settings.applies_policies(),
             hides_rows: Arc::default(),
             looked_up: Arc::default(),
             missing: Arc::default(),
-            keeping_statement: None,
+            keeping_statement: settings.keeps_totals().then(fresh_id),
             neighbours,
         })
     }
@@ -202,10 +208,6 @@ impl Tables {
     pub fn take_in_missing(&self) -> Result<()> {
         let missing = std::mem::take(&mut *self.missing.lock());
         missing.iter().try_for_each(|source| source.load(&self.reading).map(drop))
-    }
-
-    pub fn keeping_totals(self, keeps: bool) -> Tables {
-        Tables { keeping_statement: keeps.then(fresh_id), ..self }
     }
 
     /// Of the physical plans that have been made since the last call.
@@ -262,10 +264,6 @@ impl Tables {
 
     pub fn identity(&self) -> &Identity {
         &self.neighbours.viewer
-    }
-
-    pub fn reader(&self) -> u32 {
-        self.reader
     }
 
     /// The role that has logged in.

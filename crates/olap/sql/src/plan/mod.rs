@@ -305,7 +305,8 @@ impl Rel {
             | Node::Sort(_)
             | Node::Limit { .. }
             | Node::Shared(_)
-            | Node::Barrier | Node::Gather(_) => input(0),
+            | Node::Barrier
+            | Node::Gather(_) => input(0),
         }
     }
 

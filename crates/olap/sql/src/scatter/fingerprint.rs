@@ -57,6 +57,7 @@ impl Writer {
             Node::Values { rows, .. } => self.add(("values", rows)),
             Node::Project(_) => self.add("project"),
             Node::Filter(_) => self.add("filter"),
+            Node::Barrier => self.add("barrier"),
             Node::Join { kind: JoinKind::Mark(_), .. } => self.add("mark"),
             Node::Join { kind, .. } => self.add(format!("{kind:?}")),
             Node::Aggregate { keys, .. } => self.add(("aggregate", keys.len())),

@@ -68,7 +68,7 @@ impl Survey {
         let of = |input: usize| Some(inputs[input].division.as_ref()?.by_way_of(&[input]));
         let division = match &rel.node {
             _ if !is_replicated => None,
-            Node::Project(_) | Node::Filter(_) | Node::Unnest(_) => of(0),
+            Node::Project(_) | Node::Filter(_) | Node::Barrier | Node::Unnest(_) => of(0),
             Node::Join { kind: JoinKind::Inner, .. } => {
                 (0..2).filter_map(of).max_by_key(|side| side.read.rows)
             }
@@ -93,6 +93,7 @@ fn is_deterministic(node: &Node) -> bool {
         Values { .. }
             | Project(_)
             | Filter(_)
+            | Barrier
             | Join { .. }
             | Aggregate { .. }
             | Unnest(_)
