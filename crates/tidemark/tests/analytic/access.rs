@@ -105,7 +105,7 @@ async fn privileges_are_those_of_now_even_in_the_past() {
         ("", "SELECT salary FROM payroll, hr.pay", "42501"),
         ("ALTER VIEW payroll SET (security_invoker)", "TABLE payroll", "42501"),
         ("ALTER VIEW payroll RESET (security_invoker)", "TABLE payroll", "7"),
-        ("ALTER VIEW payroll SET (security_barrier)", "TABLE payroll", "42501"),
+        ("ALTER VIEW payroll SET (security_barrier)", "TABLE payroll", "7"),
         ("GRANT USAGE ON SCHEMA hr TO analysts", "SELECT count(*) FROM pay", "42501"),
         (
             "GRANT SELECT (name) ON hr.pay TO analysts",

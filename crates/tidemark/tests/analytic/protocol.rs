@@ -161,7 +161,7 @@ async fn a_built_in_is_not_taken_for_a_users_function_of_the_same_name() {
              CREATE OPERATOR <> (FUNCTION = alike, LEFTARG = varchar, RIGHTARG = varchar)",
         )
         .await;
-    assert_eq!(refusal(&reader, "SELECT upper(note::varchar) FROM t").await, "0A000");
+    assert_eq!(answer(&reader, "SELECT DISTINCT upper(note::varchar) FROM t").await, "mine");
     assert_eq!(refusal(&reader, "SELECT note::varchar <> note::varchar FROM t").await, "0A000");
     assert_eq!(cluster.olap("SELECT max(id) FROM t WHERE note || 'x' = note || 'x'").await, "1000");
 }

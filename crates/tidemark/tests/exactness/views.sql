@@ -59,7 +59,9 @@ CREATE VIEW common_tables AS WITH RECURSIVE t (n) AS (SELECT min(a) FROM u UNION
     doubled AS (SELECT n * 2 AS n FROM t) SELECT n, generate_series(1, 2) FROM doubled JOIN public.t ON n = a;
 
 CREATE FUNCTION lower(int) RETURNS int LANGUAGE sql AS 'SELECT 0';
-CREATE VIEW refused_function AS SELECT lower(a) FROM t;
+CREATE VIEW users_function AS SELECT lower(a) FROM t;
+CREATE FUNCTION upper(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 0; END';
+CREATE VIEW refused_function AS SELECT upper(a) FROM t;
 CREATE VIEW domain_cast AS SELECT (abs(a % 100) + 1)::positive FROM t;
 CREATE VIEW refused_whole_row AS SELECT u FROM u;
 CREATE VIEW refused_lock AS SELECT a FROM t FOR UPDATE;

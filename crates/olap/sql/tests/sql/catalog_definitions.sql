@@ -40,9 +40,9 @@ create function round(float8, int) returns numeric return round($1::numeric, $2)
 create function length(a int, b int default 0) returns int return 0
 create function plus(text, text) returns text return $1 || $2
 create operator + (function = plus, leftarg = text, rightarg = text)
-select upper(v) from edge -- refused
-select round(f8, 1) from edge -- refused
-select length(i4) from edge -- refused
+select upper(v) from edge
+select round(f8, 1) from edge
+select length(i4) from edge
 select t + t from edge -- refused
 select upper(t), pg_catalog.upper(v), lower(v), round(money, 1), length(t), id + 1, id + '1' from edge
 create function to_int(text) returns int return 7
