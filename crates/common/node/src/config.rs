@@ -189,6 +189,11 @@ impl QueryConfig {
         (self.memory_bytes / 32).max(64 << 20)
     }
 
+    /// What all sessions' temporary tables may take, out of the statements' share.
+    pub fn temporary_bytes(&self) -> u64 {
+        self.shared_bytes() / 4
+    }
+
     /// The share of the footers and indexes of the lake's files.
     pub fn index_bytes(&self) -> u64 {
         self.shared_bytes() / 32

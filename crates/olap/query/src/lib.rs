@@ -29,6 +29,7 @@ mod spill;
 mod tables;
 mod tail;
 mod task;
+mod temporary;
 
 use std::sync::Arc;
 

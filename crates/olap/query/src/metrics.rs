@@ -24,6 +24,7 @@ pub struct Metrics {
     pub running: IntGaugeVec,
     pub queue_seconds: Histogram,
     pub decoded_bytes: IntGauge,
+    pub temporary_bytes: IntGauge,
     pub totals_bytes: IntGauge,
     pub columns_decoded: IntCounter,
     pub damaged_spills: IntCounter,
@@ -79,6 +80,10 @@ fn register() -> prometheus::Result<Metrics> {
             seconds()?
         )?,
         decoded_bytes: register_int_gauge!(name("decoded_bytes"), "Files' columns in memory")?,
+        temporary_bytes: register_int_gauge!(
+            name("temporary_bytes"),
+            "Memory of sessions' temporary tables"
+        )?,
         totals_bytes: register_int_gauge!(name("totals_bytes"), "Files' totals that are kept")?,
         columns_decoded: register_int_counter!(
             name("columns_decoded_total"),

@@ -12,6 +12,7 @@ use rows::catalog::Role;
 use shim::OPERATOR_APPLICATION;
 use shim::pooling::GATEWAY_KEY_PURPOSE;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 use types::{Definitions, Error, Result, SqlState};
 
@@ -40,6 +41,8 @@ pub struct Server {
     pub files: Arc<Files>,
     pub engine: Engine,
     pub row_store: Arc<RowStore>,
+    /// In bytes.
+    pub temporary_room: Arc<Semaphore>,
     pub cluster: ClusterConfig,
     /// Major and minor, of the PostgreSQL that is installed.
     pub version: (pgformat::Version, u32),
@@ -65,6 +68,7 @@ impl Server {
         Ok(Server {
             operators_verifier: scram_sha_256(key.reveal().as_bytes()),
             secrets_verifier: scram_sha_256(cluster.secret.reveal().as_bytes()),
+            temporary_room: Semaphore::new(cluster.query.temporary_bytes() as usize).into(),
             files,
             positions,
             engine,

@@ -211,6 +211,12 @@ pub struct TableColumn {
     pub collation: Option<Collation>,
 }
 
+impl TableColumn {
+    pub fn plain(name: &str, ty: PgType) -> TableColumn {
+        TableColumn { name: name.to_owned(), ty, domain: None, collation: None }
+    }
+}
+
 pub struct VirtualColumn {
     pub column: TableColumn,
     /// Among all the table's columns.

@@ -37,6 +37,13 @@ struct Search {
 }
 
 impl Query {
+    /// All that it names, without their schemas.
+    pub fn relations(&self) -> BTreeSet<String> {
+        let mut search = Search::default();
+        serde_json::to_value(self.tree()).iter().for_each(|json| search.visit(json));
+        search.found.relations
+    }
+
     pub fn as_introspection(&self) -> Option<Introspection> {
         // As JSON, because that way no kind of node can be overlooked.
         let mut search = Search::default();

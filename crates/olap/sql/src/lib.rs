@@ -22,8 +22,10 @@ mod query;
 mod scatter;
 mod session;
 mod statement;
+mod temporary;
 mod totals;
 
+pub use bind::read_only;
 pub use catalog::{
     Catalog, Definition, Estimates, KeptTotals, Part, Policy, Relation, Replicated, Storage,
     TableColumn, VirtualColumn,
@@ -38,6 +40,10 @@ pub use query::{Description, Field, Plan, Query, Resolved};
 pub use scatter::{Errand, Helpers, Scatter, Share};
 pub use session::{Backends, Session};
 pub use statement::{CopiedTable, Statement, parse, parse_as};
+pub use temporary::{
+    Action, Change, Creation, Edit, Insertion, OnCommit, ROW_NUMBER, STAGED, Shape,
+    TEMPORARY_SCHEMA,
+};
 pub use totals::{Recipe, Subtotals, Totals};
 
 /// Makes now what would be made at its first use, by a statement that may be stopped halfway.

@@ -67,6 +67,15 @@ pub fn bracketed(statement: &str) -> Option<&str> {
     inside.get(..closing.start as usize)
 }
 
+/// The same for what comes before a last `WITH DATA` or `WITH NO DATA`.
+pub fn without_data_clause(statement: &str) -> &str {
+    let mut tokens = tokens_of(statement);
+    tokens.retain(|it| !matches!(it.token(), Token::SqlComment | Token::CComment));
+    let mut take = |word| tokens.pop_if(|last| last.token() == word);
+    let with = take(Token::DataP).and_then(|_| (take(Token::No), take(Token::With)).1);
+    with.and_then(|it| statement.get(..it.start as usize)).unwrap_or(statement)
+}
+
 fn tokens_of(text: &str) -> Vec<ScanToken> {
     let bytes = text.len() * BYTES_PER_BYTE + marks_in(text) * BYTES_PER_MARK;
     quota::foreign(bytes, || pg_query::scan(text)).map_or(vec![], |scanned| scanned.tokens)

@@ -10,7 +10,7 @@ use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::SelectStmt;
 use types::{Error, PgType, Result, Value};
 
-use crate::bind::{Binder, Bound};
+use crate::bind::{Assignment, Binder, Bound};
 use crate::error::from_planning;
 use crate::functions::aggregate::is_row;
 use crate::introspection::has_system_schema;
@@ -40,6 +40,8 @@ enum Purpose {
     WithSystemType,
     /// Its columns are assigned to parameters of these types.
     Arguments(Vec<PgType>),
+    /// The same for the columns of a temporary table.
+    Stored(Arc<Assignment>),
     /// Its columns are for what we take to be PostgreSQL's `set_config`.
     SetConfig {
         may_be_users: bool,
@@ -117,6 +119,27 @@ impl Query {
     /// The arguments of an `EXECUTE`, as the types that its statement takes.
     pub fn assigned_to(self, types: Vec<PgType>) -> Query {
         Query(self.0, Purpose::Arguments(types), None)
+    }
+
+    pub(crate) fn stored_as(self, assignment: Assignment) -> Query {
+        Query(self.0, Purpose::Stored(assignment.into()), None)
+    }
+
+    /// Whether its rows are made to fit a temporary table.
+    pub fn is_stored(&self) -> bool {
+        matches!(self.1, Purpose::Stored(_))
+    }
+
+    /// Those of a table that is made of it.
+    pub fn table_columns(
+        &self,
+        catalog: &dyn Catalog,
+        session: &Session,
+        parameters: Vec<PgType>,
+    ) -> Result<Vec<crate::TableColumn>> {
+        let mut binder = Binder::new(catalog, session, parameters, None);
+        let bound = bounds::enforced(|| self.bind(&mut binder))?;
+        bound.fields.iter().map(|field| binder.column_for(field)).collect()
     }
 
     pub(crate) fn with_declared(self, types: &[pg_query::Node]) -> Query {
@@ -211,6 +234,7 @@ impl Query {
         match &self.1 {
             Purpose::Plain | Purpose::WithSystemType => {}
             Purpose::Arguments(types) => return binder.arguments_of_execute(self.tree(), types),
+            Purpose::Stored(to) => return binder.rows_to_store(self.tree(), to),
             Purpose::SetConfig { may_be_users } => {
                 binder.check_call("set_config", &[])?;
                 if *may_be_users {
@@ -233,7 +257,7 @@ impl Query {
 
     /// Whether that text, read now, says all that it means.
     pub fn is_as_its_text(&self, session: &Session) -> bool {
-        !matches!(self.1, Purpose::SetConfig { may_be_users: true })
+        !matches!(self.1, Purpose::SetConfig { may_be_users: true } | Purpose::Stored(_))
             && self.2.as_ref().is_none_or(|last| last.first_zone(session) == session.zone)
     }
 }

@@ -17,6 +17,8 @@ pub struct Session {
     pub ties: Ties,
     /// Schema names, with `$user` already replaced.
     pub search_path: Vec<String>,
+    /// If the path names `pg_temp`, how many of those come after it.
+    pub schemas_after_temporary: Option<usize>,
     /// `current_user`, and `session_user`.
     pub user: String,
     pub login: String,

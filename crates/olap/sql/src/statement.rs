@@ -7,7 +7,7 @@ use types::{Error, PgType, Result, SqlState};
 use crate::bind::{
     ast, builtin_name, child, incomplete, names, node_name, read_only, select_statement, type_name,
 };
-use crate::{CopyFormat, Field, Query, parser};
+use crate::{Change, CopyFormat, Field, Query, parser};
 
 #[derive(Clone, Debug)]
 pub enum Statement {
@@ -67,6 +67,8 @@ pub enum Statement {
     },
     Deallocate(Option<String>),
     DiscardAll,
+    DiscardTemporary,
+    Change(Box<Change>),
     Explain {
         query: Query,
         analyze: bool,
@@ -105,6 +107,9 @@ fn query(node: &Option<Box<AstNode>>, text: Option<&str>) -> Result<Query> {
 
 fn statement(node: AstNode, text: &str, version: types::Version) -> Result<Statement> {
     let named = |name: &String| Some(name.clone()).filter(|name| !name.is_empty());
+    if let Some(change) = Change::of(ast(&node)?, text, version) {
+        return Ok(Statement::Change(change.into()));
+    }
     if let Some(Ast::SelectStmt(select)) = node.node {
         return Ok(set_config(&select)
             .unwrap_or_else(|| Statement::Query(Query::written(*select, Some(text)))));
@@ -150,6 +155,9 @@ fn statement(node: AstNode, text: &str, version: types::Version) -> Result<State
         Ast::DiscardStmt(discard) if discard.target() == pb::DiscardMode::DiscardAll => {
             Statement::DiscardAll
         }
+        Ast::DiscardStmt(discard) if discard.target() == pb::DiscardMode::DiscardTemp => {
+            Statement::DiscardTemporary
+        }
         Ast::ExplainStmt(explain) => {
             let options = options(&explain.options)?;
             if options.iter().any(|(name, value)| *name == "format" && value != "text") {
@@ -171,11 +179,11 @@ fn statement(node: AstNode, text: &str, version: types::Version) -> Result<State
     })
 }
 
-fn node(ast: Ast) -> AstNode {
+pub fn node(ast: Ast) -> AstNode {
     AstNode { node: Some(ast) }
 }
 
-fn target(value: AstNode) -> AstNode {
+pub fn target(value: AstNode) -> AstNode {
     node(Ast::ResTarget(Box::new(pb::ResTarget {
         val: Some(Box::new(value)),
         ..Default::default()
@@ -193,9 +201,6 @@ fn select(values: Vec<AstNode>, from_clause: Vec<AstNode>) -> Query {
 }
 
 fn copy_statement(copy: &pb::CopyStmt, text: &str, version: types::Version) -> Result<Statement> {
-    if copy.is_from {
-        return Err(read_only("COPY FROM"));
-    }
     if !copy.filename.is_empty() {
         return Err(Error::unsupported("COPY to anything but STDOUT"));
     }
@@ -395,7 +400,7 @@ fn text_of(node: &AstNode) -> Result<String> {
     })
 }
 
-fn options(nodes: &[AstNode]) -> Result<Vec<(&str, String)>> {
+pub fn options(nodes: &[AstNode]) -> Result<Vec<(&str, String)>> {
     let option = |node| match ast(node)? {
         Ast::DefElem(option) => Ok((
             option.defname.as_str(),

@@ -89,7 +89,9 @@ static void check_not_withdrawn(Oid object, char *(*name_of)(Oid))
 {
     if (withdrawn_count > 0 && bsearch(&object, withdrawn, withdrawn_count, sizeof(Oid), oid_cmp))
         ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-                errmsg("the row store cannot apply today's privileges to \"%s\" at this earlier position", name_of(object)));
+                errmsg("the row store cannot use \"%s\": its privileges may have changed since this position, or a "
+                       "temporary table has its name",
+                       name_of(object)));
 }
 
 /* Whatever reads a file, runs a query of the caller's or has an effect is volatile. */

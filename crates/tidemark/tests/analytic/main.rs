@@ -21,6 +21,7 @@ mod serializable;
 mod settings;
 mod statements;
 mod styles;
+mod temporary;
 mod ties;
 mod tools;
 mod totals;

@@ -130,6 +130,10 @@ impl Roles {
         self.holder(role, database).has(Privilege::Connect, &database.grants)
     }
 
+    pub fn may_make_temporary(&self, role: Oid, database: &Database) -> bool {
+        self.holder(role, database).has(Privilege::Temporary, &database.grants)
+    }
+
     pub fn may_use(&self, role: Oid, database: &Database, schema: &Schema) -> bool {
         let holder = self.holder(role, database);
         [READ_ALL_DATA_ROLE, WRITE_ALL_DATA_ROLE].iter().any(|it| holder.roles.contains(it))

@@ -81,6 +81,7 @@ impl Reading {
         let database = Arc::make_mut(&mut self.database);
         (database.oid, database.name, database.owner) = (row.oid, row.name.clone(), row.owner);
         database.grants = grants(&row.acl, None, Privilege::Connect);
+        database.grants.extend(row.acl.is_none().then(|| Grant::new(None, Privilege::Temporary)));
         database.allows_connections = row.allows_connections;
         (database.connection_limit, database.is_up_to_date) = (row.connection_limit, true);
         database.definitions.default_collation = collation("default", &row.locales, true);

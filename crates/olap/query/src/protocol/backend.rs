@@ -143,6 +143,13 @@ impl Output {
         });
     }
 
+    /// `least` is the session's `client_min_messages`.
+    pub fn notice(&mut self, least: &str, message: String) {
+        if !["warning", "error"].contains(&&*least.to_lowercase()) {
+            self.report(Severity::Notice, &SqlState::SUCCESS.error(message));
+        }
+    }
+
     /// One that the row store has sent.
     pub fn pass_on_notice(&mut self, fields: &[u8]) {
         self.message(b'N', |body| body.put_slice(fields));
@@ -195,7 +202,15 @@ impl Output {
     }
 
     pub fn copy_out(&mut self, columns: usize, format: Format) {
-        self.message(b'H', |body| {
+        self.copy_response(b'H', columns, format)
+    }
+
+    pub fn copy_in(&mut self, columns: usize, format: Format) {
+        self.copy_response(b'G', columns, format)
+    }
+
+    fn copy_response(&mut self, tag: u8, columns: usize, format: Format) {
+        self.message(tag, |body| {
             body.put_u8(code_of(format) as u8);
             body.put_u16(columns as u16);
             (0..columns).for_each(|_| body.put_u16(code_of(format)));

@@ -62,23 +62,17 @@ pub struct CancelKey {
 
 pub enum Message {
     Query(String),
-    Parse {
-        name: String,
-        sql: String,
-        types: Vec<u32>,
-    },
+    Parse { name: String, sql: String, types: Vec<u32> },
     Bind(Bind),
     Describe(Target),
-    Execute {
-        portal: String,
-        rows_max: Option<u64>,
-    },
+    Execute { portal: String, rows_max: Option<u64> },
     Close(Target),
     Flush,
     Sync,
     FunctionCall,
-    /// The rest of a `COPY FROM` that was refused.
-    CopyInput,
+    CopyData(Bytes),
+    CopyDone,
+    CopyFail(String),
     Terminate,
 }
 
@@ -222,7 +216,9 @@ impl Body {
             b'S' => Message::Sync,
             b'X' => Message::Terminate,
             b'F' => return Ok(Some(Message::FunctionCall)),
-            b'd' | b'c' | b'f' => return Ok(Some(Message::CopyInput)),
+            b'd' => return Ok(Some(Message::CopyData(self.rest()))),
+            b'c' => Message::CopyDone,
+            b'f' => Message::CopyFail(self.string()?),
             _ => return Ok(None),
         };
         if self.bytes.is_empty() { Ok(Some(message)) } else { Err(malformed()) }

@@ -232,7 +232,9 @@ impl Request {
         let mut beginning = "BEGIN ISOLATION LEVEL REPEATABLE READ".to_owned();
         if self.reach == Reach::Everything {
             let sql::Session { transaction_start, statement_start, .. } = *self.session;
-            let withdrawn = withdrawn::objects(&self.tables)?.iter().join(" ");
+            let mut closed = withdrawn::objects(&self.tables)?;
+            closed.extend(self.tables.hidden_by_temporaries());
+            let withdrawn = closed.iter().join(" ");
             beginning += &format!(
                 "; SET tidemark.open = '{transaction_start} {statement_start} {withdrawn}'"
             );

@@ -65,8 +65,11 @@ impl Session {
             }
             Work::Command(statement, parameters) => {
                 self.check_not_failed(statement)?;
-                let tag = self.run_command(statement, parameters, &portal.formats).await?;
-                self.output.complete(&tag);
+                let tag = match &**statement {
+                    Statement::Change(change) => Box::pin(self.change(change, parameters)).await?,
+                    _ => Some(self.run_command(statement, parameters, &portal.formats).await?),
+                };
+                tag.iter().for_each(|tag| self.output.complete(tag));
             }
         }
         Ok(())
@@ -99,6 +102,10 @@ impl Session {
             }
             Statement::Unlisten => "UNLISTEN",
             Statement::DiscardAll => self.discard_all().map(|()| "DISCARD ALL")?,
+            Statement::DiscardTemporary => {
+                self.temporaries = Default::default();
+                "DISCARD TEMP"
+            }
             Statement::Prepare { name, types, query } => {
                 self.prepare(name.clone(), Some(Statement::Query(query.clone())), types).await?;
                 "PREPARE"
@@ -145,6 +152,7 @@ impl Session {
             }
             Statement::Query(_)
             | Statement::Explain { .. }
+            | Statement::Change(_)
             | Statement::Show(_)
             | Statement::SetConfig { .. }
             | Statement::Execute { .. } => {
@@ -229,7 +237,7 @@ impl Session {
         }
         self.portals.clear();
         self.statements.clear();
-        (self.last_read, self.seen) = Default::default();
+        (self.last_read, self.seen, self.temporaries) = Default::default();
         self.set(ROLE, None, false)?;
         self.change_settings(false, Settings::reset_all)
     }

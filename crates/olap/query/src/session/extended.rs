@@ -108,6 +108,9 @@ impl Session {
             Some(Statement::Execute { name, .. }) => {
                 (Vec::new(), self.prepared(name)?.columns.clone())
             }
+            Some(Statement::Change(change)) => {
+                (Box::pin(self.describe_change(change, types)).await?, None)
+            }
             Some(Statement::Show(name)) => (Vec::new(), Some(show_columns(name))),
             Some(Statement::Fetch { name, discard: false, .. }) => {
                 (Vec::new(), self.cursor_columns(name))

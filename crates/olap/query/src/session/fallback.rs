@@ -1,11 +1,12 @@
 //! What becomes of a query that the engine has refused.
 
 use datafusion::arrow::array::AsArray;
-use sql::{Description, Field, Introspection, Query};
+use sql::{Description, Field, Introspection, Query, TableColumn};
 use types::{Error, PgType, Result, SqlState};
 
 use super::Session;
-use super::queries::Context;
+use super::portal::Parameters;
+use super::queries::{Context, oids};
 use super::rows::{Rows, text_column};
 use crate::engine::work::apart;
 use crate::row_store::{Reach, Request, blames_query};
@@ -28,6 +29,9 @@ impl Session {
         mut refusal: Error,
         context: &Context,
     ) -> Result<Referral> {
+        if query.is_stored() || context.needs_temporaries(query) {
+            return Err(refusal);
+        }
         let catalogs = self.request(query, context, Reach::Catalogs);
         let mut requests = self.fallback(query, context);
         let work = (query.clone(), context.clone(), refusal.clone());
@@ -60,8 +64,44 @@ impl Session {
 
     /// One, or none if the session or the query does not allow it.
     pub(super) fn fallback(&self, query: &Query, context: &Context) -> Vec<Request> {
-        let is_allowed = self.settings.falls_back() && query.is_as_its_text(&context.session);
+        let is_allowed = self.settings.falls_back()
+            && query.is_as_its_text(&context.session)
+            && !context.tables.has_read_temporary();
         Vec::from_iter(is_allowed.then(|| self.request(query, context, Reach::Everything)))
+    }
+
+    /// For a temporary table. A description tells of neither domains nor collations, so a query must.
+    pub(super) async fn columns_by_row_store(
+        &mut self,
+        query: &Query,
+        parameters: &Parameters,
+        refusal: Error,
+        context: &Context,
+    ) -> Result<Vec<TableColumn>> {
+        let mut referral = self.refer(query, &oids(parameters), refusal, context).await?;
+        let (mut names, mut tests, mut columns) = (vec![], String::new(), vec![]);
+        for (place, Field { name, ty, .. }) in referral.description.columns.into_iter().enumerate()
+        {
+            let own = names.push_mut(format!("c{place}"));
+            tests += &format!(" AND pg_catalog.pg_typeof({own})::oid = {}", ty.oid());
+            let collation = match ty.element().unwrap_or(&ty) {
+                PgType::Text | PgType::Varchar(_) | PgType::Bpchar(_) => Some("default"),
+                PgType::Name => Some("C"),
+                _ => None,
+            };
+            tests.extend(collation.map(|it| format!(" AND COLLATION FOR ({own}) = '\"{it}\"'")));
+            columns.push(TableColumn::plain(&name, ty));
+        }
+        let (names, text) = (names.join(", "), query.text().unwrap_or_default());
+        let check = Query::parse(&format!(
+            "SELECT FROM (SELECT) one LEFT JOIN ({text}\n) own ({names}) ON false WHERE true{tests}"
+        ));
+        let refusal =
+            || Error::unsupported("keeping a domain or a collation that the row store gives");
+        let check = check.map_err(|_| refusal())?;
+        referral.requests.iter_mut().for_each(|request| request.query = check.clone());
+        let mut rows = Rows::refused(vec![], String::new()).or_else(referral.requests, parameters);
+        if rows.skip(None, &mut self.output).await? == 1 { Ok(columns) } else { Err(refusal()) }
     }
 
     /// Their names. The catalog that is kept with each cut does not say which they are.
@@ -98,6 +138,13 @@ impl Session {
 }
 
 impl Context {
+    /// The row store does not have them.
+    fn needs_temporaries(&self, query: &Query) -> bool {
+        let own = &self.tables.temporaries;
+        self.tables.has_read_temporary()
+            || own.count() > 0 && query.relations().iter().any(|name| own.get(name).is_some())
+    }
+
     /// A query that was refused, if it is one for the system catalogs.
     fn introspection(&self, query: &Query, refusal: &Error) -> Option<Introspection> {
         let unknown = [

@@ -1,6 +1,8 @@
 //! One client's session: its messages in order, and the state that they leave.
 
+mod changes;
 mod commands;
+mod copy_in;
 mod extended;
 mod fallback;
 mod portal;
@@ -32,6 +34,7 @@ use crate::protocol::backend::{Output, Severity, Signal, TransactionStatus};
 use crate::protocol::frontend::{Body, Input, MESSAGE_BYTES_MAX, Message, violation};
 use crate::server::Server;
 use crate::sessions::{Seat, shortened};
+use crate::temporary::{Room, Temporaries};
 use extended::Prepared;
 use portal::Portal;
 pub use settings::{Scattering, Settings};
@@ -58,6 +61,10 @@ pub struct Session {
     statements: HashMap<String, Arc<Prepared>>,
     /// Cursors too.
     portals: HashMap<String, Portal>,
+    temporaries: Temporaries,
+    room: Room,
+    /// While the client sends rows.
+    copy_in: Option<copy_in::CopyIn>,
     /// When the statement that is under way arrived: on the clock, and as a `timestamptz`.
     statement_start: Option<(Instant, i64)>,
     /// The position that the last query read at, and how long it waited for that.
@@ -72,7 +79,11 @@ pub struct Session {
 
 impl Session {
     pub fn new(server: Arc<Server>, seat: Seat, settings: Settings, output: Output) -> Session {
+        let session_bytes = server.cluster.query.temporary_bytes() as usize / 2;
         Session {
+            temporaries: Temporaries::default(),
+            room: Room::new(session_bytes, server.temporary_room.clone()),
+            copy_in: None,
             server,
             seat,
             output,
@@ -138,6 +149,10 @@ impl Session {
                 cancelled.set(cancel.notified());
             }
 
+            let is_last = match &self.copy_in {
+                Some(copy) => copy.later.is_some(),
+                None => matches!(tag, b'Q' | b'S' | b'F'),
+            };
             let work = occupant.work.lock().insert(careful()).clone();
             let outcome = tokio::select! {
                             biased;
@@ -155,9 +170,9 @@ impl Session {
                 METRICS.errors.with_label_values(&[error.code.0]).inc();
                 self.output.report(Severity::Error, error);
                 self.fail();
-                (self.statement_start, self.is_skipping) = (None, true);
+                (self.statement_start, self.is_skipping, self.copy_in) = (None, true, None);
             }
-            if matches!(tag, b'Q' | b'S' | b'F') {
+            if is_last && self.copy_in.is_none() {
                 self.end_implicit_transaction();
                 self.ready();
             }
@@ -173,6 +188,9 @@ impl Session {
             Err(error) => return Ok(Err(error)),
         };
         Ok(match message {
+            _ if let Some(copy) = self.copy_in.take() => {
+                Box::pin(self.go_on_copying(copy, message)).await
+            }
             Message::Query(text) => self.simple_query(&text).await,
             Message::Parse { name, sql, types } => {
                 in_time(self.start(), self.parse(name, &sql, types)).await
@@ -194,7 +212,9 @@ impl Session {
                 self.output.flush().await
             }
             Message::FunctionCall => Err(Error::unsupported("a fast-path function call")),
-            Message::Sync | Message::CopyInput | Message::Terminate => Ok(()),
+            // The rest of a `COPY FROM` that has failed.
+            Message::CopyData(_) | Message::CopyDone | Message::CopyFail(_) => Ok(()),
+            Message::Sync | Message::Terminate => Ok(()),
         })
     }
 
@@ -207,8 +227,19 @@ impl Session {
         if statements.is_empty() {
             self.output.signal(Signal::EmptyQuery);
         }
-        for statement in statements {
+        self.simple_statements(statements.into_iter()).await
+    }
+
+    async fn simple_statements(
+        &mut self,
+        mut statements: std::vec::IntoIter<Statement>,
+    ) -> Result<()> {
+        while let Some(statement) = statements.next() {
             in_time(self.start(), self.simple_statement(statement)).await?;
+            if let Some(copy) = &mut self.copy_in {
+                copy.later = Some(statements);
+                break;
+            }
             self.statement_start = None;
         }
         Ok(())
@@ -244,7 +275,7 @@ impl Session {
             *self.statement_start.get_or_insert_with(|| (Instant::now(), now()));
         if self.transaction.is_none() {
             self.settings.start_transaction();
-            self.transaction = Some(Transaction::new(timestamp, &self.settings));
+            self.transaction = Some(self.new_transaction(timestamp));
         }
         let (at, work) = (start + self.settings.statement_timeout()?, Work::current()?);
         let alarm = self.server.engine.alarms.spawn(async move {
@@ -277,6 +308,10 @@ impl Session {
         (activity.state, activity.query) = ("active", query);
         (activity.state_change, activity.query_start) = (now, Some(now));
         activity.transaction_start.get_or_insert(now);
+    }
+
+    fn notify(&mut self, message: String) {
+        self.output.notice(&self.settings.all()[settings::MESSAGE_LEVEL], message);
     }
 
     fn report_settings(&mut self) {

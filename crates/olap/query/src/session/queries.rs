@@ -8,7 +8,7 @@ use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use futures::StreamExt;
 use quota::Holder;
 use rows::TableKind;
-use sql::{CopiedTable, Description, Field, Query, Resolved};
+use sql::{CopiedTable, Description, Field, Query, Resolved, TEMPORARY_SCHEMA};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -58,9 +58,7 @@ impl Session {
         query: &Query,
         types: &[u32],
     ) -> Result<Description> {
-        let reading = self.reading().await?;
-        self.note_reading(&reading, Progress::Described);
-        let context = self.context(reading)?;
+        let context = self.context_to_describe().await?;
         let work = (query.clone(), context.clone(), types.to_vec());
         let describe = move || work.0.describe(&work.1.tables, &work.1.session, &work.2);
         let refusal = match apart(&context.memory, describe).await {
@@ -68,6 +66,12 @@ impl Session {
             Err(refusal) => refusal,
         };
         Ok(self.refer(query, types, refusal, &context).await?.description)
+    }
+
+    pub(super) async fn context_to_describe(&mut self) -> Result<Context> {
+        let reading = self.reading().await?;
+        self.note_reading(&reading, Progress::Described);
+        self.context(reading)
     }
 
     /// The types of a prepared statement's parameters. An enum may have other labels by now.
@@ -96,11 +100,11 @@ impl Session {
         described: &Query,
     ) -> Result<Rows> {
         let (context, probed, _) = self.plan(&copied.probe(), &[]).await?;
-        let ((schema, name), Context { tables, session, .. }) = (copied.name(), &context);
-        let table = match schema {
-            "" => session.search_path.iter().find_map(|schema| tables.table(schema, name)),
-            _ => tables.table(schema, name),
-        };
+        let ((schema, name), session) = (copied.name(), &context.session);
+        if context.temporary(schema, name).is_some() {
+            return self.start_query(described, &[]).await;
+        }
+        let table = context.table(schema, name);
         let is_found =
             probed.as_ref().err().is_none_or(|it| it.code == SqlState::FEATURE_NOT_SUPPORTED);
         let has_own_rows = |kind: &TableKind| match kind {
@@ -151,10 +155,21 @@ impl Session {
             }
             Err(refusal) => refusal,
         };
-        let referral = self.refer(query, &oids(parameters), refusal, &context).await?;
+        self.referred(query, parameters, refusal, &context).await
+    }
+
+    pub(super) async fn referred(
+        &mut self,
+        query: &Query,
+        parameters: &[(PgType, Value)],
+        refusal: Error,
+        context: &Context,
+    ) -> Result<Rows> {
+        self.note_reading(&context.tables.reading, Progress::Read);
+        let referral = self.refer(query, &oids(parameters), refusal, context).await?;
         let mut rows = Rows::refused(referral.description.columns, referral.why);
         rows.computed_in = Some(context.session.zone.clone());
-        self.note_seen(&context);
+        self.note_seen(context);
         Ok(rows.or_else(referral.requests, parameters))
     }
 
@@ -373,13 +388,17 @@ impl Session {
         let catalog = server.positions.available()?.catalog.clone();
         let neighbours =
             Neighbours::new(server.sessions.clone(), who, self.settings.role(), catalog)?;
-        let tables =
+        let mut tables =
             Tables::new(server.files.clone(), reading, neighbours.clone(), &self.settings)?;
         let (login, database) = who.names(&neighbours.catalog);
         let (login, database) = (login.clone(), database.clone());
         let user = self.settings.role().unwrap_or(&login).to_owned();
         let mut search_path = self.settings.search_path(&user);
-        search_path.retain(|schema| tables.may_search(schema));
+        search_path.retain(|schema| schema == TEMPORARY_SCHEMA || tables.may_search(schema));
+        let schemas_after_temporary =
+            search_path.iter().rev().position(|it| it == TEMPORARY_SCHEMA);
+        search_path.retain(|schema| schema != TEMPORARY_SCHEMA);
+        tables.temporaries = self.temporaries.clone();
         let statement_start =
             self.statement_start.map_or_else(super::now, |(_, timestamp)| timestamp);
         let session = sql::Session {
@@ -387,6 +406,7 @@ impl Session {
             collation: sql::Catalog::definitions(&tables).default_collation.clone(),
             ties: Default::default(),
             search_path,
+            schemas_after_temporary,
             user,
             login,
             database,
@@ -428,7 +448,9 @@ impl Server {
         Context { tables, session, .. }: &Context,
     ) -> Result<Planned> {
         tables.take_in_missing()?;
-        let logical = resolved.plan_among(Asking::scatter(self, tables, session), session)?;
+        let scatter =
+            (!tables.has_read_temporary()).then(|| Asking::scatter(self, tables, session));
+        let logical = resolved.plan_among(scatter.flatten(), session)?;
         let planner = self.engine.planner(self.engine.threads_for(logical.rows));
         let plan = Handle::current().block_on(logical.physical(planner))?;
         Ok(Planned {
@@ -440,7 +462,7 @@ impl Server {
     }
 }
 
-fn oids(parameters: &[(PgType, Value)]) -> Vec<u32> {
+pub fn oids(parameters: &[(PgType, Value)]) -> Vec<u32> {
     parameters.iter().map(|(ty, _)| ty.oid()).collect()
 }
 

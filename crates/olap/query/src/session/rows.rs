@@ -11,8 +11,9 @@ use types::text::Style;
 use types::{ColumnBuilder, Error, PgType, Result, SqlState, Value, Zone};
 
 use super::portal::Parameters;
+use super::settings::MESSAGE_LEVEL;
 use crate::metrics::METRICS;
-use crate::protocol::backend::{Output, Severity, Signal};
+use crate::protocol::backend::{Output, Signal};
 use crate::protocol::frontend::Formats;
 use crate::row_store::{Form, Reach, Relayed, Request};
 
@@ -47,7 +48,7 @@ impl Rows {
         }
     }
 
-    /// Of a query that the engine has refused.
+    /// Of a query that the engine has refused. One of the node's own has no `why`, and gets no notice.
     pub fn refused(columns: Vec<Field>, why: String) -> Rows {
         let refusal = SqlState::FEATURE_NOT_SUPPORTED.error(why);
         Rows {
@@ -142,11 +143,10 @@ impl Rows {
         let Some((request, parameters)) = self.instead.pop_front().filter(|_| is_refusal) else {
             return Err(error);
         };
-        let least = request.session.settings["client_min_messages"].to_lowercase();
-        if request.reach == Reach::Everything && !["warning", "error"].contains(&&*least) {
+        if request.reach == Reach::Everything && !error.message.is_empty() {
             let why = error.message.replace("on the analytic endpoint", "by the columnar engine");
             let notice = format!("the row store answers this query, more slowly: {why}");
-            output.report(Severity::Notice, &SqlState::SUCCESS.error(notice));
+            output.notice(&request.session.settings[MESSAGE_LEVEL], notice);
             output.flush().await?;
         }
         let formats = vec![Format::Text; self.columns.len()];

@@ -18,6 +18,7 @@ pub const LAST_POSITION: &str = "tidemark.last_position";
 pub const LAST_WAIT: &str = "tidemark.last_wait";
 pub const ISOLATION: &str = "transaction_isolation";
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
+pub const MESSAGE_LEVEL: &str = "client_min_messages";
 pub const ROLE: &str = "role";
 pub const NO_ROLE: &str = "none";
 const IS_SUPERUSER: &str = "is_superuser";
@@ -80,7 +81,7 @@ static KNOWN: &[(&str, &str, Kind)] = &[
     ("backslash_quote", "safe_encoding", Kind::Only(&["safe_encoding"])),
     ("bytea_output", "hex", Kind::Style),
     ("client_encoding", "UTF8", Kind::Style),
-    ("client_min_messages", "notice", Kind::Text),
+    (MESSAGE_LEVEL, "notice", Kind::Text),
     ("DateStyle", "ISO, MDY", Kind::Style),
     ("default_text_search_config", "pg_catalog.english", Kind::Text),
     ("default_transaction_deferrable", "off", Kind::Text),

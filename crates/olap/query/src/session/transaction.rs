@@ -1,5 +1,5 @@
-//! Transactions. Nothing is written, so all that one has is a position, cursors, and settings to
-//! put back.
+//! Transactions. Nothing lasting is written, so all that one has is a position, cursors, and settings and
+//! temporary tables to put back.
 //!
 //! A position is what a snapshot is in PostgreSQL. Under `READ COMMITTED` each statement takes its
 //! own, and under `REPEATABLE READ` and `SERIALIZABLE` all keep the first.
@@ -12,6 +12,7 @@ use super::{Session, Settings, check_room};
 use crate::choice::Choice;
 use crate::protocol::backend::{Severity, TransactionStatus};
 use crate::reading::Reading;
+use crate::temporary::Temporaries;
 
 pub struct Transaction {
     /// `now()`.
@@ -24,6 +25,7 @@ pub struct Transaction {
     settings_before: Settings,
     /// What a commit leaves: without `SET LOCAL`.
     settings_after: Settings,
+    temporaries_before: Temporaries,
     savepoints: Vec<Savepoint>,
 }
 
@@ -40,22 +42,11 @@ struct Savepoint {
     name: String,
     settings: Settings,
     settings_after: Settings,
+    temporaries: Temporaries,
     set_at: Instant,
 }
 
 impl Transaction {
-    pub fn new(start: i64, settings: &Settings) -> Transaction {
-        Transaction {
-            start,
-            status: TransactionStatus::Idle,
-            progress: Progress::Nothing,
-            kept: None,
-            settings_before: settings.clone(),
-            settings_after: settings.clone(),
-            savepoints: Vec::new(),
-        }
-    }
-
     fn check_level_may_change(&self) -> Result<()> {
         let rule = match () {
             _ if self.progress > Progress::Nothing => "must be called before any query",
@@ -73,6 +64,19 @@ impl Transaction {
 }
 
 impl Session {
+    pub(super) fn new_transaction(&self, start: i64) -> Transaction {
+        Transaction {
+            start,
+            status: TransactionStatus::Idle,
+            progress: Progress::Nothing,
+            kept: None,
+            settings_before: self.settings.clone(),
+            settings_after: self.settings.clone(),
+            temporaries_before: self.temporaries.clone(),
+            savepoints: Vec::new(),
+        }
+    }
+
     pub(super) fn status(&self) -> TransactionStatus {
         self.transaction.as_ref().map_or(TransactionStatus::Idle, |transaction| transaction.status)
     }
@@ -178,7 +182,7 @@ impl Session {
         self.end_transaction(commit);
         if chain {
             self.settings.set(ISOLATION, Some(&level))?;
-            self.transaction = Some(Transaction::new(super::now(), &self.settings));
+            self.transaction = Some(self.new_transaction(super::now()));
             self.begin(None)?;
         }
         Ok(if commit { "COMMIT" } else { "ROLLBACK" })
@@ -203,6 +207,10 @@ impl Session {
         let Some(ended) = self.transaction.take() else { return };
         self.portals.retain(|_, portal| portal.outlives_transaction(commit, self.settings.zone()));
         self.settings.restore(if commit { ended.settings_after } else { ended.settings_before });
+        match commit {
+            true => self.temporaries.commit(),
+            false => self.temporaries = ended.temporaries_before,
+        }
     }
 
     pub(super) fn block(&mut self, command: &str) -> Result<&mut Transaction> {
@@ -211,11 +219,12 @@ impl Session {
     }
 
     pub(super) fn set_savepoint(&mut self, name: &str) -> Result<()> {
-        let (settings, set_at) = (self.settings.clone(), Instant::now());
+        let (settings, temporaries, set_at) =
+            (self.settings.clone(), self.temporaries.clone(), Instant::now());
         let block = self.block("SAVEPOINT")?;
         check_room(block.savepoints.len(), "savepoints")?;
         let (name, settings_after) = (name.to_owned(), block.settings_after.clone());
-        block.savepoints.push(Savepoint { name, settings, settings_after, set_at });
+        block.savepoints.push(Savepoint { name, settings, settings_after, temporaries, set_at });
         Ok(())
     }
 
@@ -238,9 +247,11 @@ impl Session {
         block.savepoints.truncate(index + 1);
         let savepoint = &block.savepoints[index];
         let (settings, set_at) = (savepoint.settings.clone(), savepoint.set_at);
+        let temporaries = savepoint.temporaries.clone();
         block.settings_after = savepoint.settings_after.clone();
         block.status = TransactionStatus::InBlock;
         self.settings.restore(settings);
+        self.temporaries = temporaries;
         self.portals.retain(|_, portal| portal.opened_at <= set_at);
         Ok(())
     }

@@ -21,6 +21,7 @@ use crate::scan::{Files, TableScan, Tally, fresh_id};
 use crate::session::{Settings, Stored};
 use crate::sessions::{ACTIVITY, Neighbours};
 use crate::source::{Source, primary_key};
+use crate::temporary::{Temporaries, Temporary};
 
 const BOOTSTRAP_ROLE: u32 = 10;
 
@@ -132,6 +133,8 @@ pub struct Tables {
     /// The setting `row_security`.
     applies_policies: bool,
     hides_rows: Arc<AtomicBool>,
+    pub temporaries: Temporaries,
+    has_read_temporary: Arc<AtomicBool>,
     missing: Arc<Mutex<Vec<Arc<Source>>>>,
     keeping_statement: Option<u64>,
     looked_up: Arc<Mutex<BTreeMap<TableId, Arc<Table>>>>,
@@ -192,6 +195,8 @@ impl Tables {
             guarded: vec![],
             applies_policies: settings.applies_policies(),
             hides_rows: Arc::default(),
+            temporaries: Temporaries::default(),
+            has_read_temporary: Arc::default(),
             looked_up: Arc::default(),
             missing: Arc::default(),
             keeping_statement: settings.keeps_totals().then(fresh_id),
@@ -278,6 +283,22 @@ impl Tables {
     pub fn rights_at_position(&self) -> Rights {
         let (catalog, database) = (self.reading.catalog().clone(), self.database.clone());
         Rights { role: self.reader, catalog, database }
+    }
+
+    pub fn has_read_temporary(&self) -> bool {
+        self.has_read_temporary.load(Ordering::Relaxed)
+    }
+
+    pub fn check_owner<'t>(&self, name: &str, table: &'t Temporary) -> Result<&'t Temporary> {
+        let Rights { catalog, database, .. } = &self.rights;
+        let is_owner = catalog.roles.has_privileges_of(self.reader, table.owner, database);
+        if is_owner { Ok(table) } else { Err(denied("table", name)) }
+    }
+
+    /// The oids of the lasting relations that the row store might take a temporary one's name for.
+    pub fn hidden_by_temporaries(&self) -> impl Iterator<Item = u32> {
+        let all = self.database.tables.values().take_while(|_| self.temporaries.count() > 0);
+        all.filter(|it| self.temporaries.get(&it.name).is_some()).map(|it| it.id.oid)
     }
 
     pub fn table(&self, schema: &str, name: &str) -> Option<&Arc<Table>> {
@@ -374,6 +395,11 @@ impl sql::Catalog for Tables {
             self.rights.check_builtin(ACTIVITY, None)?;
             self.check_call("pg_stat_get_activity", &[])?;
             return self.neighbours.activity(self.rights.clone()).map(Some);
+        }
+        if schema == sql::TEMPORARY_SCHEMA {
+            let Some(table) = self.temporaries.get(name) else { return Ok(None) };
+            self.has_read_temporary.store(true, Ordering::Relaxed);
+            return self.check_owner(name, table)?.relation().map(Some);
         }
         let Some(table) = self.database.table(schema, name) else {
             // That one is searched without the privilege. A query that names it has been checked.

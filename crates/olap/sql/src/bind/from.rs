@@ -11,7 +11,7 @@ use crate::plan::subquery::{Guarded, has_subquery};
 use crate::plan::{
     Column, Comparison, JoinKind, Named, Node, Over, Rel, Scan, SortKey, bounds, filters,
 };
-use crate::{Part, Query, Relation, TableColumn};
+use crate::{Part, Query, ROW_NUMBER, Relation, TEMPORARY_SCHEMA, TableColumn};
 
 /// Joins are made only once the `WHERE` is known, which keeps rows from the lateral items after them.
 pub struct Joined {
@@ -177,13 +177,16 @@ impl Binder<'_> {
             return Err(Error::unsupported("a reference to another database"));
         }
         let system_catalog = || Error::unsupported(format!("system catalog \"{name}\""));
-        let mut found = self.schemas(&table.schemaname).into_iter().filter_map(|schema| match self
-            .catalog
-            .relation(schema, name)
-        {
-            Ok(None) if system_names::is_relation(schema, name) => Some(Err(system_catalog())),
-            found => found.map(|found| Some((schema.to_owned(), found?))).transpose(),
-        });
+        let mut schemas = self.schemas(&table.schemaname);
+        if table.schemaname.is_empty() {
+            let later = self.session.schemas_after_temporary.unwrap_or(schemas.len());
+            schemas.insert(schemas.len() - later, TEMPORARY_SCHEMA);
+        }
+        let mut found =
+            schemas.into_iter().filter_map(|schema| match self.catalog.relation(schema, name) {
+                Ok(None) if system_names::is_relation(schema, name) => Some(Err(system_catalog())),
+                found => found.map(|found| Some((schema.to_owned(), found?))).transpose(),
+            });
         let Some((schema, relation)) = found.next().transpose()? else {
             let is_system = name.starts_with("pg_") || table.schemaname == "information_schema";
             return Err(match is_system {
@@ -253,7 +256,13 @@ impl Binder<'_> {
             let kind = Kind::Composite { fields, is_collated: false, has_domains: false, domains };
             NamedType { oid, array_oid, name: name.clone(), kind }
         });
-        Item::new(bound, source, table.alias.as_ref())
+        let mut item = Item::new(bound, source, table.alias.as_ref())?;
+        if schema == TEMPORARY_SCHEMA {
+            item.sources[0].table_oid = None;
+            let number = item.sources[0].fields.pop_if(|last| last.name == ROW_NUMBER);
+            item.sources.extend(number.map(|it| Source { fields: vec![it], ..Source::default() }));
+        }
+        Ok(item)
     }
 
     /// Both methods draw single rows, which is a sample that `SYSTEM` could give of other pages.

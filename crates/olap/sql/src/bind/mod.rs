@@ -3,6 +3,7 @@
 //! Whatever is not recognised here is refused by name; nothing is passed on in the hope that it
 //! means the same to DataFusion.
 
+mod assignment;
 mod call;
 mod coerce;
 mod domain;
@@ -37,6 +38,7 @@ use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::{self as pb, Node as AstNode};
 use types::{Definitions, Error, PgType, Result, SqlState, Value, Zone};
 
+pub use assignment::{Assignment, is_bare_values};
 use domain::common_domain;
 pub use query::Bound;
 

@@ -102,7 +102,7 @@ impl Binder<'_> {
                 let (left, right) = (self.query(left)?, self.query(right)?);
                 self.set_operation(select.op(), select.all, left, right)?
             }
-            _ if !select.values_lists.is_empty() => self.values(&select.values_lists)?,
+            _ if !select.values_lists.is_empty() => self.values(&select.values_lists, &[])?,
             _ => return self.select(select),
         };
         self.scope().sources.push(Source { fields: fields.clone(), ..Source::default() });
@@ -125,7 +125,12 @@ impl Binder<'_> {
         Ok(Bound { rel, fields, order }.projected())
     }
 
-    fn values(&mut self, lists: &[AstNode]) -> Result<Bound> {
+    /// `stored_in` are the columns of an `INSERT`.
+    pub(super) fn values(
+        &mut self,
+        lists: &[AstNode],
+        stored_in: &[&crate::TableColumn],
+    ) -> Result<Bound> {
         let mut columns: Vec<Vec<Scalar>> = vec![];
         for (index, row) in lists.iter().enumerate() {
             let row = self.row_fields(list(row)?)?;
@@ -144,7 +149,12 @@ impl Binder<'_> {
         let mut fields = vec![];
         let mut outputs = vec![];
         for column in columns {
-            let column = self.unify(column, "VALUES")?;
+            let column = match stored_in.get(fields.len()) {
+                Some(own) => {
+                    column.into_iter().map(|it| self.stored(it, own)).collect::<Result<_>>()?
+                }
+                None => self.unify(column, "VALUES")?,
+            };
             let output = crate::plan::Column::fresh(column[0].ty.clone());
             let value = output.scalar().of_domain(column[0].domain).collated_as(&column);
             fields.push(Field {

@@ -1,5 +1,7 @@
 //! The output of `COPY TO`, as text, CSV or binary.
 
+mod read;
+
 use types::text::Encoding;
 use types::{Error, Result, SqlState, Version, Zone};
 

@@ -34,6 +34,7 @@ pub enum Privilege {
     Select = 1 << 1,
     Execute = 1 << 7,
     Usage = 1 << 8,
+    Temporary = 1 << 10,
     Connect = 1 << 11,
 }
 

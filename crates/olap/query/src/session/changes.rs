@@ -1,0 +1,306 @@
+//! The statements that make and change temporary tables.
+//!
+//! Each changes the session's tables as it goes. If it fails, its transaction puts back the ones before.
+
+use datafusion::arrow::array::{ArrayRef, AsArray};
+use datafusion::arrow::datatypes::Int64Type;
+use sql::{
+    Action, Change, Creation, Edit, Insertion, Query, STAGED, Shape, TEMPORARY_SCHEMA, TableColumn,
+};
+use types::{ColumnBuilder, Error, PgType, Result, SqlState, Value};
+
+use super::portal::Parameters;
+use super::queries::Context;
+use super::{Session, check_room};
+use crate::engine::work::apart;
+use crate::rights::denied;
+use crate::row_store::blames_query;
+use crate::temporary::Temporary;
+
+const DUPLICATE_TABLE: SqlState = SqlState("42P07");
+const UNIQUE_VIOLATION: SqlState = SqlState("23505");
+
+impl Session {
+    /// The types of its parameters.
+    pub(super) async fn describe_change(
+        &mut self,
+        change: &Change,
+        types: &[u32],
+    ) -> Result<Vec<PgType>> {
+        let description = match &change.action {
+            Ok(Action::Create(creation)) => self.describe_query(&creation.query, types).await,
+            Ok(Action::Insert(insertion)) => {
+                let (_, table) = self.targets(change).await?.remove(0);
+                match self.describe_query(&insertion.query(&table.shape)?, types).await {
+                    Err(error) if may_fall_back(&error) => {
+                        self.describe_query(&insertion.source, types).await
+                    }
+                    outcome => outcome,
+                }
+            }
+            Ok(Action::Edit(edit)) => {
+                let (_, table) = self.targets(change).await?.remove(0);
+                self.temporaries.set(STAGED, Some(table.emptied().numbered()));
+                self.describe_query(&edit.query(&table.shape)?, types).await
+            }
+            Ok(_) => return Ok(vec![]),
+            Err(refusal) => self.targets(change).await.and(Err(refusal.clone())),
+        };
+        self.temporaries.set(STAGED, None);
+        Ok(description?.parameters)
+    }
+
+    /// Gives the command's tag, unless it goes on with the client's rows.
+    pub(super) async fn change(
+        &mut self,
+        change: &Change,
+        parameters: &Parameters,
+    ) -> Result<Option<String>> {
+        let targets = self.targets(change).await?;
+        let (action, mut tag) =
+            (change.action.as_ref().map_err(Error::clone)?, change.command.to_owned());
+        if let Action::Create(creation) = action
+            && let Some(count) = self.create(creation, parameters).await?
+        {
+            tag = format!("SELECT {count}");
+        }
+        for (name, mut table) in targets {
+            match action {
+                Action::Insert(it) => {
+                    tag += &format!(" 0 {}", self.insert(&name, table, it, parameters).await?)
+                }
+                Action::Edit(it) => {
+                    tag += &format!(" {}", self.edit(&name, table, it, parameters).await?)
+                }
+                Action::Copy(it, format) => {
+                    return self.begin_copy(name, table, it, format).map(|()| None);
+                }
+                Action::Truncate => self.temporaries.set(&name, Some(table.emptied())),
+                Action::Drop { .. } => self.temporaries.set(&name, None),
+                Action::Index { columns, is_unique } => {
+                    table.shape.places(columns)?;
+                    if *is_unique {
+                        std::sync::Arc::make_mut(&mut table.shape).keys.push(columns.clone());
+                        self.keep(&name, table).await?;
+                    }
+                }
+                Action::Analyze | Action::Create(_) => {}
+            }
+        }
+        Ok(Some(tag))
+    }
+
+    /// Fails if some table is not a temporary one of the role's.
+    async fn targets(&mut self, change: &Change) -> Result<Vec<(String, Temporary)>> {
+        let if_exists = matches!(change.action, Ok(Action::Drop { if_exists: true }));
+        let mut targets = vec![];
+        for (schema, name) in &change.tables {
+            let refusal = || sql::read_only(change.command);
+            if self.temporaries.get(name).is_none() && !if_exists {
+                return Err(refusal());
+            }
+            let context = self.context_to_describe().await?;
+            match context.temporary(schema, name) {
+                Some(table) => {
+                    targets.push((name.clone(), context.tables.check_owner(name, table)?.clone()))
+                }
+                None if context.table(schema, name).is_some() || !if_exists => {
+                    return Err(refusal());
+                }
+                None => self.notify(format!("table \"{name}\" does not exist, skipping")),
+            }
+        }
+        Ok(targets)
+    }
+
+    /// Gives the number of rows, if it takes any.
+    async fn create(
+        &mut self,
+        creation: &Creation,
+        parameters: &Parameters,
+    ) -> Result<Option<usize>> {
+        let (name, context) = (&creation.name, self.context_to_describe().await?);
+        let rights = context.tables.readers_rights();
+        if !rights.catalog.roles.may_make_temporary(rights.role, &rights.database) {
+            return Err(denied("temporary tables in database", &rights.database.name));
+        }
+        if self.temporaries.get(name).is_some() {
+            let error = DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists"));
+            creation
+                .if_not_exists
+                .then(|| self.notify(format!("{error}, skipping")))
+                .ok_or(error)?;
+            return Ok(None);
+        }
+        check_room(self.temporaries.count(), "temporary tables")?;
+        let types = parameters.iter().map(|(ty, _)| ty.clone()).collect();
+        let (query, Context { tables, session, .. }) = (creation.query.clone(), context.clone());
+        let columns =
+            match apart(&context.memory, move || query.table_columns(&tables, &session, types))
+                .await
+            {
+                Ok(columns) => columns,
+                Err(refusal) => {
+                    self.columns_by_row_store(&creation.query, parameters, refusal, &context)
+                        .await?
+                }
+            };
+        let mut table = Temporary::new(rights.role, creation.shape(columns)?);
+        if creation.has_data {
+            self.fill(&mut table, &creation.query, parameters).await?;
+        }
+        let count = creation.has_data.then_some(table.rows());
+        self.keep(name, table).await.map(|()| count)
+    }
+
+    pub(super) async fn insert(
+        &mut self,
+        name: &str,
+        before: Temporary,
+        insertion: &Insertion,
+        parameters: &Parameters,
+    ) -> Result<usize> {
+        let mut table = before.clone();
+        match self.fill(&mut table, &insertion.query(&before.shape)?, parameters).await {
+            // The row store may have the rows, which the engine then only has to convert.
+            Err(error) if may_fall_back(&error) => {
+                let context = self.context_to_describe().await?;
+                let rows = self.referred(&insertion.source, parameters, error, &context).await?;
+                let mut staged =
+                    staging(before.owner, rows.columns.iter().map(|it| it.ty.clone()))?;
+                self.take_rows(&mut staged, rows).await?;
+                self.temporaries.set(STAGED, Some(staged));
+                let query = Insertion::of_staged(insertion.columns.clone()).query(&before.shape)?;
+                table = before.clone();
+                self.fill(&mut table, &query, &vec![]).await?
+            }
+            outcome => outcome?,
+        }
+        let count = table.rows() - before.rows();
+        self.keep(name, table).await.map(|()| count)
+    }
+
+    async fn edit(
+        &mut self,
+        name: &str,
+        table: Temporary,
+        edit: &Edit,
+        parameters: &Parameters,
+    ) -> Result<usize> {
+        self.temporaries.set(STAGED, Some(table.numbered()));
+        let mut rows = self.start_query(&edit.query(&table.shape)?, parameters).await?;
+        let (mut is_kept, mut new) = (vec![true; table.rows()], table.emptied());
+        while let Some((columns, _)) = rows.values(u64::MAX, &mut self.output).await? {
+            let numbers = columns[0].as_primitive::<Int64Type>().values().iter();
+            let is_first =
+                numbers.map(|it| Some(std::mem::take(&mut is_kept[*it as usize]))).collect();
+            let once = |column| {
+                datafusion::arrow::compute::filter(column, &is_first).map_err(Error::internal)
+            };
+            if columns.len() > 1 {
+                new.append(
+                    columns[1..].iter().map(|it| once(it)).collect::<Result<_>>()?,
+                    &self.room,
+                )?;
+            }
+        }
+        self.keep(name, table.edited(&is_kept, new, &self.room)?).await?;
+        Ok(is_kept.iter().filter(|it| !**it).count())
+    }
+
+    async fn fill(
+        &mut self,
+        table: &mut Temporary,
+        query: &Query,
+        parameters: &Parameters,
+    ) -> Result<()> {
+        let rows = self.start_query(query, parameters).await?;
+        self.take_rows(table, rows).await
+    }
+
+    async fn take_rows(
+        &mut self,
+        table: &mut Temporary,
+        mut rows: super::rows::Rows,
+    ) -> Result<()> {
+        let shape = table.shape.clone();
+        let (given, wanted) =
+            (rows.columns.iter().map(|it| &it.ty), shape.columns.iter().map(|it| &it.ty));
+        let described = |ty: &PgType| (ty.oid(), ty.modifier());
+        if !given.map(described).eq(wanted.map(described)) {
+            return Err(Error::unsupported("a query whose columns change while it is stored"));
+        }
+        while let Some((columns, _)) = rows.values(u64::MAX, &mut self.output).await? {
+            let fitted = |(place, values): (usize, _)| {
+                reformed(values, &rows.columns[place].ty, &shape.columns[place].ty)
+            };
+            table.append(
+                columns.into_iter().enumerate().map(fitted).collect::<Result<_>>()?,
+                &self.room,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Makes it the session's, and checks its keys.
+    async fn keep(&mut self, name: &str, table: Temporary) -> Result<()> {
+        let shape = table.shape.clone();
+        self.temporaries.set(STAGED, None);
+        self.temporaries.set(name, Some(table));
+        for key in &shape.keys {
+            let mut duplicates = self.start_query(&Shape::duplicates(name, key)?, &[]).await?;
+            if duplicates.skip(None, &mut self.output).await? > 0 {
+                let key = key.join(", ");
+                return Err(UNIQUE_VIOLATION.error(format!(
+                    "duplicate key value violates unique constraint on {name} ({key})"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Context {
+    /// The lasting one that a name would mean, if no temporary one hid it.
+    pub fn table(&self, schema: &str, name: &str) -> Option<&std::sync::Arc<rows::Table>> {
+        match schema {
+            "" => self.session.search_path.iter().find_map(|it| self.tables.table(it, name)),
+            _ => self.tables.table(schema, name),
+        }
+    }
+
+    pub fn temporary(&self, schema: &str, name: &str) -> Option<&Temporary> {
+        let path = &self.session.search_path;
+        let earlier =
+            &path[..path.len() - self.session.schemas_after_temporary.unwrap_or(path.len())];
+        let is_first =
+            schema.is_empty() && earlier.iter().all(|it| self.tables.table(it, name).is_none());
+        self.tables.temporaries.get(name).filter(|_| is_first || schema == TEMPORARY_SCHEMA)
+    }
+}
+
+fn may_fall_back(error: &Error) -> bool {
+    error.code == SqlState::FEATURE_NOT_SUPPORTED
+        || blames_query(error) && error.code != SqlState::SYNTAX_ERROR
+}
+
+pub fn staging(owner: u32, types: impl Iterator<Item = PgType>) -> Result<Temporary> {
+    let mut shape = Shape::default();
+    shape.columns.extend(
+        types.enumerate().map(|(place, ty)| TableColumn::plain(&(place + 1).to_string(), ty)),
+    );
+    match shape.columns.is_empty() {
+        true => Err(Error::unsupported("inserting rows of no columns")),
+        false => Ok(Temporary::new(owner, shape)),
+    }
+}
+
+/// The engine may hold a `numeric` in a narrower form than its column does.
+fn reformed(values: ArrayRef, from: &PgType, to: &PgType) -> Result<ArrayRef> {
+    if *values.data_type() == to.arrow() {
+        return Ok(values);
+    }
+    let mut column = ColumnBuilder::new(to, values.len());
+    (0..values.len()).try_for_each(|row| column.push(&Value::at(&values, row, from)?))?;
+    Ok(column.finish())
+}

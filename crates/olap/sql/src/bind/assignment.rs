@@ -1,0 +1,97 @@
+//! Rows that are to be stored in a temporary table.
+
+use super::scope::Field;
+use super::*;
+use crate::TableColumn;
+use crate::functions::{cast, kernel};
+use crate::plan::Collated;
+
+#[derive(Debug)]
+pub struct Assignment {
+    pub columns: Vec<TableColumn>,
+    /// Where the query's own columns go.
+    pub places: Vec<usize>,
+    /// Otherwise the query may have fewer.
+    pub are_all_given: bool,
+    pub defaults: Vec<AstNode>,
+}
+
+impl Binder<'_> {
+    pub fn rows_to_store(&mut self, select: &pb::SelectStmt, to: &Assignment) -> Result<Bound> {
+        let filled = Vec::from_iter(to.places.iter().map(|place| &to.columns[*place]));
+        let mut bound = match is_bare_values(select) {
+            true => self.values(&select.values_lists, &filled)?,
+            false => self.query(select)?,
+        };
+        let given = std::mem::take(&mut bound.fields);
+        if given.len() > filled.len() || given.len() < filled.len() && to.are_all_given {
+            let message =
+                format!("INSERT has {} expressions for {} columns", given.len(), filled.len());
+            return Err(SqlState::SYNTAX_ERROR.error(message));
+        }
+        for (place, column) in to.columns.iter().enumerate() {
+            let value = match to.places.iter().zip(&given).find(|it| *it.0 == place) {
+                Some((_, field)) => field.value.clone(),
+                None => self.expr(&to.defaults[place])?,
+            };
+            bound
+                .fields
+                .push(Field { name: column.name.clone(), value: self.stored(value, column)? });
+        }
+        bound.rel = bound.rel.subqueries(bound.fields.iter_mut().map(|it| &mut it.value))?;
+        Ok(bound)
+    }
+
+    /// Unlike a cast, an assignment does not cut a text short.
+    pub(super) fn stored(&mut self, mut value: Scalar, column: &TableColumn) -> Result<Scalar> {
+        let (ty, domain) = (&column.ty, self.domain_of_column(&column.ty, column.domain));
+        if value.ty == *ty && value.domain == domain {
+            return Ok(value);
+        }
+        if let PgType::Varchar(Some(length)) | PgType::Bpchar(Some(length)) = ty {
+            let fits = kernel!(|call| (text: Text, length: Int8) {
+                match text.chars().skip(length as usize).all(|it| it == ' ') {
+                    true => text,
+                    false => Err(SqlState::STRING_TOO_LONG.error(format!("value too long for type {}({length})", call.result)))?,
+                }
+            });
+            let arguments =
+                vec![self.assigned(value, &ty.plain())?, Scalar::int8((*length).into())];
+            value = Scalar::call("fits", fits, arguments, ty.plain());
+        } else if ty.modifier() >= 0
+            && matches!(ty, PgType::Array(_) | PgType::Printed(_))
+            && value.value() != Some(&Value::Null)
+        {
+            return Err(Error::unsupported(format!("assigning to {ty} of a declared length")));
+        }
+        value = self.assigned(value, ty)?;
+        value = cast::reform(value, ty);
+        domain.map_or(Ok(value.clone()), |domain| self.enter_domain(value, domain))
+    }
+
+    /// That of a table which is made of a query.
+    pub fn column_for(&self, Field { name, value }: &Field) -> Result<TableColumn> {
+        let refusal = || Error::unsupported(format!("keeping the type or collation of \"{name}\""));
+        let collation = match Collated::of(std::slice::from_ref(value)) {
+            Collated::Default => None,
+            Collated::By(own) => Some((*own).clone()),
+            _ => return Err(refusal()),
+        };
+        let domain = value.domain.or_else(|| self.domain_of_elements(&value.ty));
+        if domain == Some(domain::UNKNOWN_DOMAIN) {
+            return Err(refusal());
+        }
+        // A shape that was only inferred does not hold for the rows that come later.
+        let ty = value.ty.with_modifier(value.ty.modifier());
+        Ok(TableColumn { name: name.clone(), ty, domain, collation })
+    }
+}
+
+/// Each of its values is converted to its column's type, and not first to the type that its rows share.
+pub fn is_bare_values(select: &pb::SelectStmt) -> bool {
+    !select.values_lists.is_empty()
+        && select.sort_clause.is_empty()
+        && select.limit_count.is_none()
+        && select.limit_offset.is_none()
+        && select.with_clause.is_none()
+}

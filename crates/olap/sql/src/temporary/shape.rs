@@ -1,0 +1,206 @@
+//! A temporary table's definition, and the queries that give the rows to write to it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use types::{PgType, SqlState};
+
+use super::*;
+use crate::TableColumn;
+use crate::bind::{Assignment, child, is_bare_values, select_statement};
+use crate::statement::{node, target};
+
+#[derive(Clone, Debug, Default)]
+pub struct Shape {
+    pub columns: Vec<TableColumn>,
+    pub not_null: BTreeSet<String>,
+    /// The unique ones, the primary key too.
+    pub keys: Vec<Vec<String>>,
+    pub primary_key: Vec<String>,
+    pub on_commit: OnCommit,
+    pub(super) defaults: BTreeMap<String, AstNode>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Insertion {
+    /// Empty for the first so many.
+    pub columns: Vec<String>,
+    pub source: Query,
+}
+
+/// `UPDATE` or `DELETE`.
+#[derive(Clone, Debug)]
+pub struct Edit {
+    /// `None` deletes.
+    assignments: Option<Vec<(String, AstNode)>>,
+    alias: String,
+    others: Vec<AstNode>,
+    condition: Option<Box<AstNode>>,
+}
+
+impl Shape {
+    pub fn places(&self, names: &[String]) -> Result<Vec<usize>> {
+        let mut places = vec![];
+        for name in names {
+            let (code, problem) = match self.columns.iter().position(|it| it.name == *name) {
+                Some(place) if !places.contains(&place) => {
+                    places.push(place);
+                    continue;
+                }
+                Some(_) => (SqlState::DUPLICATE_COLUMN, "specified more than once"),
+                None => (SqlState::UNDEFINED_COLUMN, "does not exist"),
+            };
+            return Err(code.error(format!("column \"{name}\" {problem}")));
+        }
+        Ok(places)
+    }
+
+    /// A query that gives a row if some key is there twice.
+    pub fn duplicates(table: &str, key: &[String]) -> Result<Query> {
+        let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
+        let key = Vec::from_iter(key.iter().map(|name| quoted(name)));
+        Query::parse(&format!(
+            "SELECT FROM {TEMPORARY_SCHEMA}.{} WHERE {} IS DISTINCT FROM NULL GROUP BY {}
+            HAVING pg_catalog.count(*) > 1 LIMIT 1",
+            quoted(table),
+            key.join(" IS DISTINCT FROM NULL AND "),
+            key.join(", ")
+        ))
+    }
+
+    fn or_default(&self, value: Option<&AstNode>, place: usize) -> AstNode {
+        let given = value.filter(|it| !matches!(it.node, Some(Ast::SetToDefault(_))));
+        given.or(self.defaults.get(&self.columns[place].name)).cloned().unwrap_or_else(null)
+    }
+}
+
+impl Insertion {
+    pub(super) fn of(insert: &pb::InsertStmt) -> Result<Insertion> {
+        refuse_if(insert.on_conflict_clause.is_some(), "ON CONFLICT")?;
+        refuse_if(insert.returning_clause.is_some(), "RETURNING")?;
+        let columns =
+            insert.cols.iter().map(|it| Ok(assigned(it)?.name.clone())).collect::<Result<_>>()?;
+        let Some(source) = &insert.select_stmt else {
+            return Ok(Insertion { columns, source: query_of(Default::default()) });
+        };
+        let mut select = select_statement(source)?.clone();
+        refuse_if(select.with_clause.is_some() && insert.with_clause.is_some(), "a second WITH")?;
+        select.with_clause = select.with_clause.or(insert.with_clause.clone());
+        Ok(Insertion { columns, source: Query::new(select) })
+    }
+
+    pub fn of_staged(columns: Vec<String>) -> Insertion {
+        let target_list = vec![target(column([node(Ast::AStar(pb::AStar {}))]))];
+        let from_clause = vec![staged_as(STAGED)];
+        Insertion {
+            columns,
+            source: query_of(pb::SelectStmt { target_list, from_clause, ..Default::default() }),
+        }
+    }
+
+    /// Those of the columns that it may fill.
+    pub fn places(&self, shape: &Shape) -> Result<Vec<usize>> {
+        if self.columns.is_empty() {
+            Ok((0..shape.columns.len()).collect())
+        } else {
+            shape.places(&self.columns)
+        }
+    }
+
+    /// It gives the new rows.
+    pub fn query(&self, shape: &Shape) -> Result<Query> {
+        let (places, mut select) = (self.places(shape)?, self.source.tree().clone());
+        let is_bare = is_bare_values(&select);
+        for row in select.values_lists.iter_mut().filter(|_| is_bare) {
+            let Some(Ast::List(row)) = &mut row.node else { return Err(incomplete()) };
+            let cells = row.items.iter_mut().zip(&places);
+            cells.for_each(|(cell, place)| *cell = shape.or_default(Some(cell), *place));
+        }
+        let defaults =
+            (0..shape.columns.len()).map(|place| shape.or_default(None, place)).collect();
+        let are_all_given = !self.columns.is_empty();
+        Ok(Query::new(select).stored_as(Assignment {
+            columns: shape.columns.clone(),
+            places,
+            are_all_given,
+            defaults,
+        }))
+    }
+}
+
+impl Edit {
+    pub(super) fn of_update(it: &pb::UpdateStmt) -> Result<Action> {
+        refuse_if(
+            it.returning_clause.is_some() || it.with_clause.is_some(),
+            "UPDATE with RETURNING or WITH",
+        )?;
+        let pair =
+            |node| assigned(node).and_then(|it| Ok((it.name.clone(), child(&it.val)?.clone())));
+        let assignments = Some(it.target_list.iter().map(pair).collect::<Result<_>>()?);
+        let (others, condition) = (it.from_clause.clone(), it.where_clause.clone());
+        Ok(Action::Edit(
+            Edit { assignments, alias: alias(&it.relation)?, others, condition }.into(),
+        ))
+    }
+
+    pub(super) fn of_delete(it: &pb::DeleteStmt) -> Result<Action> {
+        refuse_if(
+            it.returning_clause.is_some() || it.with_clause.is_some(),
+            "DELETE with RETURNING or WITH",
+        )?;
+        let (others, condition) = (it.using_clause.clone(), it.where_clause.clone());
+        Ok(Action::Edit(
+            Edit { assignments: None, alias: alias(&it.relation)?, others, condition }.into(),
+        ))
+    }
+
+    /// It reads the table [`STAGED`] with its [`ROW_NUMBER`]. It gives the number of each row that ends, as
+    /// often as that has partners, and for an update the row that takes its place.
+    pub fn query(&self, shape: &Shape) -> Result<Query> {
+        let word = |word: &str| node(Ast::String(pb::String { sval: word.to_owned() }));
+        let mut values = vec![column([word(ROW_NUMBER)])];
+        let mut columns = vec![TableColumn::plain(ROW_NUMBER, PgType::Int8)];
+        if let Some(assignments) = &self.assignments {
+            let places =
+                shape.places(&Vec::from_iter(assignments.iter().map(|it| it.0.clone())))?;
+            for (place, own) in shape.columns.iter().enumerate() {
+                values.push(match places.iter().position(|it| *it == place) {
+                    Some(given) => shape.or_default(Some(&assignments[given].1), place),
+                    None => column([word(&self.alias), word(&own.name)]),
+                });
+            }
+            columns.extend(shape.columns.clone());
+        }
+        let query = query_of(pb::SelectStmt {
+            target_list: values.into_iter().map(target).collect(),
+            from_clause: [vec![staged_as(&self.alias)], self.others.clone()].concat(),
+            where_clause: self.condition.clone(),
+            ..Default::default()
+        });
+        let places = (0..columns.len()).collect();
+        Ok(query.stored_as(Assignment { columns, places, are_all_given: true, defaults: vec![] }))
+    }
+}
+
+fn assigned(node: &AstNode) -> Result<&pb::ResTarget> {
+    let Ast::ResTarget(target) = ast(node)? else { return Err(incomplete()) };
+    refuse_if(!target.indirection.is_empty(), "assigning to a part of a column").map(|()| &**target)
+}
+
+fn alias(table: &Option<pb::RangeVar>) -> Result<String> {
+    let table = table.as_ref().ok_or_else(incomplete)?;
+    Ok(table.alias.as_ref().map_or(&table.relname, |it| &it.aliasname).clone())
+}
+
+fn column<const PARTS: usize>(path: [AstNode; PARTS]) -> AstNode {
+    node(Ast::ColumnRef(pb::ColumnRef { fields: path.into(), location: 0 }))
+}
+
+fn staged_as(alias: &str) -> AstNode {
+    node(Ast::RangeVar(pb::RangeVar {
+        schemaname: TEMPORARY_SCHEMA.to_owned(),
+        relname: STAGED.to_owned(),
+        inh: true,
+        alias: Some(pb::Alias { aliasname: alias.to_owned(), colnames: vec![] }),
+        ..Default::default()
+    }))
+}

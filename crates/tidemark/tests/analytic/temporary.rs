@@ -1,0 +1,96 @@
+//! A session's temporary tables.
+
+use bytes::Bytes;
+use futures::{SinkExt, TryStreamExt};
+use rand::prelude::*;
+use testkit::{Cluster, wait_until};
+use tokio_postgres::Client;
+
+use crate::twins::Twins;
+use crate::{answer, query_metric, refusal};
+
+#[tokio::test]
+async fn they_behave_as_postgresqls() {
+    let cluster = crate::fallback::cluster().await;
+    Twins::of(&cluster, "ann").await.play(include_str!("temporary.sql")).await;
+}
+
+async fn copy_in(client: &Client, sql: &str, data: &[u8]) -> Result<u64, String> {
+    let copy = async {
+        let mut sink = std::pin::pin!(client.copy_in(sql).await?);
+        for piece in data.chunks(5) {
+            sink.send(Bytes::copy_from_slice(piece)).await?;
+        }
+        sink.finish().await
+    };
+    copy.await
+        .map_err(|error| error.code().unwrap_or_else(|| panic!("{error:?}")).code().to_owned())
+}
+
+#[tokio::test]
+async fn they_take_parameters_and_copied_rows() {
+    let cluster = Cluster::start().await;
+    let twins = Twins::of(&cluster, "postgres").await;
+    twins.play("CREATE TEMP TABLE t (a text, b varchar(6), n numeric(3, 1) DEFAULT 7, span interval day)").await;
+    let pieces = ["a", "é", ",", "\"", "\"\"", "\\", "\\N", "\\101", "\\x4", "\\t", " ", "\n"];
+    for seed in 0..300 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let options = ["DELIMITER ','", "FORMAT csv", "FORMAT csv, ESCAPE '\\', NULL 'a'"]
+            .choose(random)
+            .unwrap();
+        let mut field = || {
+            String::from_iter(
+                (0..random.random_range(0..4)).map(|_| *pieces.choose(random).unwrap()),
+            )
+        };
+        let (sql, data) =
+            (format!("COPY t (a, b) FROM STDIN ({options})"), format!("{},{}\n", field(), field()));
+        let expected = copy_in(&twins.rows, &sql, data.as_bytes()).await;
+        assert_eq!(
+            copy_in(&twins.columns, &sql, data.as_bytes()).await,
+            expected,
+            "{sql} of {data:?}"
+        );
+    }
+    let binary = twins.rows.copy_out("COPY t TO STDOUT BINARY").await.unwrap();
+    let binary = binary.try_collect::<Vec<_>>().await.unwrap().concat();
+    for client in [&twins.rows, &twins.columns] {
+        assert!(copy_in(client, "COPY t FROM STDIN BINARY", &binary).await.unwrap() > 50);
+        assert_eq!(
+            copy_in(client, "COPY t FROM STDIN CSV HEADER", b"h\r\nx,y,1.25,3\r\n").await,
+            Ok(1)
+        );
+        let inserted =
+            client.execute("INSERT INTO t VALUES ($1, $2), ($1, 'c')", &[&"p", &"q"]).await;
+        let updated = client.execute("UPDATE t SET b = $2 WHERE b = $1", &[&"q", &"r"]).await;
+        assert_eq!((inserted.unwrap(), updated.unwrap()), (2, 1));
+    }
+    twins.play("TABLE t").await;
+
+    let script = "CREATE TEMP TABLE t (n int) \\; COPY t FROM STDIN \\; UPDATE t SET n = -n;\n1\n2\n\\.\nCOPY t TO STDOUT;";
+    assert_eq!(cluster.olap(script).await, cluster.psql(script).await);
+}
+
+#[tokio::test]
+async fn they_are_their_sessions_own_and_keep_to_their_share_of_memory() {
+    let cluster = Cluster::start_with(&["--query-memory", "500MB"]).await;
+    let make = |name, megabytes| {
+        format!(
+            "CREATE TEMP TABLE {name} AS SELECT repeat('x', 980) || n FROM generate_series(1, {megabytes}000) n"
+        )
+    };
+    let [first, second, third] =
+        [cluster.connect_olap().await, cluster.connect_olap().await, cluster.connect_olap().await];
+    answer(&first, &make("t", 35)).await;
+    assert_eq!(refusal(&first, &make("more", 20)).await, "53200");
+    answer(&second, &make("t", 36)).await;
+    assert_eq!(refusal(&third, &make("t", 35)).await, "53200");
+    assert_eq!(refusal(&third, "TABLE t").await, "42P01");
+    assert_eq!(answer(&first, "SELECT count(*) FROM t; DROP TABLE t").await, "35000");
+    answer(&third, &make("t", 35)).await;
+    drop((second, third));
+    wait_until("their memory to be free", async || {
+        query_metric(&cluster, "temporary_bytes").await == 0.0
+    })
+    .await;
+}
