@@ -326,11 +326,11 @@ impl Tables {
         rights.check(table, &all)?;
         let refusal =
             |construct| Error::unsupported(format!("{construct}, in the view \"{}\",", table.name));
-        self.hides_rows.fetch_or(view.is_security_barrier, Ordering::Relaxed);
-        Ok(Relation::View {
-            sql: view.sql.clone().map_err(refusal)?,
-            is_barrier: view.is_security_barrier,
-        })
+        let now = rights.present(table).map(|now| &now.kind);
+        let is_barrier = view.is_security_barrier
+            || matches!(now, Some(TableKind::View(it)) if it.is_security_barrier);
+        self.hides_rows.fetch_or(is_barrier, Ordering::Relaxed);
+        Ok(Relation::View { sql: view.sql.clone().map_err(refusal)?, is_barrier })
     }
 
     /// The rows of one member of `head`'s family, in `head`'s columns.
@@ -505,7 +505,9 @@ impl sql::Catalog for Tables {
     fn inside_view(&self, schema: &str, name: &str) -> Option<Box<dyn sql::Catalog>> {
         let then = self.database.table(schema, name)?;
         let TableKind::View(view) = &then.kind else { return None };
-        let now = self.rights.present(then).filter(|now| now.kind == then.kind);
+        let now = self.rights.present(then).filter(|now| {
+            matches!(&now.kind, TableKind::View(it) if it.sql == view.sql && it.is_security_invoker == view.is_security_invoker)
+        });
         let lender = now.filter(|_| !view.is_security_invoker);
         let mut inside = self.clone();
         inside.rights.role = lender.map_or(self.reader, |view| view.access.owner);

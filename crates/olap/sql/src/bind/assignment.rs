@@ -66,7 +66,11 @@ impl Binder<'_> {
         }
         value = self.assigned(value, ty)?;
         value = cast::reform(value, ty);
-        domain.map_or(Ok(value.clone()), |domain| self.enter_domain(value, domain))
+        let Some(oid) = domain else { return Ok(value) };
+        match self.definitions.types.get(&oid).and_then(|it| Some((it, it.domain.as_ref()?))) {
+            Some((user_type, domain)) => self.constrain(value, user_type, domain),
+            None => Err(Error::unsupported("assigning to a domain that does not exist here")),
+        }
     }
 
     /// That of a table which is made of a query.
