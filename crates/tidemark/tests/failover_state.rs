@@ -576,3 +576,25 @@ async fn transaction_ids_and_multixacts_wrap_around() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn an_identity_value_that_was_seen_is_not_drawn_again_though_its_row_wrote_no_log() {
+    let cluster = Cluster::start().await;
+    // The first draw logs 33 values, so the 34th makes the next record.
+    cluster
+        .psql(
+            "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY, is_kept bool) PARTITION BY LIST (is_kept);
+             CREATE TABLE kept PARTITION OF t FOR VALUES IN (true); CREATE UNLOGGED TABLE scratch PARTITION OF t DEFAULT;
+             INSERT INTO t (is_kept) SELECT n % 2 = 0 FROM generate_series(1, 33) n",
+        )
+        .await;
+    let (first, second) = (connect(&cluster.url()).await, connect(&cluster.url()).await);
+    second.batch_execute("BEGIN").await.unwrap();
+    let draw = second.prepare("INSERT INTO t (is_kept) VALUES (false) RETURNING id").await.unwrap();
+    first.batch_execute("BEGIN").await.unwrap();
+    first.batch_execute("INSERT INTO t (is_kept) VALUES (true)").await.unwrap();
+    let seen: i32 = second.query_one(&draw, &[]).await.unwrap().get(0);
+    cluster.failover().await;
+    let next = cluster.psql("INSERT INTO t (is_kept) VALUES (true) RETURNING id").await;
+    assert!(next.parse::<i32>().unwrap() > seen, "{next} follows {seen}");
+}

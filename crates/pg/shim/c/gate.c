@@ -141,8 +141,7 @@ static void log_newest_transaction_id(void)
 
 /*
  * A sequence's value is in use before its record is written, and that record may be another
- * transaction's. An identity column calls no function, but its row's record comes after it,
- * unless the value leaves in an error or a notice.
+ * transaction's.
  */
 static void write_log_behind_values(void)
 {
@@ -151,7 +150,7 @@ static void write_log_behind_values(void)
         return;
     log_newest_transaction_id();
     if (IsTransactionState())
-        sequences_mark_unlogged(false);
+        sequences_note_used(false);
     if (used_sequence || CurrentMemoryContext == ErrorContext)
         ring_flush();
     else if (TransactionIdIsValid(GetTopTransactionIdIfAny()))

@@ -106,7 +106,7 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
     }
 
     if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE || event == XACT_EVENT_ABORT) {
-        sequences_mark_unlogged(has_set_sequence);
+        sequences_note_used(has_set_sequence);
         has_set_sequence = false;
     }
 
@@ -359,7 +359,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
         drop_orphans();
     /* It may make PostgreSQL forget which file a sequence had, or that it was used. */
     if (IsTransactionState())
-        sequences_mark_unlogged(has_set_sequence);
+        sequences_note_used(has_set_sequence);
     (next_utility_hook ? next_utility_hook : standard_ProcessUtility)(plan, text, read_only_tree, context, parameters,
                                                                       environment, destination, completion);
     session_note_utility_end(plan->utilityStmt);

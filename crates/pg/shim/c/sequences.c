@@ -70,10 +70,12 @@ void sequences_discard(void)
 }
 
 /*
- * Tells the supervisor that a planned stop would take an unlogged sequence back, by the mode of its init fork.
+ * Tells the gate of the sequences that this transaction has used, since an identity column calls no function.
+ *
+ * Also tells the supervisor that a planned stop would take an unlogged sequence back, by the mode of its init fork.
  * No other sequence has that file. A transaction that aborts has given up its id already, so then all count.
  */
-void sequences_mark_unlogged(bool may_lack_value)
+void sequences_note_used(bool may_lack_value)
 {
     static struct {
         Oid file;
@@ -91,6 +93,7 @@ void sequences_mark_unlogged(bool may_lack_value)
         if ((entry->has_last || may_lack_value) && (entry->locked_in == local_transaction_of(MyProc) || !IsTransactionState())) {
             size_t at = entry->file % lengthof(marked);
 
+            gate_note_sequence();
             if (marked[at].file == entry->file && marked[at].transaction == local_transaction_of(MyProc) && local_transaction_of(MyProc) != InvalidLocalTransactionId)
                 continue;
             snprintf(path, sizeof(path), "base/%u/%u_init", MyDatabaseId, entry->file);

@@ -285,7 +285,7 @@ void withdrawals_note_record(XLogRecPtr end);
 
 /* sequences.c */
 void sequences_discard(void);
-void sequences_mark_unlogged(bool may_lack_value);
+void sequences_note_used(bool may_lack_value);
 void sequences_mark_copies(struct Node *creation);
 
 /* serial.c */
