@@ -62,6 +62,10 @@ fn reads_alike(old: &Stored, new: &Stored) -> bool {
             // A label is held as its oid, which a new name leaves alone.
             | (Enum(_), Enum(_))
             | (Opaque(_), Opaque(_)) => true,
+            // An edit of the catalog can give a column a scale that its values do not have.
+            (PgType::Numeric(old), PgType::Numeric(Some(new))) => {
+                old.is_some_and(|old| old.scale == new.scale && old.precision <= new.precision)
+            }
             (old, new) => old.plain() == new.plain(),
         },
         (Form::Plain, Form::IntervalOrInfinity) => old.ty.plain() == new.ty.plain(),

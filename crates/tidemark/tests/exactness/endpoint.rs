@@ -237,3 +237,14 @@ async fn a_view_gives_postgresqls_rows_or_is_refused() {
     refused.retain(|view| !view.starts_with("refused") && !view.starts_with("rare"));
     assert_eq!(refused, [""; 0]);
 }
+
+#[tokio::test]
+async fn a_scale_that_is_raised_in_the_catalog_adds_no_digit() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE TABLE t (n numeric(4, 1)); INSERT INTO t VALUES (123.4)").await;
+    assert_eq!(cluster.olap("TABLE t").await, "123.4");
+    let raise = "UPDATE pg_attribute SET atttypmod = (6 << 16) + 2 + 4 WHERE attrelid = 't'::regclass AND attnum = 1";
+    cluster.psql(raise).await;
+    let answer = cluster.connect_olap().await.query_one("SELECT n::text FROM t", &[]).await;
+    assert!(answer.map_or(true, |row| row.get::<_, &str>(0) == "123.4"));
+}
