@@ -253,8 +253,15 @@ impl<F: Fold> Accumulator for Single<F> {
         for batch in frame.drain(..) {
             kept.iter_mut().zip(batch).for_each(|(kept, column)| kept.push(column));
         }
+        let places =
+            |(part, values): (usize, &ArrayRef)| (0..values.len()).map(move |row| (part, row));
+        let rows = Vec::from_iter(kept[0].iter().enumerate().flat_map(places));
+        // `concat` would keep the buffers of all the long values that have ever been in the frame.
         let join = |parts: &Vec<ArrayRef>| {
-            datafusion::arrow::compute::concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())
+            datafusion::arrow::compute::interleave(
+                &Vec::from_iter(parts.iter().map(AsRef::as_ref)),
+                &rows,
+            )
         };
         self.groups = Groups::new(&self.groups.context, 1);
         self.update_batch(&kept.iter().map(join).collect::<Result<Vec<_>, _>>()?)
