@@ -281,6 +281,11 @@ bench-scatter: build
 bench-size: build
 	target/release/bench-size $(ARGS)
 
+# A running database moves in, by `import --follow` and `cutover`. ARGS=670 makes it 10 GB.
+.PHONY: bench-move
+bench-move: build
+	scripts/bench-move target/release/tidemark $(ARGS)
+
 # The bytes that a manifest costs in each round, by simulation, for a shard of 1.5 TB.
 .PHONY: bench-manifest
 bench-manifest:

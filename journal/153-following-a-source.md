@@ -1,19 +1,50 @@
-# Following a source: a first attempt
+# Following a source
 
-`import` needs the source's writers stopped for the whole copy. The branch `pg18-follow` has `import --follow` and `cutover`. **It is not merged.**
+**Problem.** `import` needed the source's writers stopped for the whole copy, about a minute for each half gigabyte. The goal is 10 GB under 5,000 writes a second, with a stop of under 10 s.
 
-- A temporary slot exports the snapshot of the first copy, and becomes a lasting one only when that copy is whole. So a failed copy holds back no WAL.
-- Changes are peeked from `pgoutput` through `psql`, which keeps all that libpq accepts in a URL. Tidemark has no replication origins, so a row in the copy says how far is applied.
-  Each batch moves it in its own transaction, and only from where the batch began. The slot is advanced afterwards.
-- Each change runs as its table's owner, by a temporary `SECURITY DEFINER` function, and must touch exactly one row. A procedure did not work: the shim counts `CALL` as a definition.
-- A digest of the tables, and of `xmin` in `pg_attribute`, is compared before each batch. `cutover` compares the whole schema and every row.
+## Reading the changes
 
-Its one test passed once on 18. It kills the command, the source and the primary, compares dumps, and changes the schema.
+| Option | Outcome |
+|---|---|
+| Poll `pg_logical_slot_peek_binary_changes` through `psql` | Built first, on the branch `pg18-follow`. Each call decodes again from the slot's restart point, which is 15 s old at best, and as old as the oldest writer at worst. That is by reading; its rate was not measured |
+| A replication client of our own | `tokio-postgres` has no `CopyBoth`, and URLs, password files and TLS would differ from the rest of `import` |
+| `pg_recvlogical` on the slot | It confirms what it has printed, applied or not, so a kill loses changes |
+| **`pg_recvlogical` on a copy of the slot** | It takes a second slot. The first moves only as far as the copy has committed |
 
-**Why it is not merged.**
+Tidemark has no replication origins, so a row in the copy says how far is applied. Each batch moves it in its own transaction, and only from where the batch began.
+The slot of the first copy is temporary until that copy is whole, so a failed one holds back no WAL.
 
-1. No rate is measured. It plans a statement for each row, and starts three `psql` for each poll. One catch-up in that small test took 20 s, at a load of 150.
-2. `cutover` reads every row on both sides, so 10 GB cannot be cut over in 10 s. The check should run earlier, at a snapshot of a second slot.
-3. It runs as the source's superuser in the test. Neither a managed service's role nor a hostile source was tried, and the shim's guards were written for `COPY`, not `INSERT`.
-4. It refuses sources with unlogged tables, tables with no identity, or large objects, which it could copy at the cutover. Tables hashed by an enum are not handled.
-5. Nothing keeps writers out of the copy meanwhile, and no command abandons a slot. A `TRUNCATE` during the first copy fails it, as for any import.
+## Applying them
+
+The first attempt planned a statement for each row. Now each form of change is a temporary `SECURITY DEFINER` function of the table's owner, and one statement calls those for many rows, in the source's order.
+Statements on sets would need the changes collapsed by key, and could break a second unique index on the way. A procedure did not work: the shim counts `CALL` as a definition.
+
+## The cutover
+
+The first attempt compared every row before it let writers in, which cannot take 10 s for any size. Comparing earlier, at a second slot's snapshot, would add a mechanism and leave the last changes unchecked.
+So the cutover takes a snapshot of each side, lets the writers in, and compares those. A user who would rather know first waits for its end.
+Before that, the first copy has been read back, every change has had to find its row, and triggers have kept other writers out.
+
+Two marks in the source's WAL, with no change between them and no writer holding a lock, show that the snapshot is what the copy has. A mark also flushes commits made with `synchronous_commit` off.
+
+## Changes of the schema
+
+A cheap digest of the published tables is compared before each commit. It has the `xmin` of each column, since `ALTER TYPE ... USING` can change every row, send nothing and leave the dump alike.
+A dump of the schema is compared every ten seconds or so, and names what differs.
+
+## Figures
+
+`scripts/bench-move`, one run of a development build, with everything in memory, on 32 cores under a load of 130 from other work. pgbench's tables of 858 MB, 5,001 rows written a second, `--jobs 8`.
+
+| | |
+|---|--:|
+| The rows' copy | 7.3 s, or 117 MB a second |
+| With the schema, the indexes and reading back | 17.9 s |
+| Caught up | At the first report, 10 s later |
+| From the writers' stop until they may start | 1.6 s |
+| Until every row is compared | 7.7 s |
+
+## Left
+
+One session applies, so a copy that is larger than the primary's cache waits for each page in turn. Reading ahead by key, from other sessions, would mend that and keep the order.
+Unlogged tables and those with no identity could be copied at the cutover, and are refused. A change of a column needs a new copy.
