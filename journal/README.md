@@ -121,13 +121,16 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [130](130-a-pageservers-room.md) A pageserver's room
 - [131](131-splitting-shards.md) Splitting shards
 - [135](135-iceberg-is-derived-from-the-cuts.md) Iceberg is derived from the cuts
+- [136](136-a-sweep-lists-what-has-grown-old.md) A sweep lists what has grown old
 - [140](140-joins-that-sift-their-scans.md) joins of our own, whose keys sift the scans
 - [150](150-virtual-columns-are-computed-above-the-scan.md) Virtual columns are computed above the scan
 - [151](151-infinite-intervals.md) Infinite intervals
 - [152](152-collations-from-postgresqls-own-installation.md) Collations from PostgreSQL's own installation
-- [153](153-following-a-source.md) Following a source: a first attempt
+- [153](153-following-a-source.md) Following a source
 - [155](155-sorts-and-windows-of-our-own.md) Sorts and windows of our own
 - [156](156-no-state-holds-a-whole-group.md) No state holds a whole group
 - [157](157-joins-that-spill.md) Joins that spill
+- [161](161-a-planned-stop-drains.md) A planned stop drains
+- [162](162-a-successor-starts-warm.md) A successor starts with the leader's hot pages
 - [165](165-a-short-manual.md) A short manual, with the rare cases beside the code
 - [166](166-a-package.md) A package, with PostgreSQL 18 in it where the distribution has none

@@ -344,6 +344,30 @@ impl UpOptions {
         Ok(())
     }
 
+    /// Gives the documented options among these their defaults again.
+    pub fn undo(&self, cluster: &mut ClusterConfig) -> Result<()> {
+        let (pageserver, query) = (PageserverConfig::default(), QueryConfig::default());
+        let defaults = UpOptions {
+            store_latency: self.store_latency.and(Some(Latency::default())),
+            retention: self.retention.and(Some(RETENTION)),
+            primary_cache: self.primary_cache.and(Some(PRIMARY_CACHE)),
+            pageserver_memory: self.pageserver_memory.and(Some(ByteSize(pageserver.memory_bytes))),
+            query_memory: self.query_memory.and(Some(ByteSize(query.memory_bytes))),
+            query_cache: self.query_cache.and(Some(ByteSize(query.cache_bytes))),
+            own_backends: self.own_backends.and(Some(GatewayConfig::default().own_backends)),
+            ack_delay: self.ack_delay.and(Some(Duration::ZERO)),
+            tls_on_loopback: self.tls_on_loopback.and(Some(false)),
+            ..UpOptions::default()
+        };
+        cluster.pageserver.disk_bytes.take_if(|_| self.pageserver_disk.is_some());
+        cluster.gateway.pool_size.take_if(|_| self.pool_size.is_some());
+        cluster.postgres.settings.retain(|name, _| self.set.iter().all(|it| it.0 != *name));
+        if let (Some(_), Some(tls)) = (&self.tls_certificate, cluster.tls.config()) {
+            cluster.use_tls(Some(TlsConfig { endpoint: None, ..tls.clone() }).try_into()?);
+        }
+        defaults.adjust(cluster)
+    }
+
     fn adjusted_tls(&self, tls: &Tls) -> Result<Tls> {
         let mut config = match tls.config() {
             Some(config) => config.clone(),
@@ -416,7 +440,7 @@ fn move_ports(cluster: &mut ClusterConfig, base: u16) -> Result<()> {
 }
 
 /// `2s..5s`, or one duration.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Latency {
     pub min: Duration,
     pub max: Duration,

@@ -7,6 +7,7 @@ use node::ClusterConfig;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use postgres_protocol::password::scram_sha_256;
 use stringprep::tables::{commonly_mapped_to_nothing, non_ascii_space_character};
+use tokio_postgres::error::SqlState;
 use unicode_normalization::is_nfkc;
 
 use crate::cluster_dir::ClusterDir;
@@ -34,6 +35,11 @@ pub async fn set(cluster: &ClusterConfig) -> Result<()> {
     tokio::time::timeout(TIME_MAX, set_password(cluster))
         .await
         .context("the primary has not confirmed the new password; see \"tidemark status\"")?
+}
+
+pub fn is_locked(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(tokio_postgres::Error::code)
+        == Some(&SqlState::LOCK_NOT_AVAILABLE)
 }
 
 /// Where SASLprep changes a password, libpq and our library do not always agree on the result.

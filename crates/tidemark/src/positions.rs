@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use base::Lsn;
 use node::{ClusterConfig, Member, Role, State, Status};
 use pageclient::PageClient;
@@ -27,6 +27,9 @@ pub async fn checkpoint(dir: &ClusterDir, compact: bool) -> Result<()> {
 
 /// Gives a position that includes every commit so far, once the bucket has it.
 pub async fn until_stored(cluster: &ClusterConfig, compact: bool) -> Result<Lsn> {
+    pageclient::require_same_release(cluster).await.context(
+        "the pageservers are of another release; use that one's program, or stop them with \"tidemark down\" first",
+    )?;
     let position = status::committed_position(cluster).await?;
     progress(format_args!("Waiting for the object store to hold all up to {position}."));
     let pages = PageClient::new(cluster);

@@ -104,8 +104,14 @@ async fn bring_up(
 
     let url = await_endpoints(&cluster, started).await?;
     if dir.new_password_file().exists() {
-        crate::password::set(&cluster).await?;
-        remove_file(&dir.new_password_file())?;
+        match crate::password::set(&cluster).await {
+            // Ending that transaction takes a cluster that runs.
+            Err(error) if crate::password::is_locked(&error) => progress(
+                "The superuser keeps its old password, since a prepared transaction holds its row. \
+                 End that, and run \"tidemark up\" again.",
+            ),
+            outcome => outcome.and_then(|()| remove_file(&dir.new_password_file()))?,
+        }
     }
     Ok(url)
 }

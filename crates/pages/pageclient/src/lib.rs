@@ -14,6 +14,7 @@ use std::sync::Arc;
 use base::Lsn;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use node::{ClusterConfig, Shards};
 use pgformat::boot::BootState;
@@ -208,6 +209,23 @@ impl PageClient {
     async fn ask(&self, shard: u32, question: &Question) -> Result<Answer, Error> {
         self.shards.to(shard).ask(question).await
     }
+}
+
+/// Fails if the first pageserver to answer speaks another version. A client would wait for its upgrade.
+pub async fn require_same_release(cluster: &ClusterConfig) -> Result<(), wire::Error> {
+    let credentials = cluster.credentials();
+    let greet = |it: &'_ node::Member| {
+        let (address, credentials) = (it.address.clone(), &credentials);
+        async move { wire::connect(&address, credentials, protocol::PROTOCOL).await.map(drop) }
+    };
+    let mut answers =
+        FuturesUnordered::from_iter(cluster.with_role(node::Role::Pageserver).map(greet));
+    while let Some(answer) = answers.next().await {
+        if let Ok(()) | Err(wire::Error::OtherProtocol { .. }) = answer {
+            return answer;
+        }
+    }
+    Ok(())
 }
 
 fn checkpointed(answer: Answer, question: &Question) -> Result<(), Error> {

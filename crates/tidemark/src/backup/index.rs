@@ -10,10 +10,9 @@ use node::tls::TlsConfig;
 use node::{ClusterConfig, Secret, Tls};
 use object_store::path::Path;
 use object_store::{ObjectStore, PutMode};
+pub use pageserver::restore::BACKUP_INDEX as KEY;
 use pageserver::restore::{Survey, get_versioned};
 use serde::{Deserialize, Serialize};
-
-pub const KEY: &str = "backup.json";
 
 /// The first lacks the fields that have defaults.
 const FORMAT: u32 = 2;

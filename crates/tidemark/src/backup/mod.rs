@@ -1,6 +1,7 @@
 //! `tidemark backup`: a copy of what a restore needs, which the next backup brings up to date.
 //!
-//! Objects never change, so only new ones are copied. The [`index`] is replaced once they are all
+//! Objects never change, so only those that are new, or damaged in the backup, are copied.
+//! The [`index`] is replaced once they are all
 //! there and a restore from them has been rehearsed, and only then do the old ones go. So a backup that
 //! is interrupted leaves the last one whole.
 
@@ -41,6 +42,11 @@ pub struct BackupOptions {
     // take a short backup for a whole one. Give it by hand in an outage. See journal/bug-W85.
     #[arg(long)]
     bucket_only: bool,
+    /// Do not read back what earlier backups brought, which finds and replaces what is damaged there
+    // It gains a backup whose time follows the changes, not the database. Off, since one rotten object would then
+    // spoil every later backup unnoticed. Give it for a large database, on most nights. See journal/bug-L47.
+    #[arg(long)]
+    trust_earlier: bool,
 }
 
 pub async fn backup(dir: &ClusterDir, options: BackupOptions) -> Result<()> {
@@ -69,7 +75,7 @@ pub async fn backup(dir: &ClusterDir, options: BackupOptions) -> Result<()> {
             Some(position) => position,
             None => until_stored(&cluster).await?,
         };
-        update(&cluster, committed, &destination, earlier).await
+        update(&cluster, committed, &destination, earlier, options.trust_earlier).await
     };
     let position = run.await;
     nodes::give_back(dir, &mut started).await?;
@@ -97,6 +103,20 @@ pub async fn survey(place: &Place) -> Result<Survey> {
     let mut survey = index.survey(store).await?;
     survey.cluster.use_tls(index.tls()?);
     Ok(survey)
+}
+
+/// Reads all that a restore to any of its positions could need.
+pub async fn check(survey: &Survey) -> Result<()> {
+    progress("Reading all of the backup.");
+    let Image { contents, .. } = survey.image(std::iter::empty()).await?;
+    let read = async |(path, content): (&Path, &Content)| content.read(survey.store(), path).await;
+    let mut reads = stream::iter(&contents).map(read).buffer_unordered(TRANSFERS_MAX).enumerate();
+    let mut meter = Meter::start();
+    while let Some((done, read)) = reads.next().await {
+        read.context("not every position can be restored, until another backup mends this one")?;
+        meter.show(done + 1, contents.len());
+    }
+    survey.rehearse(survey.reach).await
 }
 
 /// What a destination held before this backup.
@@ -133,10 +153,13 @@ async fn update(
     committed: Lsn,
     to: &Destination,
     mut earlier: Earlier,
+    trusts_earlier: bool,
 ) -> Result<Lsn> {
     let holder = Holder::start(cluster);
     let (mut sizes, mut lost_before) = (earlier.index.sizes.clone(), HashSet::new());
     sizes.retain(|key, size| earlier.objects.get(&Path::from(&**key)) == Some(size));
+    let had = Vec::from_iter(sizes.keys().map(|key| Path::from(&**key)));
+    sizes.retain(|_, _| trusts_earlier);
     let (survey, image) = loop {
         let _hold = holder.lasting(holder.confirm().await);
         holder.confirm().await;
@@ -153,7 +176,8 @@ async fn update(
                  bucket lacks; keep it, and give another destination"
             );
         }
-        let mut image = survey.image(sizes.keys().map(|key| Path::from(&**key))).await?;
+        let mut image =
+            survey.image(had.iter().filter(|it| !lost_before.contains(*it)).cloned()).await?;
         // Before the copying, which shows that the bucket with the receipt still had this history.
         // A bucket that takes no writes is all the more in need of a backup.
         match Receipts::add(survey.store(), survey.reach).await {
@@ -213,15 +237,15 @@ async fn copy(
     sizes: &mut BTreeMap<String, u64>,
 ) -> Result<()> {
     let new = Vec::from_iter(image.contents.iter().filter(|it| !sizes.contains_key(it.0.as_ref())));
-    let kept = image.contents.len() - new.len();
-    progress(format_args!("Copying {} objects. The backup has {kept} already.", new.len()));
+    let absent = new.iter().filter(|it| !earlier.objects.contains_key(it.0)).count();
+    let kept = image.contents.len() - absent;
+    progress(format_args!("Copying {absent} objects. The backup has {kept} already."));
     let copy = async |(path, content): (&Path, &Content)| {
-        // A backup that was interrupted may have brought it.
-        if earlier.objects.contains_key(path)
-            && !matches!(content, Content::Sealed)
-            && let Ok(bytes) = content.read(&*to.store, path).await
-        {
-            return Ok((path.to_string(), bytes.len() as u64));
+        if earlier.objects.contains_key(path) {
+            match content.read(&*to.store, path).await {
+                Ok(bytes) => return Ok((path.to_string(), bytes.len() as u64)),
+                Err(error) => progress(format_args!("In the backup, {error:#}. Copying it again.")),
+            }
         }
         let bytes = content.read(survey.store(), path).await?;
         to.put(path, bytes.clone()).await.map(|()| (path.to_string(), bytes.len() as u64))

@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use base::Epoch;
-use clap::{Args, FromArgMatches};
 use node::tls::TlsConfig;
 use node::{ClusterConfig, Member, Role};
 use serde::Deserialize;
@@ -21,7 +20,7 @@ const ROLES: [Role; 6] =
 pub struct Layout {
     /// Those of `tidemark up`.
     #[serde(default)]
-    options: Vec<String>,
+    pub options: Vec<String>,
     /// Where each machine keeps its nodes' directories.
     #[serde(default = "default_data")]
     pub data: PathBuf,
@@ -62,10 +61,7 @@ impl Layout {
     }
 
     pub fn options(&self) -> Result<UpOptions> {
-        let command = UpOptions::augment_args(clap::Command::new("options").no_binary_name(true));
-        let matches = command.try_get_matches_from(&self.options);
-        let options = matches.and_then(|matches| UpOptions::from_arg_matches(&matches));
-        let options = options.map_err(crate::one_sentence).context("the options are wrong")?;
+        let options = super::applied::parse(&self.options)?;
         ensure!(!options.counts_nodes(), "the number of nodes follows from [machines]");
         options.check_settings(&options.postgres()?)?;
         Ok(options)

@@ -3,6 +3,7 @@
 //! The directory of a deployment is that of a cluster with no node of its own, so `status`,
 //! `verify` and the other commands that only talk to nodes work from it as they do after `up`.
 
+mod applied;
 mod bundle;
 pub mod founding;
 mod layout;
@@ -48,6 +49,13 @@ fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
         Some(mut cluster) => {
             ensure!(dir.is_deployed(), "{} holds a cluster that \"up\" made", dir.root().display());
             let members = cluster.members.clone();
+            let applied = applied::read(dir)?;
+            if applied.port_base() != options.port_base() {
+                progress(
+                    "The nodes that stay on their machines keep their ports, whatever --port says.",
+                );
+            }
+            applied.undo(&mut cluster)?;
             options.adjust(&mut cluster)?;
             (cluster, members)
         }
@@ -70,6 +78,7 @@ fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
         dir.root().display()
     );
     dir.save(&cluster)?;
+    applied::write(dir, &layout.options)?;
     for host in layout.hosts() {
         output(bundle::write(dir, &layout, &cluster, host)?.display())?;
     }

@@ -142,7 +142,12 @@ async fn make_cluster(
                 create::saved_mark(dir)?.map(|mark| Owner { cluster: source.cluster().id, mark });
             node::deed::check_claim(&url.into(), owner).await?;
         }
-        return copy(source, position, None, manner).await;
+        return match source {
+            Source::Backup(survey) if options.to.is_none() && !manner.accept_losses => {
+                backup::check(survey).await
+            }
+            _ => copy(source, position, None, manner).await,
+        };
     }
     ensure_dir(dir.root(), PASSABLE)?;
     let _lock = dir.lock().await?;

@@ -292,3 +292,73 @@ async fn a_backup_deletes_only_what_backups_wrote_and_keeps_the_rules_for_tls() 
     restore(to, &copy, &[]).await;
     assert!(copy.config().tls.config().unwrap().on_loopback);
 }
+
+#[tokio::test]
+async fn damage_to_any_object_of_a_backup_is_found_by_its_check_and_mended_by_the_next() {
+    let cluster = Cluster::start_with(&["--replicas=1", "--query-nodes=0"]).await;
+    let backup = cluster.dir().join("nightly");
+    cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 20000) AS n").await;
+    cluster.compact().await;
+    cluster.psql("INSERT INTO t VALUES (0)").await;
+    cluster.down().await;
+    testkit::run(cluster.command(&["backup", "nightly"]).current_dir(cluster.dir())).await;
+
+    let (to, elsewhere) = (backup.to_str().unwrap(), cluster.prepare_another());
+    let check = ["restore", "--dry-run", "--from", to];
+    for kind in ["/changes-", "/log/", ".parquet"] {
+        let file =
+            files(&backup).into_keys().find(|it| it.to_string_lossy().contains(kind)).unwrap();
+        let whole = fs::read(&file).unwrap();
+        fs::write(&file, Vec::from_iter(whole.iter().map(|byte| byte ^ 4))).unwrap();
+        assert_fails(
+            elsewhere.try_tidemark(&check).await,
+            file.file_name().unwrap().to_str().unwrap(),
+        );
+        cluster.tidemark(&["backup", to, "--trust-earlier"]).await;
+        assert!(fs::read(&file).unwrap() != whole);
+        cluster.tidemark(&["backup", to]).await;
+        elsewhere.tidemark(&check).await;
+    }
+}
+
+#[tokio::test]
+async fn a_backup_can_take_the_buckets_place_after_the_next_was_interrupted() {
+    let cluster = Cluster::start_with(&["--replicas=1", "--query-nodes=0"]).await;
+    let backup = cluster.dir().join("backup");
+    let to = backup.to_str().unwrap();
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    let position = cluster.tidemark(&["backup", to]).await;
+    let had = files(&backup.join("log")).len();
+    for _ in 0..20 {
+        cluster.psql("INSERT INTO t VALUES (1)").await;
+        cluster.checkpoint().await;
+    }
+    cluster.down().await;
+    // It fails near its end, and the first of its runs of log has not arrived.
+    let mut layers = files(&bucket(&cluster).join("pages")).into_keys();
+    fs::remove_file(layers.rfind(|it| it.to_string_lossy().contains("/changes-")).unwrap())
+        .unwrap();
+    assert_fails(cluster.try_tidemark(&["backup", to]).await, "is missing");
+    fs::remove_file(files(&backup.join("log")).into_keys().nth(had).unwrap()).unwrap();
+
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    copy_dir(&backup, &bucket(&cluster)).await;
+    assert_eq!(cluster.tidemark(&["restore"]).await, position);
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(COUNT).await, "1");
+}
+
+#[tokio::test]
+async fn a_restored_cluster_starts_though_a_prepared_transaction_holds_the_superuser() {
+    let cluster = Cluster::start_with(&["--replicas=1", "--query-nodes=0"]).await;
+    let backup = cluster.dir().join("backup");
+    cluster.psql("BEGIN; ALTER ROLE postgres CONNECTION LIMIT 100; PREPARE TRANSACTION 'x'").await;
+    cluster.tidemark(&["backup", backup.to_str().unwrap()]).await;
+    let copy = cluster.prepare_another();
+    restore(backup.to_str().unwrap(), &copy, &[]).await;
+    let as_before =
+        cluster.url().replace(&format!(":{}/", cluster.port()), &format!(":{}/", copy.port()));
+    testkit::psql(&as_before, "COMMIT PREPARED 'x'").await;
+    copy.up(&[]).await;
+    copy.psql("SELECT").await;
+}

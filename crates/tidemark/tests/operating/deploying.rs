@@ -84,3 +84,23 @@ async fn a_deployment_is_founded_once() {
             .await;
     }
 }
+
+#[tokio::test]
+async fn an_option_that_is_deleted_from_the_layout_takes_its_default() {
+    let cluster = Cluster::prepare().await;
+    let file = cluster.dir().join("layout.toml");
+    let prepare = async |options: &str| {
+        let nodes = ["gateway-1", "primary-1", "safekeeper-1", "pageserver-1", "store-1"];
+        fs::write(&file, format!("options = [{options}]\n[machines]\n'127.0.0.2' = {nodes:?}"))
+            .unwrap();
+        cluster.tidemark(&["deploy", "prepare", file.to_str().unwrap()]).await;
+        fs::read_to_string(cluster.dir().join("machines/127.0.0.2/primary-1.toml")).unwrap()
+    };
+    let plain = prepare("").await;
+    assert!(
+        prepare("'--retention=1m', '--set=work_mem=1GB', '--pool-size=3', '--tls-on-loopback'")
+            .await
+            != plain
+    );
+    assert!(prepare("").await == plain);
+}

@@ -7,6 +7,7 @@ use base::Lsn;
 use futures::future::{join_all, try_join_all};
 use object_store::path::Path;
 
+use super::image::leftovers;
 use super::{Survey, expiries};
 use crate::layer::{Layer, LayerId};
 use crate::layer_map::{Catalog, LayerMap};
@@ -61,9 +62,13 @@ impl Survey {
     pub(super) async fn check_manifests_are_last(&self) -> Result<()> {
         let listings = join_all(self.shards.iter().map(|(bucket, _)| bucket.list_layers()));
         let checks = try_join_all((0..self.cluster.shards).map(|it| self.check_not_swept(it)));
-        let (notes, listings, checks) = tokio::join!(expiries(&*self.store), listings, checks);
+        let (notes, leftovers, mut listings, checks) =
+            tokio::join!(expiries(&*self.store), leftovers(&*self.store), listings, checks);
         checks?;
-        let notes = notes?;
+        let (notes, leftovers) = (notes?, leftovers?);
+        for listed in &mut listings {
+            listed.retain(|(path, ..)| !leftovers.contains(path.as_ref()));
+        }
         let expiry_beyond = |position| notes.iter().find(|it| it.1 > position).map(|it| &it.0);
         if let Some(path) = expiry_beyond(self.reach) {
             bail!(

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use lake::Extent;
 use object_store::ObjectStore;
 use object_store::path::Path;
+use pgformat::genesis::Genesis;
 
 use crate::archive::Run;
 use crate::layer::Layer;
@@ -23,8 +24,7 @@ pub enum Content {
     /// Parts of a file of the lake.
     Extents(Vec<Extent>),
     Run(Run),
-    /// Its reader checks it.
-    Sealed,
+    Genesis,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -62,7 +62,7 @@ impl Content {
             Content::Layer(layer) => repair::is_object_of(layer, object),
             Content::Extents(extents) => extents.iter().all(has),
             Content::Run(run) => run.is_intact(object),
-            Content::Sealed => true,
+            Content::Genesis => Genesis::decode(object).is_ok(),
         }
     }
 

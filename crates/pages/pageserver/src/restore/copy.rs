@@ -219,7 +219,7 @@ impl Survey {
             "the shards have just been split; run this again"
         );
         let genesis = (self.genesis.end > Lsn::ZERO).then(|| Path::from(node::bucket::GENESIS));
-        let mut objects = Contents::from_iter(genesis.map(|path| (path, Content::Sealed)));
+        let mut objects = Contents::from_iter(genesis.map(|path| (path, Content::Genesis)));
         let mut manifests = Vec::new();
         for (number, (bucket, _)) in self.shards.iter().enumerate() {
             let manifest = self.manifest_at(number, position).await?;

@@ -2,7 +2,7 @@
 //!
 //! It has no cuts, since Iceberg's metadata names its bucket. A restored cluster's first writes them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -14,6 +14,7 @@ use node::bucket::{GENESIS, SAFEKEEPERS};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt};
+use serde::Deserialize;
 
 use super::contents::{self, Content, Contents};
 use super::view::{Objects, View};
@@ -21,6 +22,20 @@ use super::{Receipts, Survey};
 use crate::archive::Run;
 use crate::manifest::Manifest;
 use crate::remote::Stored;
+
+/// What says which objects a backup holds.
+pub const BACKUP_INDEX: &str = "backup.json";
+
+/// In a backup that has taken a bucket's place, the objects of a later one that was interrupted.
+pub(super) async fn leftovers(store: &dyn ObjectStore) -> Result<HashSet<String>> {
+    #[derive(Deserialize)]
+    struct Index {
+        loose: HashSet<String>,
+    }
+    let index = node::bucket::get(store, &BACKUP_INDEX.into()).await?;
+    let index = index.and_then(|bytes| serde_json::from_slice::<Index>(&bytes).ok());
+    Ok(index.map(|it| it.loose).unwrap_or_default())
+}
 
 pub struct Image {
     /// The manifests and the other small objects that a cluster replaces, as of one moment.
@@ -44,7 +59,7 @@ impl Survey {
         let retained = self.oldest() + 1..=self.reach;
         let runs = runs.filter(|run| !run.range.is_empty() && retained.contains(&run.range.end));
         contents.extend(runs.map(|run| (run.path.clone(), Content::Run(run))));
-        contents.extend((self.genesis.end > Lsn::ZERO).then(|| (GENESIS.into(), Content::Sealed)));
+        contents.extend((self.genesis.end > Lsn::ZERO).then(|| (GENESIS.into(), Content::Genesis)));
 
         let mut records = BTreeMap::from_iter(self.restores.object());
         for path in scratch.list(None).map_ok(|it| it.location).try_collect::<Vec<_>>().await? {

@@ -36,7 +36,7 @@ use crate::{archive, witness};
 pub use checks::Missing;
 pub use contents::{Content, Lost};
 pub use copy::Target;
-pub use image::Image;
+pub use image::{BACKUP_INDEX, Image};
 pub use receipts::Receipts;
 pub use record::{Restore, Restores, get as get_versioned, put as put_if, take_founders_ticket};
 pub(crate) use record::{expiries, note_expiry};
