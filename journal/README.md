@@ -134,3 +134,5 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [162](162-a-successor-starts-warm.md) A successor starts with the leader's hot pages
 - [165](165-a-short-manual.md) A short manual, with the rare cases beside the code
 - [166](166-a-package.md) A package, with PostgreSQL 18 in it where the distribution has none
+- [180](180-a-successor-holds-the-pages.md) A successor holds the hot pages before it is needed
+- [181](181-a-gateway-hands-over-its-sessions.md) A gateway hands its sessions to its new process

@@ -10,12 +10,13 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use base::Mark;
 use bytes::Bytes;
+use node::bucket::{DIRECTORIES, GENESIS};
 use node::{ClusterConfig, Role, Secret, processes};
 use object_store::ObjectStoreExt;
 use pageserver::restore::write_first_manifests;
 use pgformat::genesis::Genesis;
 
-use crate::cluster_dir::{ClusterDir, PRIVATE, ensure_dir, remove_dir, write_private};
+use crate::cluster_dir::{ClusterDir, PRIVATE, ensure_dir, remove_dir, remove_file, write_private};
 use crate::nodes::{self, Started};
 use crate::options::{SUPERUSER, UpOptions};
 
@@ -58,14 +59,38 @@ pub async fn create(
 /// Only reads. For a directory that has no `cluster.toml`.
 pub fn check_vacancy(dir: &ClusterDir) -> Result<()> {
     node::postgres::require_beyond_reach(dir.root())?;
-    let has_files = |path: &Path| path.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+    let is_vacant = match dir.creating().is_dir() {
+        true => is_left_by_an_attempt(dir)?,
+        false => dir.homes().iter().chain([&dir.bucket()]).all(|path| names_in(path).is_empty()),
+    };
     ensure!(
-        dir.creating().is_dir()
-            || !dir.homes().iter().chain([&dir.bucket()]).any(|path| has_files(path)),
+        is_vacant,
         "{} holds data but no cluster.toml; put that file back, or use an empty directory",
         dir.root().display()
     );
     Ok(())
+}
+
+/// Another cluster's disks may have been mounted since. An attempt saves its mark first, and starts no node but the store.
+fn is_left_by_an_attempt(dir: &ClusterDir) -> Result<bool> {
+    let mark = saved_mark(dir)?;
+    let id = saved_genesis(dir).ok().and_then(|it| Some(Genesis::decode(&it).ok()?.cluster_id()));
+    let is_own = |name: &String| {
+        [Role::Safekeeper, Role::Store].iter().any(|it| name.starts_with(&format!("{it}-")))
+            && safekeeper::cluster_in(&dir.node_dir(name)).is_ok_and(|it| it.is_none() || it == id)
+    };
+    let is_bucket_own = mark.is_some() && node::deed::mark_in(&dir.bucket()) == mark;
+    Ok(names_in(&dir.nodes()).iter().all(is_own)
+        && (is_bucket_own || node::deed::is_vacant(&dir.bucket())))
+}
+
+/// But for what a new file system has.
+fn names_in(directory: &Path) -> Vec<String> {
+    let entries = directory.read_dir().into_iter().flatten().flatten();
+    entries
+        .map(|it| it.file_name().to_string_lossy().into())
+        .filter(|it| it != "lost+found")
+        .collect()
 }
 
 /// Marks the directory as unfinished, and clears away what an earlier attempt left.
@@ -73,8 +98,10 @@ pub async fn begin(dir: &ClusterDir) -> Result<()> {
     check_vacancy(dir)?;
     ensure_dir(&dir.creating(), PRIVATE)?;
     processes::end(&dir.homes()).await?;
-    remove_dir(&dir.nodes())?;
-    remove_dir(&dir.bucket())
+    // Either directory may be a link to another disk, or its mount point.
+    names_in(&dir.nodes()).iter().try_for_each(|name| remove_dir(&dir.node_dir(name)))?;
+    DIRECTORIES.iter().try_for_each(|name| remove_dir(&dir.bucket().join(name)))?;
+    [GENESIS, node::deed::KEY].iter().try_for_each(|name| remove_file(&dir.bucket().join(name)))
 }
 
 /// An earlier attempt may have taken a bucket that is not ours to empty. With the same genesis and
@@ -117,7 +144,7 @@ pub fn saved_genesis(dir: &ClusterDir) -> Result<Bytes> {
 pub async fn claim_bucket(cluster: &ClusterConfig, genesis: Bytes) -> Result<()> {
     node::deed::claim(cluster).await?;
     // An earlier attempt may have got to its end, and the cluster have run since.
-    if node::bucket::open(&cluster.store)?.head(&node::bucket::GENESIS.into()).await.is_err() {
+    if node::bucket::open(&cluster.store)?.head(&GENESIS.into()).await.is_err() {
         write_first_manifests(cluster).await?;
     }
     write_genesis(cluster, genesis).await
@@ -125,7 +152,7 @@ pub async fn claim_bucket(cluster: &ClusterConfig, genesis: Bytes) -> Result<()>
 
 async fn write_genesis(cluster: &ClusterConfig, genesis: Bytes) -> Result<()> {
     let bucket = node::bucket::open(&cluster.store)?;
-    let written = bucket.put(&node::bucket::GENESIS.into(), genesis.into()).await;
+    let written = bucket.put(&GENESIS.into(), genesis.into()).await;
     written
         .map(drop)
         .with_context(|| format!("cannot write to the bucket {}", cluster.store.bucket))

@@ -18,7 +18,11 @@ const OUTAGE_MAX: Duration = Duration::from_secs(15);
 pub async fn checkpoint(dir: &ClusterDir, compact: bool) -> Result<()> {
     start_logging("error");
     let cluster = dir.load()?;
-    let position = until_stored(&cluster, compact).await?;
+    let checkpoint = async |pages: &PageClient, position| {
+        pages.checkpoint(position, compact).await?;
+        if compact { reclaim(&cluster, pages).await } else { Ok(()) }
+    };
+    let position = until_stored(&cluster, checkpoint).await?;
     for table in status::ask_all(&cluster).await.iter().flat_map(|status| &status.held_back) {
         progress(format_args!("Note: {table}."));
     }
@@ -26,19 +30,18 @@ pub async fn checkpoint(dir: &ClusterDir, compact: bool) -> Result<()> {
 }
 
 /// Gives a position that includes every commit so far, once the bucket has it.
-pub async fn until_stored(cluster: &ClusterConfig, compact: bool) -> Result<Lsn> {
+pub async fn until_stored(
+    cluster: &ClusterConfig,
+    store: impl AsyncFnOnce(&PageClient, Lsn) -> Result<()>,
+) -> Result<Lsn> {
     pageclient::require_same_release(cluster).await.context(
         "the pageservers are of another release; use that one's program, or stop them with \"tidemark down\" first",
     )?;
     let position = status::committed_position(cluster).await?;
     progress(format_args!("Waiting for the object store to hold all up to {position}."));
     let pages = PageClient::new(cluster);
-    let checkpoint = async {
-        pages.checkpoint(position, compact).await?;
-        if compact { reclaim(cluster, &pages).await } else { Ok(()) }
-    };
     tokio::select! {
-        outcome = checkpoint => outcome.map(|()| position),
+        outcome = store(&pages, position) => outcome.map(|()| position),
         error = lasting_outage(cluster) => Err(error),
     }
 }

@@ -302,6 +302,25 @@ async fn creation_can_be_killed_at_each_step() {
 }
 
 #[tokio::test]
+async fn a_bucket_on_another_disk_is_used_and_no_unfinished_cluster_clears_it() {
+    let cluster = Cluster::prepare().await;
+    let disk = cluster.dir().join("disk");
+    fs::create_dir_all(disk.join("lost+found")).unwrap();
+    std::os::unix::fs::symlink(&disk, cluster.dir().join("bucket")).unwrap();
+    cluster.up(&[]).await;
+    cluster.down().await;
+    assert!(disk.join("genesis").exists());
+
+    for (volume, name) in [(disk, "bucket"), (cluster.dir().join("nodes"), "nodes")] {
+        let unfinished = cluster.prepare_another();
+        fs::create_dir_all(unfinished.dir().join("creating")).unwrap();
+        fs::write(unfinished.dir().join("creating/mark"), "1").unwrap();
+        fs::rename(volume, unfinished.dir().join(name)).unwrap();
+        assert_fails(unfinished.try_up(&[]).await, "holds data but no cluster.toml");
+    }
+}
+
+#[tokio::test]
 async fn a_cluster_that_has_existed_is_never_made_anew() {
     let cluster = Cluster::start_with(&["--set", "work_mem=7MB"]).await;
     cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;

@@ -208,7 +208,16 @@ impl Directory {
 
     /// Whether writing `key` would be a new cluster's first step.
     pub fn is_claimed_by(&self, key: &str) -> bool {
-        let used = DIRECTORIES.into_iter().chain([GENESIS, KEY]);
-        key == KEY && used.into_iter().all(|name| !self.path.join(name).exists())
+        key == KEY && is_vacant(&self.path)
     }
+}
+
+/// Whether a local store's directory has nothing of any cluster's.
+pub fn is_vacant(directory: &std::path::Path) -> bool {
+    DIRECTORIES.into_iter().chain([GENESIS, KEY]).all(|name| !directory.join(name).exists())
+}
+
+/// That of the deed in a local store's directory.
+pub fn mark_in(directory: &std::path::Path) -> Option<Mark> {
+    Some(toml::from_str::<Deed>(&std::fs::read_to_string(directory.join(KEY)).ok()?).ok()?.mark)
 }

@@ -20,7 +20,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 #[doc(hidden)]
 pub use crate::disk::fuzz;
 use crate::disk::{Disk, ImprintFile, Store};
-pub use crate::disk::{Memory, epoch, last_known, memory, set_aside_old_epoch};
+pub use crate::disk::{Memory, cluster_in, epoch, last_known, memory, set_aside_old_epoch};
 use crate::janitor::{Chores, Janitor};
 
 /// Makes a voting member of a new cluster, whose log begins with `bytes` at the segment `start`.

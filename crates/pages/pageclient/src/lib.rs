@@ -186,6 +186,11 @@ impl PageClient {
         published.into_iter().try_for_each(|answer| checkpointed(answer?, &question))
     }
 
+    /// Waits until the bucket has the log and the pages up to `at`, whatever tables are held back.
+    pub async fn upload(&self, at: Lsn) -> Result<(), Error> {
+        self.await_every_shard(&Question::Upload { at }).await
+    }
+
     async fn await_every_shard(&self, question: &Question) -> Result<(), Error> {
         let answers = self.ask_every_shard(question).await?;
         answers.into_iter().try_for_each(|answer| checkpointed(answer, question))

@@ -97,13 +97,17 @@ pub enum Question {
     },
     /// For the first shard: begins a split, or with the count of now gives one up.
     Split(Shards),
+    /// As `Checkpoint`, but waits for no cut.
+    Upload {
+        at: Lsn,
+    },
 }
 
 impl Question {
     pub fn is_for_the_uploader(&self) -> bool {
         use Question::*;
         match self {
-            Checkpoint { .. } | Image { .. } | EnterImages | ImageToast => true,
+            Checkpoint { .. } | Upload { .. } | Image { .. } | EnterImages | ImageToast => true,
             Expire { .. } | Sweep | Split(_) => true,
             Pages { .. } | BootState { .. } | Applied | PositionAt { .. } => false,
             Hold(_) | Changed { .. } | FirstSafe { .. } => false,

@@ -111,6 +111,7 @@ async fn answer(
             replica.reach(from).await?;
             safe::first_from(&replica.shard, from).await.map(Answer::Safe)
         }
+        Question::Upload { at } => upload(replica, at).await.map(|()| Answer::Checkpointed),
         Question::Checkpoint { at, compact } => {
             let checkpoint = checkpoint(replica, at, compact);
             if compact { compacting(replica, checkpoint).await } else { checkpoint.await }?;
@@ -266,21 +267,33 @@ async fn image_toast(replica: &Replica) -> Result<(), Refusal> {
     replica.remote.checkpoint(replica.shard.layers().position(), false).await
 }
 
+async fn upload(replica: &Replica, at: Lsn) -> Result<(), Refusal> {
+    if replica.shard.layers().catalog.manifest.position >= at {
+        return Ok(());
+    }
+    flush_to_upload(replica, at).await?;
+    replica.remote.checkpoint(at, false).await
+}
+
+async fn flush_to_upload(replica: &Replica, at: Lsn) -> Result<(), Refusal> {
+    if !replica.remote.is_uploader() {
+        return Err(not_the_uploader());
+    }
+    replica.reach(at).await?;
+    replica.ingest.flush(at).await;
+    Ok(())
+}
+
 async fn checkpoint(replica: &Replica, at: Lsn, compact: bool) -> Result<(), Refusal> {
     let has_layers = replica.shard.layers().catalog.manifest.position >= at;
     // Only the first shard's uploader knows of tables that cannot be published.
     if !compact && has_layers && replica.shard.number != 0 {
         return Ok(());
     }
-    if !replica.remote.is_uploader() {
-        return Err(not_the_uploader());
-    }
-    replica.reach(at).await?;
-    replica.ingest.flush(at).await;
+    flush_to_upload(replica, at).await?;
     if !compact {
-        let layers =
-            async { if has_layers { Ok(()) } else { replica.remote.checkpoint(at, false).await } };
-        let ((), tables) = tokio::try_join!(layers, replica.transcoder.publish_all(at))?;
+        let ((), tables) =
+            tokio::try_join!(upload(replica, at), replica.transcoder.publish_all(at))?;
         let explain = |why| format!("the store holds all up to {at} as pages, but {why}");
         return tables.map_err(|why| Error::Failed(explain(why)).into());
     }

@@ -91,7 +91,8 @@ async fn until_stored(cluster: &ClusterConfig) -> Result<Lsn> {
         nodes.any(|(member, it)| member.role != Role::Store && it.state != State::Down),
         "the cluster does not answer, and its bucket may lack the last commits; start it, or give --bucket-only"
     );
-    positions::until_stored(cluster, false).await
+    positions::until_stored(cluster, async |pages, position| Ok(pages.upload(position).await?))
+        .await
 }
 
 /// For `restore --from`.

@@ -362,3 +362,15 @@ async fn a_restored_cluster_starts_though_a_prepared_transaction_holds_the_super
     copy.up(&[]).await;
     copy.psql("SELECT").await;
 }
+
+#[tokio::test]
+async fn a_table_that_is_held_back_is_backed_up_all_the_same() {
+    let cluster =
+        Cluster::start_with(&["--replicas=1", "--query-nodes=0", "--pageserver-memory=2GB"]).await;
+    let backup = cluster.dir().join("backup");
+    cluster.psql("CREATE TABLE t AS SELECT string_agg(md5(n::text), '') AS long FROM generate_series(1, 2200000) n").await;
+    cluster.tidemark(&["backup", backup.to_str().unwrap()]).await;
+    let copy = cluster.prepare_another();
+    restore(backup.to_str().unwrap(), &copy, &[]).await;
+    assert_eq!(copy.psql("SELECT length(long) FROM t").await, "70400000");
+}

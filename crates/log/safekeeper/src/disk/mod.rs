@@ -310,6 +310,11 @@ pub fn memory(config: &NodeConfig) -> Result<Memory> {
     })
 }
 
+/// None if the directory is empty.
+pub fn cluster_in(directory: &std::path::Path) -> Result<Option<base::ClusterId>> {
+    Ok(files::load::<Control>(&directory.join("control"))?.map(|it| it.cluster))
+}
+
 /// None if the directory is empty, or not of this cluster.
 pub fn epoch(config: &NodeConfig) -> Result<Option<Epoch>> {
     let control = files::load::<Control>(&config.dir.join("control"))?;
