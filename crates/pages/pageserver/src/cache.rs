@@ -11,11 +11,12 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::eviction;
-use crate::layer::{Layer, LayerId, LayerKind, LayerReader, TablePart};
+use crate::layer::{Layer, LayerId, LayerKind, LayerReader, Scan, TablePart};
 use crate::layer_map::LayerMap;
 use crate::manifest::Published;
 use crate::memory::Shares;
 use crate::metrics::{Counted, METRICS};
+use crate::peers::Peers;
 use crate::read::View;
 use crate::read_ahead::ReadAhead;
 use crate::repair::{self, Fault};
@@ -170,7 +171,12 @@ pub async fn check_heirs(
 }
 
 /// `show` is told how many are left.
-pub async fn warm_up(shard: &Arc<Shard>, layers: Vec<Published>, show: impl Fn(usize)) {
+pub async fn warm_up(
+    shard: &Arc<Shard>,
+    layers: Vec<Published>,
+    peers: Option<&Peers>,
+    show: impl Fn(usize),
+) {
     let mut left = layers.len();
     let count = |published| (published, Counted::new(&METRICS.warming_layers));
     let wanted: Vec<_> = layers.into_iter().map(count).collect();
@@ -178,6 +184,9 @@ pub async fn warm_up(shard: &Arc<Shard>, layers: Vec<Published>, show: impl Fn(u
     let warm = |(published, counted): (Published, Counted)| async move {
         let _counted = counted;
         let _room = room.acquire_many(weight(shard, &published.layer)).await;
+        if let Some(peers) = peers {
+            copy_from_peer(shard, &published.layer, peers).await;
+        }
         if let Err(refusal) = fetch(shard, published).await {
             tracing::warn!("cannot warm up: {refusal}");
         }
@@ -188,6 +197,34 @@ pub async fn warm_up(shard: &Arc<Shard>, layers: Vec<Published>, show: impl Fn(u
         left -= 1;
         show(left);
     }
+}
+
+async fn copy_from_peer(shard: &Arc<Shard>, layer: &Arc<Layer>, peers: &Peers) {
+    if shard.disk.has(layer) {
+        return;
+    }
+    eviction::until_room(shard).await;
+    let Some(file) = peers.file_of(shard, layer).await else { return };
+    let (turn, layer) = (shard.fetches.turn(layer.id), layer.clone());
+    let _turn = turn.lock().await;
+    let keep = move |shard: &Shard| {
+        let store_and_check = || {
+            shard.disk.store_fetched(&layer, &file)?;
+            let Some(mut scan) = shard.disk.reader(&layer)?.map(Scan::new) else { return Ok(()) };
+            while scan.peek()?.is_some() {
+                scan.advance();
+            }
+            METRICS.layers_from_peers.inc();
+            anyhow::Ok(())
+        };
+        if !shard.disk.has(&layer)
+            && let Err(error) = store_and_check()
+        {
+            tracing::warn!("cannot use a peer's layer: {error:#}");
+            shard.disk.remove(&layer);
+        }
+    };
+    shard.blocking(keep).await
 }
 
 async fn fetch(

@@ -27,6 +27,7 @@ mod memtable;
 mod merging;
 mod metrics;
 mod open_layers;
+mod peers;
 mod read;
 mod read_ahead;
 mod reclaim;
@@ -78,6 +79,7 @@ pub async fn run(mut config: NodeConfig) -> Result<()> {
     let reported = health.clone();
     let routes =
         witness::start(config.cluster.clone(), config.me()?.shard, bucket.clone(), health.clone());
+    let routes = routes.merge(peers::routes(config.dir.join("layers")));
     node::admin::serve_with(&config, move || reported.status(), routes).await?;
 
     let serving = Serving::default();

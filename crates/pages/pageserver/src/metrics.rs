@@ -37,6 +37,7 @@ pub struct Metrics {
     pub warming_layers: IntGauge,
     pub evictions: IntCounter,
     pub fetches: IntCounter,
+    pub layers_from_peers: IntCounter,
     pub slices: IntCounter,
     pub merged_bytes: IntCounter,
     pub fetches_in_flight: IntGauge,
@@ -91,6 +92,7 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     rebuilt_pages: counter("rebuilt_pages_total", "Pages made from Parquet and a skeleton"),
     warming_layers: gauge("warming_layers", "Layers still to be fetched before anyone asks"),
     evictions: counter("evictions_total", "Layers removed from local disk to make room"),
+    layers_from_peers: counter("layers_from_peers_total", "Layers copied from other pageservers"),
     fetches: counter("fetches_total", "Layers fetched from the bucket"),
     slices: counter(
         "slices_total",

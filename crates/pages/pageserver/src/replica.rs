@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base::Lsn;
+use futures::future::OptionFuture;
 use lake::{CacheLimits, Lake};
 use node::{NodeConfig, State};
 use pageclient::Stripe;
@@ -24,6 +25,7 @@ use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Manifest, Published};
 use crate::memory::Shares;
 use crate::metrics::METRICS;
+use crate::peers::Peers;
 use crate::remote::{self, Bucket, Remote, Unreadable, lineage};
 use crate::repair::aside::{self, Leftover};
 use crate::restore::Restores;
@@ -274,7 +276,8 @@ async fn work(
     let show = |left| shard.health.update(|it| it.layers_to_fetch = (left > 0).then_some(left));
     show(cold.len());
     let mut warm_up = pin!(async {
-        cache::warm_up(shard, cold, show).await;
+        let peers = OptionFuture::from((!cold.is_empty()).then(|| Peers::of(shard))).await;
+        cache::warm_up(shard, cold, peers.as_ref(), show).await;
         warm.cancel();
         std::future::pending().await
     });

@@ -189,3 +189,27 @@ async fn a_record_that_is_not_understood_stops_ingest() {
         assert_eq!(client_of(&cluster, name).applied().await, Ok(understood));
     }
 }
+
+#[tokio::test]
+async fn a_new_replica_copies_its_peers_layers_but_not_their_damage() {
+    let cluster = start(&[]).await;
+    cluster.compact().await;
+    let ((warm, new), at) = (roles(&cluster).await, cluster.position().await);
+    let pages = Fingerprint::of(&cluster, warm, at).await;
+    let renew = async || {
+        cluster.wipe(new).await;
+        cluster.start_node(new).await;
+        cluster.wait_for_state(new, node::State::Up).await;
+        pages.assert_served_by(&cluster, new, at).await;
+        assert!(metric(&cluster, new, "layers_from_peers_total").await > 0);
+        assert_eq!(metric(&cluster, new, "damaged_layers_total").await, 0);
+        metric(&cluster, new, "rebuilt_pages_total").await
+    };
+    assert_eq!(renew().await, 0);
+
+    for path in files(&cluster.node_dir(warm), "images-").keys() {
+        let file = std::fs::File::options().write(true).open(path).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, b"damage", 0).unwrap();
+    }
+    assert!(renew().await > 0);
+}

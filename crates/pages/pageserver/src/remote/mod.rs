@@ -333,7 +333,8 @@ impl Remote {
                 false => repair::unconfirmed(shard, others).await,
             }
         };
-        let ((), mut absent) = tokio::join!(cache::warm_up(shard, warmed.clone(), drop), others);
+        let ((), mut absent) =
+            tokio::join!(cache::warm_up(shard, warmed.clone(), None, drop), others);
         warmed.retain(is_new);
         absent.extend(repair::unconfirmed(shard, warmed).await);
 
