@@ -252,10 +252,15 @@ impl Table {
     }
 
     /// For each stripe, the files that have live rows of it.
-    pub fn files_by_stripe(&self) -> BTreeMap<u32, Vec<&DataFile>> {
+    pub fn files_by_stripe(
+        &self,
+        is_wanted: impl Fn(u32) -> bool,
+    ) -> BTreeMap<u32, Vec<&DataFile>> {
         let mut by_stripe = BTreeMap::<_, Vec<_>>::new();
         for file in self.files() {
-            file.live.iter().for_each(|live| by_stripe.entry(live.stripe).or_default().push(file));
+            for live in file.live.iter().filter(|live| is_wanted(live.stripe)) {
+                by_stripe.entry(live.stripe).or_default().push(file);
+            }
         }
         by_stripe
     }

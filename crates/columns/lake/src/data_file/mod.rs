@@ -58,7 +58,11 @@ impl FileIndex {
 
     pub fn live_by_stripe(&self, deleted: &RoaringBitmap, latest: Lsn) -> Arc<[LiveInStripe]> {
         let count = |(stripe, all): (u32, Range<u32>)| {
-            let rows = all.len() as u32 - deleted.range_cardinality(all.clone()) as u32;
+            // Counting a range reads up to 8 KB of the bitmap, and scattered rows are few in each stripe.
+            let rows = match all.len() {
+                ..=32 => all.clone().filter(|row| !deleted.contains(*row)).count() as u32,
+                rows => rows as u32 - deleted.range_cardinality(all.clone()) as u32,
+            };
             let merged = all.map_while(|row| Some((row, *self.positions.get(row as usize)?)));
             let oldest = merged.filter(|(row, _)| !deleted.contains(*row)).map(|it| it.1).min();
             (rows > 0).then_some(LiveInStripe { stripe, rows, oldest: oldest.unwrap_or(latest) })

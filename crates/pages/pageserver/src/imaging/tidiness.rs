@@ -38,9 +38,10 @@ pub fn candidates(
 
     for (id, table) in cut.current_tables() {
         let Some(file) = cut.catalog.table(*id).and_then(|table| table.file()) else { continue };
-        for (number, files) in table.files_by_stripe() {
-            let stripe = Stripe { relation: file.fork(Fork::Main), number };
-            let Some(image) = image_of(stripe).filter(|_| holds(stripe)) else { continue };
+        let stripe = |number| Stripe { relation: file.fork(Fork::Main), number };
+        for (number, files) in table.files_by_stripe(|number| holds(stripe(number))) {
+            let stripe = stripe(number);
+            let Some(image) = image_of(stripe) else { continue };
             // It does not enter a table that has since been written in other forms, even at its position.
             let is_stale = |image: &Image| {
                 image.last_part().0.span.ended_by < table.rewritten.time()

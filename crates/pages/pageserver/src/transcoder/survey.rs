@@ -11,6 +11,7 @@ use pgformat::relation::Fork;
 use publisher::Offer;
 
 use crate::imaging::losses;
+use crate::layer::LayerKind;
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::Manifest;
 use crate::remote::all_manifests;
@@ -85,14 +86,19 @@ fn wanted(
     cut: &Cut,
     is_own: impl Fn(Stripe) -> bool,
 ) -> Vec<StripeImage> {
-    let layers = LayerMap::new(Catalog { manifest: manifest.clone(), own: Vec::new() });
+    let all = manifest.layers.iter().map(|published| &published.layer);
+    let own = all.filter(|layer| layer.kind == LayerKind::Images).cloned().collect();
+    let layers = LayerMap::new(Catalog { own, ..Catalog::default() });
     let mut wanted = Vec::new();
     for (&table, files) in cut.current_tables() {
         let Some(file) = cut.catalog.table(table).and_then(|it| it.file()) else { continue };
-        for (number, files) in files.files_by_stripe() {
+        let images_of = |number| {
             let stripe = Stripe { relation: file.fork(Fork::Main), number };
-            let image = layers.stripe(stripe).and_then(|it| it.image(Lsn::ZERO, cut.position));
-            let Some(image) = image.filter(|_| is_own(stripe)) else { continue };
+            is_own(stripe).then(|| layers.stripe(stripe))?
+        };
+        for (number, files) in files.files_by_stripe(|number| images_of(number).is_some()) {
+            let image = images_of(number).and_then(|it| it.image(Lsn::ZERO, cut.position));
+            let Some(image) = image else { continue };
             let own = image.data_files().filter(|(of, _)| *of == table).map(|(_, it)| it.clone());
             let image = StripeImage {
                 table,

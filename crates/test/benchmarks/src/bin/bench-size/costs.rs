@@ -124,8 +124,9 @@ pub async fn of_a_cold_page(
     };
     let expected = read().await?;
 
+    let nodes = cluster.status().await.nodes;
     run(&mut cluster.command(&["down"])).await;
-    for member in cluster.config().with_role(Role::Pageserver) {
+    for member in nodes.iter().filter(|node| node.role == Role::Pageserver) {
         cluster.wipe(&member.name).await;
     }
     cluster.up(&["--pageserver-disk", "8MB"]).await;

@@ -33,10 +33,13 @@ struct Options {
     /// How long the writes go on
     #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
-    /// In place of the timed writes, so many rounds of ten seconds' updates, as fast as they go, on a
-    /// thin or sparse table that has not been imaged. A day has 8640
+    /// Before the timed writes, so many rounds of ten seconds' updates, as fast as they go, on a
+    /// thin or sparse table that is not imaged first. A day has 8640
     #[arg(long)]
     rounds: Option<u32>,
+    /// Split the shards into so many as the timed writes begin
+    #[arg(long)]
+    reshard: Option<u32>,
     /// Of the store, after the load
     #[arg(long, default_value = "2s..5s")]
     latency: String,
@@ -65,6 +68,12 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
+async fn reshard(cluster: &Cluster, options: &Options, report: &Report) {
+    let (Some(count), began) = (options.reshard, Instant::now()) else { return };
+    run(&mut cluster.command(&["reshard", &count.to_string()])).await;
+    report.add(&format!("seconds to split into {count} shards"), began.elapsed().as_secs_f64());
+}
+
 async fn measure(database: Database, options: &Options) -> Result<()> {
     let more = options.up.iter().map(String::as_str);
     let up = Vec::from_iter(["--replicas", "1"].into_iter().chain(more));
@@ -72,23 +81,29 @@ async fn measure(database: Database, options: &Options) -> Result<()> {
     database.load(&cluster).await?;
     let bytes = cluster.psql("SELECT pg_database_size(current_database())").await.parse()?;
     let report = Report(format!("{}, {}", database.kind.name(), ByteSize(bytes).display().si()));
-    let updated = if let Some(rounds) = options.rounds {
-        rounds::pass(&cluster, database.rows(), rounds, options, &report).await?
+    let mut updated = updates::Updated::new();
+    if let Some(rounds) = options.rounds {
+        updated = rounds::pass(&cluster, database.rows(), rounds, options, &report).await?;
     } else {
         run(&mut cluster.command(&["checkpoint", "--compact"])).await;
         report.add("seconds to load and image", began.elapsed().as_secs_f64());
+    }
 
-        cluster.tidemark(&["store-faults", "--latency", &options.latency]).await;
-        let before = Counters::read(&cluster).await;
-        let mut cuts = cuts::Watch::begin(&cluster).await;
-        let updated = tokio::select! {
-            updated = database.write(&cluster, options, &report) => updated?,
-            Err(error) = cuts.sample(&cluster, database.recent_data_query()) => return Err(error),
-        };
-        cuts.report(&cluster, &report).await;
-        Counters::read(&cluster).await.report_since(&before, &report);
-        updated
+    cluster.tidemark(&["store-faults", "--latency", &options.latency]).await;
+    let before = Counters::read(&cluster).await;
+    let mut cuts = cuts::Watch::begin(&cluster).await;
+    let write = async {
+        tokio::join!(
+            database.write(&cluster, options, &report),
+            reshard(&cluster, options, &report)
+        )
     };
+    tokio::select! {
+        (more, ()) = write => more?.into_iter().for_each(|(id, n)| *updated.entry(id).or_default() += n),
+        Err(error) = cuts.sample(&cluster, database.recent_data_query()) => return Err(error),
+    };
+    cuts.report(&cluster, &report).await;
+    Counters::read(&cluster).await.report_since(&before, &report);
 
     let began = Instant::now();
     database.check_analytic(&cluster, &updated).await?;
