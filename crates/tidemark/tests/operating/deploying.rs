@@ -69,6 +69,17 @@ async fn a_deployment_is_founded_once() {
     cluster.wait_for_state("pageserver-3", node::State::Up).await;
     fs::rename(&aside, &genesis).unwrap();
 
+    // The nodes that run keep their files, and hear of the new pageservers from the old.
+    assert!(cluster.try_tidemark(&["reshard", "4"]).await.unwrap_err().contains("deploy prepare"));
+    let (host, added) = ("127.0.0.5", ["pageserver-5", "pageserver-7"]);
+    fs::write(&file, format!("{}\n'{host}' = {added:?}", fs::read_to_string(&file).unwrap()))
+        .unwrap();
+    cluster.tidemark(&prepare).await;
+    others.extend(added.map(|name| start(&cluster, host, name)));
+    assert_eq!(cluster.tidemark(&["reshard", "4"]).await, "4");
+    assert_eq!(cluster.olap("SELECT sum(n) FROM t").await, "5050");
+    cluster.verify().await;
+
     // Installed afresh, they must not take themselves for founders of an empty database.
     cluster.tidemark(&prepare).await;
     for (mut process, (_, name)) in safekeepers.into_iter().zip(SAFEKEEPERS) {

@@ -201,11 +201,11 @@ async fn a_new_replica_copies_its_peers_layers_but_not_their_damage() {
         cluster.start_node(new).await;
         cluster.wait_for_state(new, node::State::Up).await;
         pages.assert_served_by(&cluster, new, at).await;
-        assert!(metric(&cluster, new, "layers_from_peers_total").await > 0);
         assert_eq!(metric(&cluster, new, "damaged_layers_total").await, 0);
         metric(&cluster, new, "rebuilt_pages_total").await
     };
     assert_eq!(renew().await, 0);
+    assert!(metric(&cluster, new, "layers_from_peers_total").await > 0);
 
     for path in files(&cluster.node_dir(warm), "images-").keys() {
         let file = std::fs::File::options().write(true).open(path).unwrap();
