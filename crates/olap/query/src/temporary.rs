@@ -16,7 +16,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use itertools::Itertools;
 use sql::{OnCommit, ROW_NUMBER, Relation, Shape, TableColumn};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use types::{Error, PgType, Result, SqlState};
+use types::{Error, PgType, Result, SqlState, Value};
 
 use crate::metrics::METRICS;
 use crate::tail::without_dead_bytes;
@@ -116,6 +116,16 @@ impl Temporary {
 
     pub fn rows(&self) -> usize {
         self.chunks.iter().map(Chunk::rows).sum()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.chunks.iter().map(|chunk| chunk.room.0[0].num_permits()).sum()
+    }
+
+    pub fn values(&self, place: usize) -> impl Iterator<Item = Result<Value>> {
+        let ty = &self.shape.columns[place].ty;
+        let arrays = self.chunks.iter().map(move |chunk| &chunk.columns[place]);
+        arrays.flat_map(move |all| (0..all.len()).map(move |row| Value::at(all, row, ty)))
     }
 
     /// They are copied, since they may be slices of something larger.

@@ -7,7 +7,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use pg_query::NodeEnum as Ast;
-use pg_query::protobuf::SelectStmt;
+use pg_query::protobuf::{SelectStmt, Token};
 use types::{Error, PgType, Result, Value};
 
 use crate::bind::{Assignment, Binder, Bound};
@@ -253,6 +253,21 @@ impl Query {
     /// As SQL that PostgreSQL reads the same way.
     pub fn text(&self) -> Option<String> {
         self.0.text.clone().or_else(|| text_of(self.tree()))
+    }
+
+    /// The same, with these `WITH` queries before its own.
+    pub fn text_after(&self, with_queries: &[String]) -> Option<String> {
+        let (text, first) = (self.text()?, with_queries.join(", "));
+        Some(match &self.tree().with_clause {
+            _ if with_queries.is_empty() => text,
+            None => format!("WITH {first} {text}"),
+            Some(own) => {
+                let keyword = if own.recursive { Token::Recursive } else { Token::With };
+                let (start, rest) =
+                    text.split_at(text.len() - crate::parser::after(&text, keyword)?.len());
+                format!("{start} {first}, {rest}")
+            }
+        })
     }
 
     /// Whether that text, read now, says all that it means.

@@ -187,6 +187,24 @@ impl PgType {
         own.or_else(|| printed().map(PgType::Printed))
     }
 
+    /// The reverse, for those that are not held as their text.
+    pub fn catalog_name(&self) -> Option<&'static str> {
+        self.as_builtin().map(|it| it.catalog_name)
+    }
+
+    /// As it follows that name in SQL. `None` for an interval's.
+    pub fn written_modifier(&self) -> Option<String> {
+        Some(match (self, self.modifier()) {
+            (_, ..0) => String::new(),
+            (PgType::Numeric(Some(it)), _) => format!("({}, {})", it.precision, it.scale),
+            (PgType::Varchar(Some(length)) | PgType::Bpchar(Some(length)), _) => {
+                format!("({length})")
+            }
+            (PgType::Interval(_), _) => return None,
+            (_, modifier) => format!("({modifier})"),
+        })
+    }
+
     /// The type of arrays of this type.
     pub fn array(&self) -> Option<PgType> {
         let oid = match self {

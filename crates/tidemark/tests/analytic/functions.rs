@@ -5,7 +5,7 @@ use testkit::Cluster;
 
 use crate::twins::Twins;
 
-const CALLS: [&str; 10] = [
+const CALLS: [&str; 13] = [
     "plus(?)",
     "plus(?, ?)",
     "first(?, ?)",
@@ -13,6 +13,9 @@ const CALLS: [&str; 10] = [
     "ratio(?, ?)",
     "days(?)",
     "latest(?)",
+    "scaled(?, ?)",
+    "least_scaled(?)",
+    "or_day(?, ?)",
     "coalesce(?, ?)",
     "CASE WHEN ? > 1 THEN ? END",
     "(SELECT max(u)::int FROM upto(k) u)",

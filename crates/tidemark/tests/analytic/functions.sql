@@ -12,6 +12,9 @@
 !CREATE FUNCTION ratio(a int, b int) RETURNS int LANGUAGE sql RETURN CASE WHEN b <> 0 THEN a / b END
 !CREATE FUNCTION days(day int) RETURNS int LANGUAGE sql STRICT AS 'SELECT count(*) FROM rate WHERE day <= $1 AND day = day'
 !CREATE FUNCTION latest(d int) RETURNS int LANGUAGE sql BEGIN ATOMIC SELECT day FROM rate WHERE day <= d ORDER BY day DESC; END
+!CREATE FUNCTION scaled(a int, d int) RETURNS int LANGUAGE sql AS 'SELECT a * (day + 1) FROM rate WHERE day <= d ORDER BY day DESC LIMIT 2'
+!CREATE FUNCTION least_scaled(a int) RETURNS int LANGUAGE sql AS 'SELECT (a - 2) * day FROM rate ORDER BY 1'
+!CREATE FUNCTION or_day(a int, d int) RETURNS int LANGUAGE sql AS 'SELECT coalesce(a, day) FROM rate WHERE day = d'
 !CREATE FUNCTION total(a int) RETURNS int LANGUAGE sql AS 'SELECT sum(a)'
 !CREATE FUNCTION an.rate(c text) RETURNS numeric LANGUAGE sql STABLE AS 'SELECT usd FROM rate WHERE cur = c ORDER BY day DESC'
 !CREATE FUNCTION an.usd(amount numeric, cur text) RETURNS numeric LANGUAGE sql AS 'SELECT round(amount * an.rate(cur), 2)'

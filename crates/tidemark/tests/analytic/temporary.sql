@@ -65,6 +65,18 @@ INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING -- 0A000
 CREATE TEMP TABLE slow AS SELECT same(lane), amount, 'l'::size, 'é' AS e FROM sale WHERE n < 5
 INSERT INTO slow SELECT same(2.5), 1.234; INSERT INTO slow SELECT relnatts FROM pg_class WHERE relname = 'sales'
 TABLE slow
+SELECT same(id), code, pad, price, day, size, doc FROM t -- 0A000
+CREATE TEMP TABLE plain AS SELECT id, code, pad, price, day, size, doc, ARRAY[code, NULL, '"\'''] AS list, 0.1::float8 AS f FROM t
+SELECT same(lane), p.* FROM plain p JOIN sale ON n = -id ORDER BY id
+WITH RECURSIVE w (n) AS (SELECT same(count(*)) FROM plain, slow UNION SELECT n FROM w) TABLE w
+SELECT same(id) FROM pg_temp.plain -- 0A000
+SELECT nothing FROM plain
+!ALTER TYPE size RENAME VALUE 'l' TO 'large'; ALTER TYPE size ADD VALUE 'm' BEFORE 'large'
+INSERT INTO plain (size) VALUES ('m'); SELECT size FROM plain ORDER BY 1
+CREATE TEMP TABLE counted (id serial PRIMARY KEY, n int, k bigint GENERATED ALWAYS AS IDENTITY)
+BEGIN; INSERT INTO counted (n) VALUES (1), (2); ROLLBACK
+INSERT INTO counted (n) SELECT n FROM sale WHERE n < 9 ORDER BY n DESC; INSERT INTO counted (id) VALUES (99); TABLE counted
+INSERT INTO counted (id) VALUES (NULL)
 CREATE TEMP TABLE collated AS SELECT same(word) FROM sale -- 0A000
 -- Rights
 SET ROLE staff

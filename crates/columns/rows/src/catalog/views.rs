@@ -151,17 +151,11 @@ impl Names for Builder<'_, '_> {
             return Ok(self.type_name(element, modifier)?.map(|name| name + "[]"));
         }
         let row = found(self.type_row(type_oid))?;
-        let arguments = match (row.kind, PgType::builtin(type_oid, modifier)) {
-            (PSEUDO_TYPE, _) => return Ok(None),
+        let unwritten = || Unsupported(format!("a cast to {} with a modifier", row.name));
+        let arguments = match PgType::builtin(type_oid, modifier) {
+            _ if row.kind == PSEUDO_TYPE => return Ok(None),
             _ if modifier < 0 => String::new(),
-            (_, Some(PgType::Numeric(Some(it)))) => format!("({}, {})", it.precision, it.scale),
-            (_, Some(PgType::Varchar(Some(length)) | PgType::Bpchar(Some(length)))) => {
-                format!("({length})")
-            }
-            (_, Some(PgType::Interval(_)) | None) => {
-                return Err(Unsupported(format!("a cast to {} with a modifier", row.name)));
-            }
-            _ => format!("({modifier})"),
+            builtin => builtin.and_then(|it| it.written_modifier()).ok_or_else(unwritten)?,
         };
         Ok(Some(self.qualified(row.namespace, &row.name)? + &arguments))
     }

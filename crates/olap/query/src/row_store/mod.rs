@@ -6,6 +6,7 @@
 //! What it will not do, however it is asked, is in the shim's `confinement.c`.
 
 mod connection;
+mod enclosed;
 mod relay;
 mod withdrawn;
 
@@ -178,6 +179,7 @@ impl Request {
             }
             Ok(Ok(Err(theirs)))
                 if theirs.code != ours.code
+                    && !self.tables.has_read_temporary()
                     && (blames_query(&theirs)
                         || theirs.code == SqlState::FEATURE_NOT_SUPPORTED) =>
             {
@@ -196,7 +198,7 @@ impl Request {
         server: Option<Server>,
         declared: &[u32],
     ) -> Result<Result<Description>> {
-        let mut visit = self.visit(server, &self.store.catalog_turns, declared).await?;
+        let mut visit = self.visit(server, false, declared).await?;
         if let Ok(visit) = &mut visit {
             visit.connection.close().await;
         }
@@ -207,17 +209,28 @@ impl Request {
     async fn visit(
         &self,
         server: Option<Server>,
-        turns: &Shares,
+        will_run: bool,
         declared: &[u32],
     ) -> Result<Result<Visit>> {
         let request = self.clone();
-        let (sql, beginning) = apart(&self.memory, move || request.statements()).await?;
+        let (sql, beginning, has_enclosed) =
+            apart(&self.memory, move || request.statements(will_run)).await?;
+        let turns = match self.reach {
+            Reach::Everything if will_run => &self.store.fallback_turns,
+            _ => &self.store.catalog_turns,
+        };
         let turn = turns.take(self.tables.login(), 0).await;
         let server = server.unwrap_or_else(|| self.store.server_at(&self.tables));
         let mut connection = self.connect(&server).await?;
         connection.command(&beginning).await??;
         let known = sql::Catalog::definitions(&self.tables);
-        let description = connection.prepare(&sql, declared, known).await;
+        let description = connection.prepare(&sql, declared, known).await.map_err(|error| {
+            match has_enclosed && blames_query(&error) {
+                // A `WITH` query cannot do all that a table can.
+                true => Error::unsupported(format!("this query on a temporary table ({error})")),
+                false => error,
+            }
+        });
         Ok(description.map(|description| Visit {
             connection,
             description,
@@ -226,9 +239,11 @@ impl Request {
         }))
     }
 
-    /// The query, and what comes before it.
-    fn statements(&self) -> Result<(String, String)> {
-        let sql = self.query.text().ok_or_else(|| Error::unsupported("this query"))?;
+    /// The query, what comes before it, and whether it takes temporary tables along.
+    fn statements(&self, will_run: bool) -> Result<(String, String, bool)> {
+        let enclosed = self.enclosed_tables(will_run)?;
+        let sql =
+            self.query.text_after(&enclosed).ok_or_else(|| Error::unsupported("this query"))?;
         let mut beginning = "BEGIN ISOLATION LEVEL REPEATABLE READ".to_owned();
         if self.reach == Reach::Everything {
             let sql::Session { transaction_start, statement_start, .. } = *self.session;
@@ -239,7 +254,7 @@ impl Request {
                 "; SET tidemark.open = '{transaction_start} {statement_start} {withdrawn}'"
             );
         }
-        Ok((sql, beginning))
+        Ok((sql, beginning, !enclosed.is_empty()))
     }
 
     async fn connect(&self, server: &Server) -> Result<Connection> {

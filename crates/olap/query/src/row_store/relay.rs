@@ -12,7 +12,7 @@ use sql::{Field, Format};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use types::text::Encoding;
-use types::{Error, PgType, Result, Value, Zone, text};
+use types::{Error, PgType, Result, Value, text};
 
 use super::connection::Reply;
 use super::{Reach, Request};
@@ -68,12 +68,8 @@ impl Request {
         form: &Form,
         give: mpsc::Sender<Relayed>,
     ) -> Result<()> {
-        let turns = match self.reach {
-            Reach::Catalogs => &self.store.catalog_turns,
-            Reach::Everything => &self.store.fallback_turns,
-        };
         let declared = Vec::from_iter(parameters.iter().map(|(ty, _)| ty.oid()));
-        let mut visit = self.visit(None, turns, &declared).await??;
+        let mut visit = self.visit(None, true, &declared).await??;
         Field::check_same(columns, &visit.description.columns)?;
         METRICS.fallbacks.inc_by((self.reach == Reach::Everything).into());
         let values = parameters.iter().map(|(ty, value)| self.sent(value, ty, form.encoding));
@@ -110,8 +106,7 @@ impl Request {
     }
 
     fn sent(&self, value: &Value, ty: &PgType, to: Encoding) -> Result<(Format, Option<Vec<u8>>)> {
-        let (mut zone, mut bytes) = (Zone::utc(), vec![]);
-        zone.style.version = self.session.zone.style.version;
+        let (zone, mut bytes) = (self.plain_zone(), vec![]);
         match (value, ty) {
             (Value::Null, _) => return Ok((Format::Text, None)),
             (Value::Bytes(own), PgType::Opaque(_)) => {

@@ -2,11 +2,10 @@
 //!
 //! Each changes the session's tables as it goes. If it fails, its transaction puts back the ones before.
 
-use datafusion::arrow::array::{ArrayRef, AsArray};
+use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array};
+use datafusion::arrow::compute::{cast, filter};
 use datafusion::arrow::datatypes::Int64Type;
-use sql::{
-    Action, Change, Creation, Edit, Insertion, Query, STAGED, Shape, TEMPORARY_SCHEMA, TableColumn,
-};
+use sql::{Action, Change, Creation, Edit, Insertion, Query, STAGED, Shape, TableColumn};
 use types::{ColumnBuilder, Error, PgType, Result, SqlState, Value};
 
 use super::portal::Parameters;
@@ -18,6 +17,7 @@ use crate::row_store::blames_query;
 use crate::temporary::Temporary;
 
 const DUPLICATE_TABLE: SqlState = SqlState("42P07");
+const SEQUENCE_LIMIT: SqlState = SqlState("2200H");
 const UNIQUE_VIOLATION: SqlState = SqlState("23505");
 
 impl Session {
@@ -100,9 +100,9 @@ impl Session {
                 return Err(refusal());
             }
             let context = self.context_to_describe().await?;
-            match context.temporary(schema, name) {
+            match context.tables.temporary(schema, name, &context.session) {
                 Some(table) => {
-                    targets.push((name.clone(), context.tables.check_owner(name, table)?.clone()))
+                    targets.push((name.clone(), context.tables.open_temporary(name, table)?))
                 }
                 None if context.table(schema, name).is_some() || !if_exists => {
                     return Err(refusal());
@@ -147,7 +147,7 @@ impl Session {
             };
         let mut table = Temporary::new(rights.role, creation.shape(columns)?);
         if creation.has_data {
-            self.fill(&mut table, &creation.query, parameters).await?;
+            self.fill(&mut table, &creation.query, parameters, &[]).await?;
         }
         let count = creation.has_data.then_some(table.rows());
         self.keep(name, table).await.map(|()| count)
@@ -160,19 +160,19 @@ impl Session {
         insertion: &Insertion,
         parameters: &Parameters,
     ) -> Result<usize> {
-        let mut table = before.clone();
-        match self.fill(&mut table, &insertion.query(&before.shape)?, parameters).await {
+        let (mut table, counted) = (before.clone(), insertion.counted(&before.shape)?);
+        match self.fill(&mut table, &insertion.query(&before.shape)?, parameters, &counted).await {
             // The row store may have the rows, which the engine then only has to convert.
             Err(error) if may_fall_back(&error) => {
                 let context = self.context_to_describe().await?;
                 let rows = self.referred(&insertion.source, parameters, error, &context).await?;
                 let mut staged =
                     staging(before.owner, rows.columns.iter().map(|it| it.ty.clone()))?;
-                self.take_rows(&mut staged, rows).await?;
+                self.take_rows(&mut staged, rows, &[]).await?;
                 self.temporaries.set(STAGED, Some(staged));
                 let query = Insertion::of_staged(insertion.columns.clone()).query(&before.shape)?;
                 table = before.clone();
-                self.fill(&mut table, &query, &vec![]).await?
+                self.fill(&mut table, &query, &vec![], &counted).await?
             }
             outcome => outcome?,
         }
@@ -194,9 +194,7 @@ impl Session {
             let numbers = columns[0].as_primitive::<Int64Type>().values().iter();
             let is_first =
                 numbers.map(|it| Some(std::mem::take(&mut is_kept[*it as usize]))).collect();
-            let once = |column| {
-                datafusion::arrow::compute::filter(column, &is_first).map_err(Error::internal)
-            };
+            let once = |column| filter(column, &is_first).map_err(Error::internal);
             if columns.len() > 1 {
                 new.append(
                     columns[1..].iter().map(|it| once(it)).collect::<Result<_>>()?,
@@ -213,15 +211,17 @@ impl Session {
         table: &mut Temporary,
         query: &Query,
         parameters: &Parameters,
+        counted: &[usize],
     ) -> Result<()> {
         let rows = self.start_query(query, parameters).await?;
-        self.take_rows(table, rows).await
+        self.take_rows(table, rows, counted).await
     }
 
     async fn take_rows(
         &mut self,
         table: &mut Temporary,
         mut rows: super::rows::Rows,
+        counted: &[usize],
     ) -> Result<()> {
         let shape = table.shape.clone();
         let (given, wanted) =
@@ -234,10 +234,17 @@ impl Session {
             let fitted = |(place, values): (usize, _)| {
                 reformed(values, &rows.columns[place].ty, &shape.columns[place].ty)
             };
-            table.append(
-                columns.into_iter().enumerate().map(fitted).collect::<Result<_>>()?,
-                &self.room,
-            )?;
+            let mut columns =
+                columns.into_iter().enumerate().map(fitted).collect::<Result<Vec<_>>>()?;
+            for &place in counted {
+                let numbers = Int64Array::from_iter_values(shape.draw(place, columns[place].len()));
+                let fitted = cast(&numbers, columns[place].data_type())
+                    .ok()
+                    .filter(|it| it.null_count() == 0);
+                columns[place] = fitted
+                    .ok_or_else(|| SEQUENCE_LIMIT.error("reached maximum value of sequence"))?;
+            }
+            table.append(columns, &self.room)?;
         }
         Ok(())
     }
@@ -267,15 +274,6 @@ impl Context {
             "" => self.session.search_path.iter().find_map(|it| self.tables.table(it, name)),
             _ => self.tables.table(schema, name),
         }
-    }
-
-    pub fn temporary(&self, schema: &str, name: &str) -> Option<&Temporary> {
-        let path = &self.session.search_path;
-        let earlier =
-            &path[..path.len() - self.session.schemas_after_temporary.unwrap_or(path.len())];
-        let is_first =
-            schema.is_empty() && earlier.iter().all(|it| self.tables.table(it, name).is_none());
-        self.tables.temporaries.get(name).filter(|_| is_first || schema == TEMPORARY_SCHEMA)
     }
 }
 

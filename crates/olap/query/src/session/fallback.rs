@@ -29,7 +29,7 @@ impl Session {
         mut refusal: Error,
         context: &Context,
     ) -> Result<Referral> {
-        if query.is_stored() || context.needs_temporaries(query) {
+        if query.is_stored() {
             return Err(refusal);
         }
         let catalogs = self.request(query, context, Reach::Catalogs);
@@ -64,9 +64,7 @@ impl Session {
 
     /// One, or none if the session or the query does not allow it.
     pub(super) fn fallback(&self, query: &Query, context: &Context) -> Vec<Request> {
-        let is_allowed = self.settings.falls_back()
-            && query.is_as_its_text(&context.session)
-            && !context.tables.has_read_temporary();
+        let is_allowed = self.settings.falls_back() && query.is_as_its_text(&context.session);
         Vec::from_iter(is_allowed.then(|| self.request(query, context, Reach::Everything)))
     }
 
@@ -138,13 +136,6 @@ impl Session {
 }
 
 impl Context {
-    /// The row store does not have them.
-    fn needs_temporaries(&self, query: &Query) -> bool {
-        let own = &self.tables.temporaries;
-        self.tables.has_read_temporary()
-            || own.count() > 0 && query.relations().iter().any(|name| own.get(name).is_some())
-    }
-
     /// A query that was refused, if it is one for the system catalogs.
     fn introspection(&self, query: &Query, refusal: &Error) -> Option<Introspection> {
         let unknown = [
@@ -153,7 +144,7 @@ impl Context {
             SqlState::UNDEFINED_OBJECT,
         ];
         let is_table = |name: &String| {
-            self.session.search_path.iter().any(|it| self.tables.table(it, name).is_some())
+            self.table("", name).is_some() || self.tables.temporaries.get(name).is_some()
         };
         let query = unknown.contains(&refusal.code).then(|| query.as_introspection())??;
         (!query.unqualified.iter().any(is_table)).then_some(query)

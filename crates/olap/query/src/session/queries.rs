@@ -101,7 +101,7 @@ impl Session {
     ) -> Result<Rows> {
         let (context, probed, _) = self.plan(&copied.probe(), &[]).await?;
         let ((schema, name), session) = (copied.name(), &context.session);
-        if context.temporary(schema, name).is_some() {
+        if context.tables.temporary(schema, name, session).is_some() {
             return self.start_query(described, &[]).await;
         }
         let table = context.table(schema, name);

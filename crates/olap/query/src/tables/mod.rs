@@ -2,6 +2,7 @@
 //! privileges as they are now.
 
 mod policies;
+mod temporaries;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use crate::scan::{Files, TableScan, Tally, fresh_id};
 use crate::session::{Settings, Stored};
 use crate::sessions::{ACTIVITY, Neighbours};
 use crate::source::{Source, primary_key};
-use crate::temporary::{Temporaries, Temporary};
+use crate::temporary::Temporaries;
 
 const BOOTSTRAP_ROLE: u32 = 10;
 
@@ -285,22 +286,6 @@ impl Tables {
         Rights { role: self.reader, catalog, database }
     }
 
-    pub fn has_read_temporary(&self) -> bool {
-        self.has_read_temporary.load(Ordering::Relaxed)
-    }
-
-    pub fn check_owner<'t>(&self, name: &str, table: &'t Temporary) -> Result<&'t Temporary> {
-        let Rights { catalog, database, .. } = &self.rights;
-        let is_owner = catalog.roles.has_privileges_of(self.reader, table.owner, database);
-        if is_owner { Ok(table) } else { Err(denied("table", name)) }
-    }
-
-    /// The oids of the lasting relations that the row store might take a temporary one's name for.
-    pub fn hidden_by_temporaries(&self) -> impl Iterator<Item = u32> {
-        let all = self.database.tables.values().take_while(|_| self.temporaries.count() > 0);
-        all.filter(|it| self.temporaries.get(&it.name).is_some()).map(|it| it.id.oid)
-    }
-
     pub fn table(&self, schema: &str, name: &str) -> Option<&Arc<Table>> {
         self.database.table(schema, name)
     }
@@ -399,7 +384,7 @@ impl sql::Catalog for Tables {
         if schema == sql::TEMPORARY_SCHEMA {
             let Some(table) = self.temporaries.get(name) else { return Ok(None) };
             self.has_read_temporary.store(true, Ordering::Relaxed);
-            return self.check_owner(name, table)?.relation().map(Some);
+            return self.open_temporary(name, table)?.relation().map(Some);
         }
         let Some(table) = self.database.table(schema, name) else {
             // That one is searched without the privilege. A query that names it has been checked.

@@ -161,7 +161,14 @@ impl<'a> Binder<'a> {
                 rel.cut_short();
                 rel = Node::Limit { skip: 0, fetch: Some(1) }.over([rel]);
             }
-            inside.assigned(sublink::only_value(rel, value.clone()), &body.result)
+            let value = match rel.leave_out(value, &parameters) {
+                Some((part, mut result)) => {
+                    result.substitute(&[(part.id, sublink::only_value(rel, part.scalar()))].into());
+                    result
+                }
+                None => sublink::only_value(rel, value.clone()),
+            };
+            inside.assigned(value, &body.result)
         })?;
         value.substitute(&parameters.iter().map(|it| it.id).zip(arguments.clone()).collect());
         let is_late =

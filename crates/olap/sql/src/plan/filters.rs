@@ -159,7 +159,7 @@ fn rejects_nulls(condition: &Scalar, columns: &[Column]) -> bool {
     }
 }
 
-fn is_null_with(value: &Scalar, columns: &[Column]) -> bool {
+pub fn is_null_with(value: &Scalar, columns: &[Column]) -> bool {
     let any_argument = || value.args.iter().any(|it| is_null_with(it, columns));
     match &value.op {
         Op::Column(_) => value.reads_any(columns),

@@ -3,7 +3,8 @@
 
 use std::sync::Arc;
 
-use super::{Column, Op, Scalar};
+use super::filters::is_null_with;
+use super::{Column, Named, Node, Op, Rel, Scalar};
 
 #[derive(Debug)]
 pub struct Inlined {
@@ -65,5 +66,42 @@ impl Inlined {
         let copies =
             arguments.zip(&self.parameters).map(|(size, it)| size.saturating_mul(it.1.max(1)));
         copies.fold(self.body_size, usize::saturating_add)
+    }
+}
+
+impl Rel {
+    /// For `SELECT $1 * rate FROM ... WHERE code = $2`, whose result is `value`. A subquery is run for each
+    /// combination of its parameters, so this makes it give only `rate`, and no longer read `$1`.
+    ///
+    /// Gives the new column, and the result in terms of it. That is null if the column is.
+    pub fn leave_out(&mut self, value: &Scalar, parameters: &[Column]) -> Option<(Column, Scalar)> {
+        let (Op::Column(id), [input]) = (&value.op, &mut self.inputs[..]) else { return None };
+        let outputs = match &mut self.node {
+            Node::Sort(keys) if keys.iter().any(|it| it.key.reads_any(&value.columns())) => {
+                return None;
+            }
+            Node::Sort(_) | Node::Limit { .. } => return input.leave_out(value, parameters),
+            Node::Project(outputs) => outputs,
+            _ => return None,
+        };
+        let place = outputs.iter().position(|it| it.column.id == *id)?;
+        let mut result = outputs[place].value.clone();
+        let part = if result.reads_any(parameters) {
+            let mut parts = vec![];
+            result.replace(&mut |part| {
+                let is_inner = !part.reads_any(parameters) && !part.columns().is_empty();
+                is_inner.then(|| Named::intern(&mut parts, part))
+            });
+            let [only] = <[Named; 1]>::try_from(parts).ok()?;
+            is_null_with(&result, std::slice::from_ref(&only.column)).then_some(only)?
+        } else {
+            let readers = outputs.iter().filter(|it| it.value.reads_any(&result.columns()));
+            let below;
+            (below, result) =
+                (readers.count() == 1).then(|| input.leave_out(&result, parameters))??;
+            Named::kept(&below)
+        };
+        outputs[place] = part;
+        Some((outputs[place].column.clone(), result))
     }
 }

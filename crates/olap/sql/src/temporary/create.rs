@@ -8,6 +8,12 @@ use crate::bind::{child, select_statement};
 use crate::statement::node;
 use crate::{TableColumn, parser};
 
+const SERIALS: [([&str; 2], &str); 3] = [
+    (["smallserial", "serial2"], "int2"),
+    (["serial", "serial4"], "int4"),
+    (["bigserial", "serial8"], "int8"),
+];
+
 #[derive(Clone, Debug)]
 pub struct Creation {
     pub name: String,
@@ -71,6 +77,8 @@ impl Creation {
                 _ => matches!(ty, PgType::Opaque(_) | PgType::Record(_)),
             };
             refuse_if(ty.has_part(&is_unknown), &format!("the type {ty} of \"{name}\""))?;
+            let is_integer = matches!(ty, PgType::Int2 | PgType::Int4 | PgType::Int8);
+            refuse_if(self.shape.counters.contains_key(name) && !is_integer, "such an identity")?;
             // PostgreSQL reads it now, and we would in each statement.
             let is_dated =
                 ty.has_part(&|it| !matches!(it, PgType::Array(_)) && is_read_by_settings(it));
@@ -129,10 +137,14 @@ fn with_columns(name: String, table: &pb::CreateStmt) -> Result<Creation> {
             constrain(&mut shape, element, None)?;
             continue;
         };
-        let type_name = column.type_name.clone();
-        let is_serial =
-            |ty: &pb::TypeName| matches!(names(&ty.names)[..], [it] if it.contains("serial"));
-        refuse_if(type_name.as_ref().is_some_and(is_serial), "a sequence")?;
+        let mut type_name = column.type_name.clone();
+        if let Some(ty) = &mut type_name
+            && let [written] = names(&ty.names)[..]
+            && let Some((_, integer)) = SERIALS.iter().find(|it| it.0.contains(&written))
+        {
+            ty.names = vec![word("pg_catalog"), word(integer)];
+            shape.count(&column.colname, false);
+        }
         let cast = pb::TypeCast { arg: Some(null().into()), type_name, location: 0 };
         let mut value = node(Ast::TypeCast(cast.into()));
         if let Some(mut clause) = column.coll_clause.clone() {
@@ -165,6 +177,9 @@ fn constrain(shape: &mut Shape, node: &AstNode, column: Option<&String>) -> Resu
         !(constraint.deferrable || constraint.nulls_not_distinct || constraint.without_overlaps);
     match (constraint.contype(), constraint.raw_expr.as_deref()) {
         (ConstrType::ConstrNull, _) => {}
+        (ConstrType::ConstrIdentity, _) if constraint.options.is_empty() => {
+            columns.iter().for_each(|name| shape.count(name, constraint.generated_when == "a"))
+        }
         (ConstrType::ConstrNotnull, _) if column.is_some() => shape.not_null.extend(columns),
         (ConstrType::ConstrUnique, _) if is_plain => shape.keys.push(columns),
         (ConstrType::ConstrPrimary, _) if is_plain && shape.primary_key.is_empty() => {

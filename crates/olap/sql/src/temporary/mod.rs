@@ -129,6 +129,10 @@ fn query_of(select: pb::SelectStmt) -> Query {
     Query::new(pb::SelectStmt { op, limit_option, ..select })
 }
 
+fn word(word: &str) -> AstNode {
+    crate::statement::node(Ast::String(pb::String { sval: word.to_owned() }))
+}
+
 fn null() -> AstNode {
     crate::statement::node(Ast::AConst(pb::AConst { isnull: true, ..Default::default() }))
 }

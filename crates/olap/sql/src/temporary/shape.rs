@@ -1,6 +1,8 @@
 //! A temporary table's definition, and the queries that give the rows to write to it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use types::{PgType, SqlState};
 
@@ -18,6 +20,16 @@ pub struct Shape {
     pub primary_key: Vec<String>,
     pub on_commit: OnCommit,
     pub(super) defaults: BTreeMap<String, AstNode>,
+    /// Of `serial` and identity columns.
+    pub(super) counters: BTreeMap<String, Arc<Counter>>,
+}
+
+/// As with a sequence, no rollback takes it back.
+#[derive(Debug)]
+pub(super) struct Counter {
+    last: AtomicI64,
+    /// `GENERATED ALWAYS`.
+    is_sole: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -67,8 +79,27 @@ impl Shape {
         ))
     }
 
+    pub(super) fn count(&mut self, column: &str, is_sole: bool) {
+        self.not_null.insert(column.to_owned());
+        self.counters.insert(column.to_owned(), Counter { last: 0.into(), is_sole }.into());
+    }
+
+    /// The next values of a column that [is counted](Insertion::counted).
+    pub fn draw(&self, place: usize, rows: usize) -> impl Iterator<Item = i64> {
+        let counter = &self.counters[&self.columns[place].name];
+        (counter.last.fetch_add(rows as i64, Ordering::Relaxed) + 1..).take(rows)
+    }
+
+    fn check_not_generated(&self, places: &[usize]) -> Result<()> {
+        let mut counters =
+            places.iter().filter_map(|it| self.counters.get(&self.columns[*it].name));
+        refuse_if(counters.any(|it| it.is_sole), "naming a column that is GENERATED ALWAYS")
+    }
+
+    /// A counter's `DEFAULT` stays, and is refused.
     fn or_default(&self, value: Option<&AstNode>, place: usize) -> AstNode {
-        let given = value.filter(|it| !matches!(it.node, Some(Ast::SetToDefault(_))));
+        let is_counted = self.counters.contains_key(&self.columns[place].name);
+        let given = value.filter(|it| is_counted || !matches!(it.node, Some(Ast::SetToDefault(_))));
         given.or(self.defaults.get(&self.columns[place].name)).cloned().unwrap_or_else(null)
     }
 }
@@ -106,17 +137,28 @@ impl Insertion {
         }
     }
 
+    /// The places that its query leaves null, and that are to be [drawn](Shape::draw).
+    pub fn counted(&self, shape: &Shape) -> Result<Vec<usize>> {
+        let (given, mut counted) =
+            (self.places(shape)?, shape.places(&Vec::from_iter(shape.counters.keys().cloned()))?);
+        counted.retain(|place| !given.contains(place));
+        Ok(counted)
+    }
+
     /// It gives the new rows.
     pub fn query(&self, shape: &Shape) -> Result<Query> {
         let (places, mut select) = (self.places(shape)?, self.source.tree().clone());
+        shape.check_not_generated(&places)?;
         let is_bare = is_bare_values(&select);
         for row in select.values_lists.iter_mut().filter(|_| is_bare) {
             let Some(Ast::List(row)) = &mut row.node else { return Err(incomplete()) };
             let cells = row.items.iter_mut().zip(&places);
             cells.for_each(|(cell, place)| *cell = shape.or_default(Some(cell), *place));
         }
-        let defaults =
-            (0..shape.columns.len()).map(|place| shape.or_default(None, place)).collect();
+        let default = node(Ast::SetToDefault(Default::default()));
+        let defaults = (0..shape.columns.len())
+            .map(|place| shape.or_default(places.contains(&place).then_some(&default), place))
+            .collect();
         let are_all_given = !self.columns.is_empty();
         Ok(Query::new(select).stored_as(Assignment {
             columns: shape.columns.clone(),
@@ -156,12 +198,12 @@ impl Edit {
     /// It reads the table [`STAGED`] with its [`ROW_NUMBER`]. It gives the number of each row that ends, as
     /// often as that has partners, and for an update the row that takes its place.
     pub fn query(&self, shape: &Shape) -> Result<Query> {
-        let word = |word: &str| node(Ast::String(pb::String { sval: word.to_owned() }));
         let mut values = vec![column([word(ROW_NUMBER)])];
         let mut columns = vec![TableColumn::plain(ROW_NUMBER, PgType::Int8)];
         if let Some(assignments) = &self.assignments {
             let places =
                 shape.places(&Vec::from_iter(assignments.iter().map(|it| it.0.clone())))?;
+            shape.check_not_generated(&places)?;
             for (place, own) in shape.columns.iter().enumerate() {
                 values.push(match places.iter().position(|it| *it == place) {
                     Some(given) => shape.or_default(Some(&assignments[given].1), place),

@@ -134,6 +134,7 @@ impl Engine {
             zone,
             search_path: vec!["public".to_owned()],
             user: "postgres".to_owned(),
+            login: "postgres".to_owned(),
             settings: [
                 ("server_version".to_owned(), "15".to_owned()),
                 ("server_version_num".to_owned(), RELEASE.clone()),

@@ -1,0 +1,89 @@
+//! The row store cannot write, so a query takes its temporary tables along, as `WITH` queries.
+
+use itertools::Itertools;
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+use sql::TableColumn;
+use types::named::Kind;
+use types::{Array, Definitions, Error, PgType, Result, Value, Zone, text};
+
+use super::Request;
+use crate::temporary::Temporary;
+
+/// Of one table in memory. PostgreSQL keeps several copies of its text.
+const BYTES_MAX: usize = 8 << 20;
+
+impl Request {
+    /// One for each that the query names.
+    pub(super) fn enclosed_tables(&self, with_rows: bool) -> Result<Vec<String>> {
+        if self.tables.temporaries.count() == 0 {
+            return Ok(vec![]);
+        }
+        let enclose = |name: String| {
+            let table =
+                self.tables.open_temporary(&name, self.tables.temporary("", &name, &self.session)?);
+            Some(
+                table.and_then(|it| {
+                    self.enclosed(&name, &if with_rows { it } else { it.emptied() })
+                }),
+            )
+        };
+        self.query.relations().into_iter().filter_map(enclose).collect()
+    }
+
+    fn enclosed(&self, name: &str, table: &Temporary) -> Result<String> {
+        let refusal = |what| {
+            Error::unsupported(format!(
+                "a query that needs both the row store and {what} \"{name}\""
+            ))
+        };
+        if table.bytes() > BYTES_MAX {
+            return Err(refusal("so large a temporary table as"));
+        }
+        let (texts, zone) = (PgType::Text.array().ok_or_else(|| refusal(""))?, self.plain_zone());
+        let (mut outputs, mut arrays) = (vec![], vec![]);
+        for (place, column) in table.shape.columns.iter().enumerate() {
+            let ty = type_name(column, sql::Catalog::definitions(&self.tables));
+            let ty = ty.ok_or_else(|| refusal("the types or collations of"))?;
+            outputs.push(format!("CAST(c{place} AS {ty}) AS {}", escape_identifier(&column.name)));
+            let printed = table.values(place).map(|value| match value? {
+                Value::Null => Ok(Value::Null),
+                value => text::to_string(&value, &column.ty, &zone).map(Value::Text),
+            });
+            let array =
+                text::to_string(&Value::Array(Array::list(printed.try_collect()?)), &texts, &zone)?;
+            arrays
+                .push(format!("pg_catalog.unnest({}::pg_catalog.text[])", escape_literal(&array)));
+        }
+        Ok(format!(
+            "{} AS MATERIALIZED (SELECT {} FROM ROWS FROM ({}) own ({}))",
+            escape_identifier(name),
+            outputs.join(", "),
+            arrays.join(", "),
+            (0..arrays.len()).map(|place| format!("c{place}")).join(", ")
+        ))
+    }
+
+    /// What is printed so reads the same under any settings.
+    pub(super) fn plain_zone(&self) -> Zone {
+        let mut zone = Zone::utc();
+        zone.style.version = self.session.zone.style.version;
+        zone
+    }
+}
+
+fn type_name(column: &TableColumn, known: &Definitions) -> Option<String> {
+    let ty = column.ty.element().unwrap_or(&column.ty);
+    let has_own_cast =
+        known.casts.values().any(|it| [ty.oid(), column.ty.oid()].contains(&it.target));
+    if has_own_cast || column.domain.is_some() || column.collation.is_some() {
+        return None;
+    }
+    let name = match (ty, ty.kind()) {
+        (PgType::Enum(_), _) | (_, Kind::CaseInsensitive) => {
+            let own = known.types.get(&ty.oid())?;
+            format!("{}.{}", escape_identifier(&own.schema), escape_identifier(&own.name))
+        }
+        _ => format!("pg_catalog.\"{}\"", ty.catalog_name()?),
+    };
+    Some(name + &ty.written_modifier()? + if column.ty.element().is_some() { "[]" } else { "" })
+}
