@@ -79,6 +79,11 @@ static bool is_half_used(char *start)
     return count >= sizeof(resident) / 2;
 }
 
+static bool has_only_buffers(const char *start)
+{
+    return start >= BufferBlocks && start + HUGE_BYTES <= BufferBlocks + (size_t) NBuffers * BLCKSZ;
+}
+
 /*
  * Buffers are first used in order. Moving one that is in use means unmapping it from every backend, while they
  * wait. Moving it earlier stops nobody. The lead grows with the use, so that a small database pays little for it.
@@ -87,7 +92,7 @@ static bool is_soon_used(const char *start)
 {
     ptrdiff_t buffer = (start - BufferBlocks) / BLCKSZ;
 
-    if (buffer < 0 || buffer >= NBuffers)
+    if (!has_only_buffers(start))
         return false;
     buffer -= Min(buffer / 5, LEAD_BUFFERS_MAX);
     return (pg_atomic_read_u32(&GetBufferDescriptor(buffer)->state) & BM_TAG_VALID) != 0;
@@ -111,6 +116,8 @@ void hugepages_watch(void)
             is_done[next] = madvise(start, HUGE_BYTES, MADV_COLLAPSE) == 0 || errno != EAGAIN;
             collapses++;
         }
+        /* Every transaction touches the rest. Moving that from under hundreds of backends stops all for 100 ms. */
+        is_done[next] |= !has_only_buffers(start);
         next = (next + 1) % count;
     }
 }
