@@ -79,8 +79,9 @@ pub const DEFAULTS: &[(&str, &str)] = &[
     (MAX_PREPARED_TRANSACTIONS, "200"),
     ("max_worker_processes", "16"),
     ("min_dynamic_shared_memory", "256MB"),
-    // A local checkpoint saves nothing, and only frees the local copy of the log.
-    ("max_wal_size", "4GB"),
+    // A local checkpoint saves nothing, and writes every changed buffer. It frees the local copy of
+    // the log, which is holes but for what is written while a transaction is being prepared.
+    ("max_wal_size", "16GB"),
     ("checkpoint_timeout", "15min"),
     ("log_checkpoints", "off"),
     // A connection that never logs in holds one of `max_connections` until then.
