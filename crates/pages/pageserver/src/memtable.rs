@@ -34,6 +34,7 @@ pub struct Contents {
     links: Vec<Link>,
     bytes: Vec<u8>,
     journal: Vec<JournalPiece>,
+    runs: Vec<Run>,
     /// The lengths that pages' chains had when this table began.
     carried: FxHashMap<PageId, u32>,
 }
@@ -52,8 +53,13 @@ struct Link {
     kind: EntryKind,
 }
 
+/// Records that were added together: where they start in the log, and in their piece of the journal.
+struct Run {
+    start: Lsn,
+    offset: usize,
+}
+
 /// The journal of the records in (start, end].
-#[derive(Clone)]
 pub struct JournalPiece {
     pub start: Lsn,
     pub end: Lsn,
@@ -68,6 +74,7 @@ impl MemTable {
             links: Vec::new(),
             bytes: Vec::new(),
             journal: Vec::new(),
+            runs: Vec::new(),
             carried: FxHashMap::default(),
         };
         MemTable { start, contents: RwLock::new(contents) }
@@ -103,7 +110,7 @@ impl Contents {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        let journal = self.journal.len() * JOURNAL_PIECE_BYTES;
+        let journal = self.journal.len() * JOURNAL_PIECE_BYTES + size_of_val(&self.runs[..]);
         let heads = self.heads.len() * size_of::<(PageId, Head)>();
         (self.bytes.len() + size_of_val(&self.links[..]) + heads + journal) as u64
     }
@@ -145,6 +152,7 @@ impl Contents {
     pub fn advance(&mut self, end: Lsn, journal: &[u8]) {
         match self.journal.last_mut() {
             Some(piece) if piece.bytes.len() < JOURNAL_PIECE_BYTES => {
+                self.runs.push(Run { start: piece.end, offset: piece.bytes.len() });
                 piece.end = end;
                 piece.bytes.extend(journal);
             }
@@ -155,9 +163,13 @@ impl Contents {
         (self.span.end, self.span.ended_by) = (end, SystemTime::now());
     }
 
-    /// The piece of the journal that holds the record after `position`.
-    pub fn journal_after(&self, position: Lsn) -> Option<&JournalPiece> {
-        self.journal.get(self.journal.partition_point(|piece| piece.end <= position))
+    /// A copy of the piece of the journal that holds the record after `position`, from that record's run on.
+    pub fn journal_after(&self, position: Lsn) -> Option<JournalPiece> {
+        let piece = self.journal.get(self.journal.partition_point(|it| it.end <= position))?;
+        let begun = &self.runs[..self.runs.partition_point(|run| run.start <= position)];
+        let run = begun.last().filter(|run| run.start > piece.start);
+        let (start, offset) = run.map_or((piece.start, 0), |run| (run.start, run.offset));
+        Some(JournalPiece { start, end: piece.end, bytes: piece.bytes[offset..].into() })
     }
 
     /// Visits the entries of `newest.page`, from `newest.lsn` back in time.

@@ -371,7 +371,7 @@ impl<'a> Reader<'a> {
         }
         for table in self.view.tables.iter().rev() {
             // Each piece is copied, so that ingest does not wait while it is replayed.
-            let next_piece = |after| table.read().journal_after(after).cloned();
+            let next_piece = |after| table.read().journal_after(after);
             while after < at
                 && let Some(piece) = next_piece(after).filter(|it| it.start < at)
             {
