@@ -1,10 +1,13 @@
 //! Writing large files to a disk that a safekeeper may be using too. See journal 120.
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -27,10 +30,51 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Listing a directory of many files gets at most this part of the time.
 const LISTING_SHARE: u32 = 100;
 
+/// Beyond so many files that wait to be freed, the next is freed at once.
+const UNFREED_FILES_MAX: usize = 256;
+const FREEING_REST_MAX: Duration = Duration::from_millis(200);
+
+thread_local! {
+    static TAKES_TURNS: Cell<bool> = const { Cell::new(true) };
+}
+
 /// As `sync_all`, but a piece at a time. A commit then queues behind one piece, and not the whole file.
 pub fn sync_in_pieces(file: &File) -> io::Result<()> {
     write_in_pieces(file)?;
     file.sync_all()
+}
+
+/// For writes that the log's own pace bounds, and that must not queue behind this node's others.
+pub fn out_of_turn<T>(write: impl FnOnce() -> T) -> T {
+    TAKES_TURNS.set(false);
+    let outcome = write();
+    TAKES_TURNS.set(true);
+    outcome
+}
+
+/// As `fs::remove_file`. A disk that is told of freed blocks may sync nothing meanwhile, so while
+/// transactions keep the machine busy, the blocks are freed later, one file at a time.
+pub fn remove(path: impl AsRef<Path>) -> io::Result<()> {
+    static UNFREED: LazyLock<SyncSender<File>> = LazyLock::new(|| {
+        let (unfreed, files) = sync_channel(UNFREED_FILES_MAX);
+        let free = |file: File| {
+            let began = Instant::now();
+            drop(file);
+            sleep(FREEING_REST_MAX.min(began.elapsed() * REST_FACTOR * REST_FACTOR));
+        };
+        let freer = std::thread::Builder::new().name("freer".into());
+        freer.spawn(move || files.into_iter().for_each(free)).ok();
+        unfreed
+    });
+    let file = cores::are_divided().then(|| open_as_is(path.as_ref()).ok()).flatten();
+    fs::remove_file(path)?;
+    file.map(|file| UNFREED.try_send(file));
+    Ok(())
+}
+
+/// The directory may be another user's, who could have exchanged the file.
+fn open_as_is(path: &Path) -> io::Result<File> {
+    File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path)
 }
 
 #[expect(unsafe_code)]
@@ -39,7 +83,7 @@ fn write_in_pieces(file: &File) -> io::Result<()> {
     let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
     let piece = PIECE_BYTES as i64;
     for end in (piece..=file.metadata()?.len() as i64).step_by(PIECE_BYTES) {
-        let turn = cores::are_divided().then(|| TURN.lock());
+        let turn = (cores::are_divided() && TAKES_TURNS.get()).then(|| TURN.lock());
         let began = Instant::now();
         // SAFETY: it takes no pointer, and touches no memory of ours.
         if unsafe { libc::sync_file_range(file.as_raw_fd(), end - piece, piece, flags) } != 0 {
@@ -69,11 +113,8 @@ pub fn write_behind(dir: PathBuf) -> io::Result<()> {
                 LOOK_EVERY.max(now.elapsed().unwrap_or_default().min(LOOK_EVERY) * LISTING_SHARE);
             if files.iter().map(|(_, bytes)| bytes).sum::<u64>() > UNWRITTEN_BYTES_MAX {
                 written_at = now;
-                // The directory may be another user's, who could have exchanged the file.
-                let mut options = File::options();
-                options.read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK);
                 for (path, _) in files {
-                    options.open(path).and_then(|file| write_in_pieces(&file)).ok();
+                    open_as_is(&path).and_then(|file| write_in_pieces(&file)).ok();
                 }
             }
         }

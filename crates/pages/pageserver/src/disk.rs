@@ -301,7 +301,7 @@ impl Disk {
 
     fn remove_file(&self, layer: &Layer) {
         let was_here = self.files.lock().replace(layer.id, None);
-        if was_here && let Err(error) = fs::remove_file(self.path(layer)) {
+        if was_here && let Err(error) = node::disk::remove(self.path(layer)) {
             tracing::warn!("cannot delete {}: {error}", self.path(layer).display());
         }
     }

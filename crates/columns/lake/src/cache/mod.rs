@@ -296,7 +296,7 @@ impl Cache {
             METRICS.cache_bytes.set(files.bytes as i64);
         }
         for name in evicted {
-            let _ = fs::remove_file(self.dir.join(&*name));
+            let _ = node::disk::remove(self.dir.join(&*name));
         }
     }
 

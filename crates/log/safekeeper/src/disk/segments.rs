@@ -145,5 +145,5 @@ fn rename(from: &Path, to: &Path) -> Result<()> {
 }
 
 fn remove(path: &Path) -> Result<()> {
-    fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))
+    node::disk::remove(path).with_context(|| format!("cannot remove {}", path.display()))
 }

@@ -24,7 +24,7 @@ pub fn run(shard: &Shard, tables: Receiver<Arc<MemTable>>, free_room: Receiver<(
             if shard.closing.is_cancelled() {
                 return Ok(());
             }
-            match flush(shard, &table).context("cannot write a layer") {
+            match node::disk::out_of_turn(|| flush(shard, &table)).context("cannot write a layer") {
                 Err(error) if eviction::is_for_want_of_space(&error) => {
                     shard.health.report(Concern::FullDisk, FULL_DISK.into());
                     eviction::empty_caches(&shard.config, 0);
