@@ -176,6 +176,13 @@ pub fn bind_this_thread(cores: &[usize]) {
     sched_setaffinity(Pid::from_raw(0), &set_of(cores)).ok();
 }
 
+/// Lowers the calling thread's priority, and that of the threads which it starts from now on.
+#[expect(unsafe_code)]
+pub fn be_nice(niceness: i32) {
+    // SAFETY: it takes and gives a number. If it fails, the priority stays.
+    unsafe { nix::libc::nice(niceness) };
+}
+
 /// All threads of this process, but for those of one name.
 pub fn bind_threads_except(name: &str, cores: &[usize]) {
     place(std::process::id(), |it| it != name, &set_of(cores));

@@ -208,7 +208,8 @@ pub(crate) async fn upload_with<F: Future<Output = Result<()>>>(
     };
     let put = &put;
     let upload = |(run, log, room): (Run, Vec<u8>, OwnedSemaphorePermit)| async move {
-        put(run.path, tokio::task::spawn_blocking(move || compress(&log)).await??, room).await
+        let compressed = crate::chores::threads().spawn_blocking(move || compress(&log));
+        put(run.path, compressed.await??, room).await
     };
     let reader = LogReader::new(config, range.start);
     let runs = futures::stream::try_unfold((reader, range.start), next_run);

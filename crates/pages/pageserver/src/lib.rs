@@ -7,6 +7,7 @@ pub mod archive;
 mod cache;
 mod capacity;
 mod catalog_files;
+mod chores;
 mod disk;
 mod eviction;
 mod excerpt;

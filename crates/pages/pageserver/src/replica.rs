@@ -31,7 +31,7 @@ use crate::repair::aside::{self, Leftover};
 use crate::restore::Restores;
 use crate::shard::Shard;
 use crate::transcoder::Transcoder;
-use crate::{cache, capacity, eviction, genesis, repair, split};
+use crate::{cache, capacity, chores, eviction, genesis, repair, split};
 
 const TICK: Duration = Duration::from_millis(200);
 
@@ -370,13 +370,13 @@ async fn work(
         failed = ingest_failure => failed?,
         next = follow_log => return Ok(next),
         () = replica.ingest.flush_by_age() => {}
-        () = replica.imager.run(|| replica.remote.is_uploader()) => {}
-        () = replica.remote.run() => {}
+        () = chores::run(replica.imager.run(|| replica.remote.is_uploader())) => {}
+        () = chores::run(replica.remote.run()) => {}
         () = replica.transcoder.run() => {}
         () = eviction::run(shard) => {}
         () = capacity::watch(shard) => {}
         () = split::run(&replica) => {}
-        () = repair::run(shard, || replica.remote.is_uploader()) => {}
+        () = chores::run(repair::run(shard, || replica.remote.is_uploader())) => {}
         () = warm_up => {}
         () = serve => {}
     }

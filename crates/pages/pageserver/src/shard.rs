@@ -267,8 +267,12 @@ impl Shard {
         self: &Arc<Self>,
         work: impl FnOnce(&Shard) -> T + Send + 'static,
     ) -> T {
-        let shard = self.clone();
-        match self.work.spawn_blocking(move || work(&shard)).await {
+        let (shard, runtime) = (self.clone(), tokio::runtime::Handle::current());
+        let work = move || {
+            let _runtime = runtime.enter();
+            work(&shard)
+        };
+        match self.work.spawn_blocking_on(work, &crate::chores::threads()).await {
             Ok(result) => result,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             // The runtime is shutting down.

@@ -87,7 +87,7 @@ pub fn serve(kinds: &[Kind]) -> Result<()> {
     let mut is_background = false;
     while let Ok(order) = socket.receive::<Order>() {
         if order.is_background && !std::mem::replace(&mut is_background, true) {
-            yield_to_others();
+            crate::cores::be_nice(BACKGROUND_NICENESS);
         }
         let used = clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID)?.tv_sec().cast_unsigned();
         lower(Resource::RLIMIT_CPU, used + 1 + order.cpu_time.as_secs())?;
@@ -124,12 +124,6 @@ fn heed_cpu_limit() -> nix::Result<()> {
     // SAFETY: no handler is installed.
     unsafe { signal(Signal::SIGXCPU, SigHandler::SigDfl) }?;
     SigSet::from(Signal::SIGXCPU).thread_unblock()
-}
-
-#[allow(unsafe_code)]
-fn yield_to_others() {
-    // SAFETY: it takes and gives a number. If it fails, the priority stays.
-    unsafe { nix::libc::nice(BACKGROUND_NICENESS) };
 }
 
 /// All that the process may write to, whether or not it has.

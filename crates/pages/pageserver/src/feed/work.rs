@@ -82,7 +82,11 @@ impl Work<'_> {
         let (Job::Compare(task), true) = (&job, is_in_time) else { return (job, None) };
         let (replica, key) = (self.replica.clone(), self.is_shared.then(|| task.key()));
         let piece = super::piece::make(replica.clone(), task.clone(), self.is_large);
-        let work = tokio::spawn(async move { replica.feed.shared.piece(key, piece).await });
+        let work = async move { replica.feed.shared.piece(key, piece).await };
+        let work = match self.is_large && !self.is_shared {
+            true => tokio::spawn(crate::chores::run(work)),
+            false => tokio::spawn(work),
+        };
         (job, Some(AbortOnDropHandle::new(work)))
     }
 
