@@ -73,7 +73,7 @@ impl Division {
         }
         let has_background = BACKGROUND_ROLES.iter().any(|role| roles.contains(role));
         let ours = &all[if has_clients { count / 8 } else { 0 }..];
-        let (background, rest) = ours.split_at(if has_background { 11 * count / 32 } else { 0 });
+        let (background, rest) = ours.split_at(if has_background { count / 4 } else { 0 });
         let (transactions, commit) = rest.split_at(rest.len() - (3 * count / 32).max(2));
         let [background, transactions, commit] = [background, transactions, commit].map(Vec::from);
         Some(Division { all, background, transactions, commit, cluster: cluster.to_owned() })
@@ -206,8 +206,8 @@ mod tests {
             let it = Division::among(Vec::from_iter(0..count), roles, has_clients, "")?;
             Some([it.background.len(), it.transactions.len(), it.commit.len()])
         };
-        assert_eq!(shares(32, &ALL, true), Some([11, 14, 3]));
-        assert_eq!(shares(64, &ALL, false), Some([22, 36, 6]));
+        assert_eq!(shares(32, &ALL, true), Some([8, 17, 3]));
+        assert_eq!(shares(64, &ALL, false), Some([16, 42, 6]));
         assert_eq!(shares(8, &ALL[..2], false), Some([0, 6, 2]));
         assert_eq!([shares(2, &ALL, true), shares(64, &ALL[1..], false)], [None; 2]);
     }

@@ -11,8 +11,8 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -45,8 +45,11 @@ const CLAIM_REVIEWS: u32 = 15;
 const CHOICES: usize = 3;
 const MARGIN: usize = 3;
 /// While the cores are divided, a worker on one of the background's counts as having so many more in
-/// its queue. It is then used only when the transactions' own cores cannot keep up.
+/// its queue, once the transactions' own cores have not kept up for so many reviews. Until then it is
+/// closed: a shorter burst is over before its backends are warm. See journal 170.
 const GUEST_HANDICAP: usize = 32;
+const SATURATED_REVIEWS: u32 = 5;
+const CLOSED: usize = usize::MAX / 2;
 
 thread_local! {
     static NUMBER: Cell<usize> = const { Cell::new(0) };
@@ -101,7 +104,8 @@ pub struct Workers {
     pub all: Vec<Worker>,
     pub turns: usize,
     requests: AtomicUsize,
-    is_divided: AtomicBool,
+    /// Zero unless the cores are divided.
+    guest_handicap: AtomicUsize,
 }
 
 type Task = Pin<Box<dyn Future<Output = Option<()>> + Send>>;
@@ -132,7 +136,7 @@ impl Workers {
             turns: turns_each * places.len(),
             all: places.into_iter().map(start).collect::<io::Result<_>>()?,
             requests: AtomicUsize::new(0),
-            is_divided: AtomicBool::new(false),
+            guest_handicap: AtomicUsize::new(0),
         });
         for (number, worker) in workers.all.iter().enumerate() {
             worker.handle.spawn(workers.clone().keep_placed(number));
@@ -157,7 +161,7 @@ impl Workers {
 
     /// A worker where a request would begin clearly sooner than at this one.
     pub fn better_than_this(&self) -> Option<usize> {
-        let handicap = if self.is_divided.load(Relaxed) { GUEST_HANDICAP } else { 0 };
+        let handicap = self.guest_handicap.load(Relaxed);
         let length = |number: &usize| {
             let worker = &self.all[*number];
             worker.queue.0.load(Relaxed) + if worker.is_guest { handicap } else { 0 }
@@ -178,7 +182,8 @@ impl Workers {
             let requests = REQUESTS.take();
             self.requests.fetch_add(requests, Relaxed);
             // On a core that others use too, all the queue would wait while the one backend does.
-            pool.runner.set_brisk(requests >= BRISK_REQUESTS_MIN && self.is_divided.load(Relaxed));
+            let is_divided = self.guest_handicap.load(Relaxed) > 0;
+            pool.runner.set_brisk(requests >= BRISK_REQUESTS_MIN && is_divided);
             let is_busy = requests >= BUSY_REQUESTS_MIN;
             if std::mem::replace(&mut was_busy, is_busy) != is_busy {
                 cores::bind_this_thread(if is_busy { &own } else { &anywhere });
@@ -188,7 +193,7 @@ impl Workers {
 
     async fn claim_while_busy(self: Arc<Self>, division: Division) {
         let enough = BRISK_REQUESTS_MIN * division.transactions.len();
-        let (mut claim, mut calm_reviews) = (None, 0u32);
+        let (mut claim, mut calm_reviews, mut saturated_reviews) = (None, 0u32, 0u32);
         loop {
             sleep(REVIEW_EVERY).await;
             let requests = self.requests.swap(0, Relaxed);
@@ -198,7 +203,12 @@ impl Workers {
             } else if calm_reviews >= CLAIM_REVIEWS {
                 claim = None;
             }
-            self.is_divided.store(claim.is_some(), Relaxed);
+            let queued: usize = self.all.iter().map(|it| it.queue.0.load(Relaxed)).sum();
+            let is_saturated = queued >= GUEST_HANDICAP / 2 * division.transactions.len();
+            saturated_reviews = if is_saturated { saturated_reviews.saturating_add(1) } else { 0 };
+            let handicap =
+                if saturated_reviews >= SATURATED_REVIEWS { GUEST_HANDICAP } else { CLOSED };
+            self.guest_handicap.store(if claim.is_some() { handicap } else { 0 }, Relaxed);
             metrics::CORES_DIVIDED.set(claim.is_some().into());
         }
     }
