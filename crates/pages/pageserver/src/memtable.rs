@@ -180,10 +180,11 @@ impl Contents {
             .try_for_each(visit);
     }
 
-    /// The page of each change in (after, up_to].
-    pub fn changed_pages(&self, after: Lsn, up_to: Lsn) -> impl Iterator<Item = PageId> {
-        let newer = &self.links[self.links.partition_point(|link| link.key.lsn <= after)..];
-        newer.iter().take_while(move |link| link.key.lsn <= up_to).map(|link| link.key.page)
+    /// Each change in (after, up_to].
+    pub fn changes(&self, after: Lsn, up_to: Lsn) -> impl Iterator<Item = Entry<'_>> {
+        let [first, end] =
+            [after, up_to].map(|at| self.links.partition_point(|it| it.key.lsn <= at));
+        (first..end).map(|number| self.entry(number))
     }
 
     pub fn write_to(&self, writer: &mut LayerWriter) -> io::Result<()> {

@@ -165,6 +165,25 @@ async fn what_has_changed_in_the_catalogs_is_known_without_the_store() {
 }
 
 #[tokio::test]
+async fn blocks_that_were_only_vacuumed_are_not_compared() {
+    let cluster = Cluster::start_with(&["--replicas=1", "--set=autovacuum=off"]).await;
+    let fill = "CREATE TABLE t AS SELECT generate_series(1, 50000) AS n; CREATE INDEX ON t (n)";
+    cluster.psql(fill).await;
+    cluster.psql("DELETE FROM t WHERE n % 10 = 0").await;
+    let (table, before) = (main_fork(&cluster, "t").await.file, cluster.position().await);
+    cluster.psql("DELETE FROM t WHERE n = 1").await;
+    cluster.psql("VACUUM FREEZE t").await;
+    let (client, after) = (client_of(&cluster, REPLICAS[0]), cluster.position().await);
+
+    for source in ["the memory table", "a layer"] {
+        let changed = patiently(source, client.changed(&[table], before, after, u32::MAX)).await;
+        assert_eq!(changed.unwrap(), [(table, vec![0])], "from {source}");
+        assert_eq!(cluster.olap("SELECT count(*), min(n) FROM t").await, "44999|2");
+        cluster.checkpoint().await;
+    }
+}
+
+#[tokio::test]
 async fn the_status_warns_while_the_pages_do_not_fit() {
     let options = ["--replicas=1", "--query-nodes=0", "--pageserver-disk=32MB"];
     let cluster = Cluster::start_with(&options).await;

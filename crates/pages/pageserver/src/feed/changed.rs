@@ -7,12 +7,12 @@ use base::Lsn;
 use pgformat::relation::{Fork, PageId, RelFile, RelFork};
 use rows::diff::ChangedBlocks;
 
-use crate::layer::{Cursor, Layer};
+use crate::layer::{Cursor, Entry, Layer};
 use crate::read::{self, ReadError, Reader, View};
 use crate::shard::Shard;
 
-/// The blocks, of the main forks of the files that matter, that a record in (after, up_to] changed. Both positions
-/// must be readable in the view.
+/// The blocks, of the main forks of the files that matter, in which a record in (after, up_to] may have
+/// changed a row. A vacuum's do not count. Both positions must be readable in the view.
 pub fn blocks(
     shard: &Shard,
     view: &View,
@@ -21,10 +21,11 @@ pub fn blocks(
     up_to: Lsn,
 ) -> Result<ChangedBlocks, ReadError> {
     let is_wanted = |page: &PageId| page.relation.fork == Fork::Main && matters(page.relation.file);
+    let page_of = |entry: Entry| entry.may_change_rows().then_some(entry.key.page);
     let mut changed = ChangedBlocks::new();
     for table in view.tables.iter() {
         // They are copied out, so that ingest does not wait while they are sorted in.
-        let mut pages: Vec<_> = table.read().changed_pages(after, up_to).collect();
+        let mut pages: Vec<_> = table.read().changes(after, up_to).filter_map(page_of).collect();
         pages.dedup();
         pages.into_iter().filter(is_wanted).for_each(|page| add(&mut changed, page));
     }
@@ -49,8 +50,8 @@ pub fn blocks(
             let needed = layers.iter().map(|(layer, _)| layer);
             let mut cursor = Cursor::new(read::open(&shard.disk, layer, needed)?);
             for &relation in relations {
-                cursor.keys_of(relation, |key| {
-                    if after < key.lsn && key.lsn <= up_to {
+                cursor.all_of(relation, |entry @ Entry { key, .. }| {
+                    if after < key.lsn && key.lsn <= up_to && entry.may_change_rows() {
                         add(&mut changed, key.page);
                     }
                 })?;

@@ -38,6 +38,11 @@ pub struct Entry<'a> {
 const HEADER_BYTES: usize = 26;
 
 impl<'a> Entry<'a> {
+    /// If not, the page's visible rows are as they were just before.
+    pub fn may_change_rows(&self) -> bool {
+        self.kind != EntryKind::Modify || !pgformat::redo::only_tidies(self.bytes)
+    }
+
     pub(super) fn encoded_bytes(&self) -> usize {
         HEADER_BYTES + self.bytes.len()
     }

@@ -27,7 +27,7 @@ pub fn layer(keys: &[u8], blocks: &[&[u8]]) -> Option<()> {
     let (mut cursor, mut scan) = (Cursor::new(reader.clone()), Scan::new(reader));
     for key in keys.into_iter().take(4) {
         cursor.walk_back(key, |_| ControlFlow::Continue(())).ok()?;
-        cursor.keys_of(key.page.relation, drop).ok()?;
+        cursor.all_of(key.page.relation, |_| ()).ok()?;
     }
     while scan.peek().ok()?.is_some() {
         scan.advance();

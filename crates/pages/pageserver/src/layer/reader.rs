@@ -147,9 +147,13 @@ impl Cursor {
     }
 
     /// Visits the keys of one fork's entries.
-    pub fn keys_of(&mut self, relation: RelFork, mut visit: impl FnMut(Key)) -> Result<(), Damage> {
+    pub fn all_of(
+        &mut self,
+        relation: RelFork,
+        mut visit: impl FnMut(Entry),
+    ) -> Result<(), Damage> {
         self.entries_in(relation.page(0)..=relation.page(BlockNumber::MAX), |entry| {
-            visit(entry.key);
+            visit(entry);
             Ok(())
         })
     }

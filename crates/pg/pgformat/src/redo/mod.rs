@@ -175,6 +175,11 @@ pub fn replaces_page(change: &[u8]) -> bool {
     postcard::from_bytes(change).is_ok_and(|change: Change<'_>| change.effect() == Effect::Replace)
 }
 
+/// Whether a stored change prunes, freezes or marks a heap page. It then has the same visible rows as before.
+pub fn only_tidies(change: &[u8]) -> bool {
+    matches!(postcard::from_bytes(change), Ok(Change::Heap(change)) if change.only_tidies())
+}
+
 /// Cuts records into changes. It reuses its buffers, so keep one for the whole log.
 #[derive(Debug, Default)]
 pub struct Splitter {

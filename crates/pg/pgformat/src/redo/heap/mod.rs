@@ -140,6 +140,17 @@ pub(super) struct NewVersion<'a> {
 }
 
 impl Change<'_> {
+    pub fn only_tidies(&self) -> bool {
+        matches!(
+            self,
+            Self::Prune { .. }
+                | Self::Vacuum { .. }
+                | Self::Freeze { .. }
+                | Self::AllVisible
+                | Self::PruneAndFreeze { .. }
+        )
+    }
+
     pub fn initialises(&self) -> bool {
         matches!(self, Self::Insert { init: true, .. } | Self::MultiInsert { slots: None, .. })
     }
