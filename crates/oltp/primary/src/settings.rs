@@ -94,6 +94,9 @@ pub const DEFAULTS: &[(&str, &str)] = &[
     // the first vacuum that meets them, while their pages are cached and not yet imaged.
     ("autovacuum_vacuum_insert_scale_factor", "0.05"),
     ("vacuum_freeze_min_age", "1000000"),
+    // Few buffers are ever cleaned, so a page that a vacuum changes and logs mostly counts as a mere hit.
+    ("vacuum_cost_page_hit", "20"),
+    ("vacuum_cost_page_miss", "20"),
     // A boot copies every multixact that is not frozen.
     ("autovacuum_multixact_freeze_max_age", "20000000"),
     // A miss is a round trip, and several can be under way.
@@ -298,8 +301,8 @@ impl Settings {
         self.set(MEMORY_RESERVE, kilobytes(memory_bytes / 32));
         // Long vacuums of large tables must leave a worker for the small, hot ones.
         self.set("autovacuum_max_workers", (cores / 5).clamp(3, 8));
-        // All workers share it. PostgreSQL's 200 lets them dirty 40 MB a second, whatever the machine.
-        self.set("autovacuum_vacuum_cost_limit", (cores * 50).clamp(200, 4000));
+        // All workers share it. With 800 they go through 160 MB a second. See journal 171.
+        self.set("autovacuum_vacuum_cost_limit", (cores * 25).clamp(800, 4000));
         Ok(())
     }
 
