@@ -28,3 +28,21 @@ pub fn threads() -> Handle {
     });
     IS_CHORE.try_with(|()| YIELDING.handle().clone()).unwrap_or_else(|_| Handle::current())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn niceness() -> i32 {
+        let read = || std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        let stat = threads().spawn_blocking(read).await.unwrap();
+        stat.rsplit_once(") ").unwrap().1.split(' ').nth(16).unwrap().parse().unwrap()
+    }
+
+    #[tokio::test]
+    async fn only_a_chore_yields() {
+        let usual = niceness().await;
+        assert_eq!(run(niceness()).await, (usual + NICENESS).min(19));
+        assert_eq!(niceness().await, usual);
+    }
+}

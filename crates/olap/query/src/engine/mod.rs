@@ -116,19 +116,12 @@ fn start_threads(niceness: i32, count: Option<usize>) -> std::io::Result<Handle>
         .max_blocking_threads(BLOCKING_THREADS_MAX)
         .thread_name(crate::SQL_THREAD)
         .thread_stack_size(sql::STACK_BYTES)
-        .on_thread_start(move || be_nice(niceness))
+        .on_thread_start(move || node::cores::be_nice(niceness))
         .on_thread_park(sql::release_thread)
         .enable_all()
         .build()
         // They last as long as the process.
         .map(|runtime| Box::leak(Box::new(runtime)).handle().clone())
-}
-
-/// On Linux this is the calling thread's priority alone.
-#[expect(unsafe_code)]
-fn be_nice(niceness: i32) {
-    // SAFETY: it takes no pointer, and touches no memory of ours.
-    unsafe { libc::nice(niceness) };
 }
 
 impl Engine {
