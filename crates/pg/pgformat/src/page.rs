@@ -353,14 +353,31 @@ impl<B: BorrowMut<PageBytes>> Page<B> {
         let old = Page(*self.bytes());
         let (lower, special_start) = (self.lower(), self.special_start());
         self.bytes_mut()[lower..special_start].fill(0);
-        self.set_bounds(lower, special_start);
+        // Most items lie just below the one before already, and are copied together.
+        let (mut upper, mut run) = (special_start, 0..0);
+        let copy = |page: &mut Self, run: Range<usize>, to: usize| {
+            page.bytes_mut()[to..][..run.len()].copy_from_slice(&old.bytes()[run]);
+        };
         for slot in 1..=old.slots() {
             let line = old.line(slot)?;
-            if line.length > 0 {
-                let offset = self.allocate(old.item(slot)?, 0)?.offset;
-                self.set_line(slot, LinePointer { offset, ..line })?;
+            if line.length == 0 {
+                continue;
             }
+            let (start, length) = (usize::from(line.offset), old.item(slot)?.len());
+            if align(length) > upper - lower {
+                return Err(PageError::Full(length));
+            }
+            if start + align(length) != run.start
+                || old.bytes()[start + length..run.start].iter().any(|padding| *padding != 0)
+            {
+                copy(self, run, upper);
+                run = start..start + length;
+            }
+            (run.start, upper) = (start, upper - align(length));
+            self.set_line(slot, LinePointer { offset: upper as u16, ..line })?;
         }
+        copy(self, run, upper);
+        self.set_bounds(lower, upper);
         Ok(())
     }
 
