@@ -141,9 +141,10 @@ impl Samples {
 
     /// Only what the row store answers from an index. Its scans would take the machine from the run.
     pub async fn check_as_they_come(&self, row_store: Option<&RowStore>, tally: &Tally) {
+        let row_store = row_store.map(RowStore::reading_one_page_at_a_time);
         while timeout(SAMPLE_INTERVAL, self.closed.cancelled()).await.is_err() {
             for query in &QUERIES[..2] {
-                self.check(query, row_store, tally).await;
+                self.check(query, row_store.as_ref(), tally).await;
             }
         }
     }

@@ -14,6 +14,7 @@ use crate::LocalCluster;
 use crate::checks::Sample;
 use crate::endpoint::{Endpoint, Rows, rows};
 
+#[derive(Clone)]
 pub struct RowStore {
     pub cluster: LocalCluster,
     /// Whose role asks.
@@ -21,6 +22,12 @@ pub struct RowStore {
 }
 
 impl RowStore {
+    /// It starts cold, and the busiest sailing's bookings are on a hundred thousand pages.
+    pub fn reading_one_page_at_a_time(&self) -> RowStore {
+        let options = "-c effective_io_concurrency=0 -c max_parallel_workers_per_gather=0";
+        RowStore { job: self.job.with_options(options), ..self.clone() }
+    }
+
     pub async fn answer(&self, sample: &Sample) -> Result<Rows> {
         let LocalCluster { config, program, dir, .. } = &self.cluster;
         let mut command = Command::new(program);
