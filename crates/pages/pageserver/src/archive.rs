@@ -208,7 +208,7 @@ pub(crate) async fn upload_with<F: Future<Output = Result<()>>>(
     };
     let put = &put;
     let upload = |(run, log, room): (Run, Vec<u8>, OwnedSemaphorePermit)| async move {
-        let compressed = crate::chores::threads().spawn_blocking(move || compress(&log));
+        let compressed = crate::chores::block(move || compress(&log));
         put(run.path, compressed.await??, room).await
     };
     let reader = LogReader::new(config, range.start);

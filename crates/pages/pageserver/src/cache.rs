@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use futures::StreamExt;
-use futures::future::{OptionFuture, try_join_all};
+use futures::future::try_join_all;
 use pageclient::Error;
 use pageclient::protocol::Refusal;
 use parking_lot::Mutex;
@@ -295,8 +295,6 @@ async fn rebuild(shard: &Arc<Shard>, layer: &Arc<Layer>, part: &TablePart) -> Fe
 
 async fn download(shard: &Arc<Shard>, published: &Published) -> Fetched {
     let (bytes, layer) = (repair::read_object(shard, published).await?, published.layer.clone());
-    let is_packed = layer.kind == LayerKind::Images;
-    let _core = OptionFuture::from(is_packed.then(|| shard.fetches.cores.acquire())).await;
     let keep = move |shard: &Shard| match layer.kind {
         LayerKind::Images => shard.disk.store_unpacked(&layer, &bytes),
         _ => Ok(shard.disk.store_fetched(&layer, &bytes)?),

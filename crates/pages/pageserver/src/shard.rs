@@ -267,12 +267,12 @@ impl Shard {
         self: &Arc<Self>,
         work: impl FnOnce(&Shard) -> T + Send + 'static,
     ) -> T {
-        let (shard, runtime) = (self.clone(), tokio::runtime::Handle::current());
+        let (shard, tracked) = (self.clone(), self.work.token());
         let work = move || {
-            let _runtime = runtime.enter();
+            let _tracked = tracked;
             work(&shard)
         };
-        match self.work.spawn_blocking_on(work, &crate::chores::threads()).await {
+        match crate::chores::block(work).await {
             Ok(result) => result,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             // The runtime is shutting down.

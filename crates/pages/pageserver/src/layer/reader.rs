@@ -146,7 +146,7 @@ impl Cursor {
         Ok(())
     }
 
-    /// Visits the keys of one fork's entries.
+    /// Visits one fork's entries.
     pub fn all_of(
         &mut self,
         relation: RelFork,
