@@ -18,6 +18,8 @@ use crate::shard::Shard;
 
 /// Bytes of pages that may be imaged for each byte of changes.
 const CREDIT_PER_CHANGE_BYTE: u64 = 8;
+/// While transactions keep the machine busy, for stripes that no difference reads. See journal 171.
+const BUSY_CREDIT_PER_CHANGE_BYTE: u64 = 2;
 const CREDIT_BYTES_MAX: u64 = 4 << 30;
 
 /// A stripe is worth imaging once a read may have to look in this many change layers...
@@ -63,18 +65,24 @@ impl Urgency {
 pub struct Credit {
     bytes: u64,
     earned_up_to: Lsn,
+    busy_rate: u64,
 }
 
 impl Credit {
     pub fn new(position: Lsn) -> Credit {
-        Credit { bytes: 0, earned_up_to: position }
+        Credit { bytes: 0, earned_up_to: position, busy_rate: CREDIT_PER_CHANGE_BYTE }
+    }
+
+    pub fn thrifty(position: Lsn) -> Credit {
+        Credit { busy_rate: BUSY_CREDIT_PER_CHANGE_BYTE, ..Credit::new(position) }
     }
 
     pub fn earn(&mut self, layers: &LayerMap, counts: impl Fn(Stripe) -> bool) {
         let new = layers.changes.iter().filter(|layer| layer.span.end > self.earned_up_to);
         let shares = new.flat_map(|layer| &layer.stripes).filter(|share| counts(share.stripe));
         let changed: u64 = shares.map(|share| share.bytes).sum();
-        self.bytes = (self.bytes + changed * CREDIT_PER_CHANGE_BYTE).min(CREDIT_BYTES_MAX);
+        let rate = if node::cores::are_divided() { self.busy_rate } else { CREDIT_PER_CHANGE_BYTE };
+        self.bytes = (self.bytes + changed * rate).min(CREDIT_BYTES_MAX);
         self.earned_up_to = layers.position();
     }
 }
@@ -305,7 +313,7 @@ mod tests {
         candidates.push(full_stripe(1000, 1, 1, old));
         candidates.push(full_stripe(1001, 1, STRIPE_BYTES, now));
 
-        let mut credit = Credit { bytes: STRIPE_BYTES * 2 + 5, earned_up_to: Lsn::ZERO };
+        let mut credit = Credit { bytes: STRIPE_BYTES * 2 + 5, ..Credit::new(Lsn::ZERO) };
         let chosen = choose(candidates, Urgency::OlderThan(old), &mut credit, usize::MAX);
         assert_eq!(numbers(&chosen), [1000, 999, 998]);
         assert_eq!(credit.bytes, 5);
@@ -319,7 +327,7 @@ mod tests {
         candidates.extend((100..200).map(|it| full_stripe(it, 20, it.into(), at(1000))));
         candidates.push(Candidate { is_lost: true, ..full_stripe(200, 0, 0, at(1000)) });
 
-        let mut credit = Credit { bytes: STRIPE_BYTES * 10, earned_up_to: Lsn::ZERO };
+        let mut credit = Credit { bytes: STRIPE_BYTES * 10, ..Credit::new(Lsn::ZERO) };
         let chosen = choose(candidates, Urgency::OlderThan(at(500)), &mut credit, 5);
         assert_eq!(numbers(&chosen), [200, 199, 0, 198, 1]);
         assert_eq!(credit.bytes, STRIPE_BYTES * 8);

@@ -54,7 +54,7 @@ pub struct Imager {
 
 impl Imager {
     pub fn new(shard: Arc<Shard>, ingest: Arc<Ingest>, feed: Arc<Feed>) -> Imager {
-        let credit = Credit::new(shard.layers().position()).into();
+        let credit = Credit::thrifty(shard.layers().position()).into();
         Imager { tables: TableImager::new(shard.clone(), ingest, feed), shard, credit }
     }
 
