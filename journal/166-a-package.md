@@ -8,4 +8,6 @@ so `/opt/tidemark/postgresql-18` goes into ours. Leaving it out would give a pro
 The units are made from the template that `deploy` uses. They name the program without a path, since systemd looks in both `/usr/local/bin` and `/usr/bin`.
 CI's trial of the release takes the program out of the package, and runs it as an ordinary user outside the checkout.
 
-**Left.** `cargo install --git` ignores `.cargo/config.toml`, and so would build without [the hook for refused allocations](../crates/common/quota/README.md). It was not tried. Nor were the units run under systemd.
+By hand, the package was installed with `dpkg -i` where `/opt` was empty. An ordinary user ran `up` and `bench` on 15 and on 18, `systemd-analyze verify` passed a unit, and a purge removed the program. The units have not run under systemd.
+
+`cargo install --git` ignores `.cargo/config.toml`, and so builds without [the hook for refused allocations](../crates/common/quota/README.md). Cargo forbids a build script to open that gate, so the manual gives the two variables that do.

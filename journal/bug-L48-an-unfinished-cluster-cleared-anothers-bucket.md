@@ -11,3 +11,5 @@ Found by independent testing of the operator's tools, with B115 and B116.
 **B115.** The same step removed `bucket` itself, so a link to another disk was silently replaced. It now deletes only what a cluster writes there.
 
 **B116.** One table that was held back failed every `backup`, which waited for a cut that it does not hold. It now waits only for the pages and the log.
+
+**B118.** With `bucket` on a mount of its own, the local store took no upload, since it renames from its own directory. It now refuses to start, and says what to link.

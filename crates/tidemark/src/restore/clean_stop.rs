@@ -4,11 +4,12 @@
 //! all. The note is withdrawn before any safekeeper starts again.
 
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use base::Lsn;
-use logclient::{Census, Witnesses};
+use logclient::{Census, Trimmed, Witnesses};
 use node::{ClusterConfig, NodeConfig, Role, Status, processes};
 use pageserver::restore::{Survey, published};
 
@@ -53,19 +54,30 @@ pub async fn archive_last_log(dir: &ClusterDir, cluster: &ClusterConfig) -> Resu
         else {
             let survey = Survey::take(cluster).await?;
             let (_leader, end) = settle(seen.max(survey.furthest().await)).await?;
-            return archive_log(cluster, survey.reach..end).await.map(|()| end);
+            return archive_the_rest(cluster, survey.reach..end).await.map(|()| end);
         };
         // The store may have come up on an older copy of the bucket than the pageservers know.
         let (reach, (_leader, end)) = tokio::try_join!(published(cluster), settle(seen))?;
         // That gap comes first. If it cannot be filled, nothing has shown whose bucket this is.
         if reach < start {
             let older = || format!("the bucket is an older copy, which ends at {reach}");
-            archive_log(cluster, reach..start).await.with_context(older)?;
+            archive_the_rest(cluster, reach..start).await.with_context(older)?;
         }
-        archive_log(cluster, start..end).await.map(|()| end)
+        archive_the_rest(cluster, start..end).await.map(|()| end)
     };
     let archived = tokio::time::timeout(ARCHIVE_WITHIN, archive).await;
     archived.ok().with_context(|| format!("that took more than {ARCHIVE_WITHIN:?}"))?
+}
+
+/// A pageserver is still uploading, and the safekeepers trim what it has.
+async fn archive_the_rest(cluster: &ClusterConfig, mut rest: Range<Lsn>) -> Result<()> {
+    while let Err(error) = archive_log(cluster, rest.clone()).await {
+        ensure!(error.is::<Trimmed>(), error);
+        let reach = Survey::take(cluster).await?.reach.min(rest.end);
+        ensure!(reach > rest.start, error);
+        rest.start = reach;
+    }
+    Ok(())
 }
 
 /// No safekeeper may be running.
