@@ -32,6 +32,12 @@ Two marks in the source's WAL, with no change between them and no writer holding
 A cheap digest of the published tables is compared before each commit. It has the `xmin` of each column, since `ALTER TYPE ... USING` can change every row, send nothing and leave the dump alike.
 A dump of the schema is compared every ten seconds or so, and names what differs.
 
+## Found by independent testing
+
+- **W88.** Values were cast from `text`, so a user's cast to `jsonb` changed them. Only the cutover's comparison noticed. They now travel as a temporary type, which can have no cast.
+- **W89.** The digest had only the published tables. Until the next dump, transactions were committed without their rows in a new partition. It now has every table.
+- `VACUUM FULL` changes the `xmin` of a column that was added with a default, and so ended following. A column's default now stands for it.
+
 ## Figures
 
 `scripts/bench-move`, one run of a development build, with everything in memory, on 32 cores under a load of 130 from other work. pgbench's tables of 858 MB, 5,001 rows written a second, `--jobs 8`.

@@ -7,12 +7,14 @@ ALTER DATABASE shop SET extra_float_digits = 0;
 ALTER DATABASE shop SET synchronous_commit = off;
 \connect shop
 CREATE EXTENSION ltree;
+CREATE FUNCTION quoted(text) RETURNS json LANGUAGE sql IMMUTABLE RETURN to_json($1);
+CREATE CAST (text AS json) WITH FUNCTION quoted;
 SET ROLE app;
 CREATE TYPE mood AS ENUM ('glad', 'sad');
 CREATE TYPE pair AS (a int, b text);
 CREATE TABLE item (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, gone int, n int, long text,
                    twice int GENERATED ALWAYS AS (2 * n) STORED);
-ALTER TABLE item DROP gone;
+ALTER TABLE item DROP gone, ADD is_paid bool DEFAULT false;
 CREATE TABLE event (note json, is_new bool);
 ALTER TABLE event REPLICA IDENTITY FULL;
 CREATE TABLE cart (id int PRIMARY KEY, item int REFERENCES item ON DELETE CASCADE ON UPDATE CASCADE) PARTITION BY RANGE (id);

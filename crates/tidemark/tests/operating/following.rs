@@ -143,6 +143,15 @@ async fn a_change_of_the_schema_stops_it_and_loses_nothing() {
     follower = it.follow();
     it.write_and_wait().await;
     let before = psql(&it.copy, SUMS).await;
+    let with_heir = "SET ROLE app; BEGIN; CREATE TABLE heir () INHERITS (event); INSERT INTO heir DEFAULT VALUES";
+    psql(&it.shop, &format!("{with_heir}; UPDATE item SET n = n + 1; COMMIT")).await;
+    assert!(!patiently("it to stop", follower.wait()).await.unwrap().success());
+    assert_eq!(psql(&it.copy, SUMS).await, before);
+
+    psql(&it.shop, "DROP TABLE heir; VACUUM FULL item").await;
+    follower = it.follow();
+    it.write_and_wait().await;
+    let before = psql(&it.copy, SUMS).await;
     // This leaves the dump as it was, and sends no change.
     let rewrite = "ALTER TABLE event ALTER is_new TYPE bool USING NOT is_new";
     psql(&it.shop, &format!("{rewrite}; UPDATE item SET n = n + 1")).await;

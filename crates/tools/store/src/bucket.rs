@@ -101,9 +101,13 @@ impl Bucket {
         }
         DirBuilder::new().recursive(true).mode(0o700).create(objects)?;
         // The kernel compares the mounts before it looks for the file.
-        if fs::rename(staging.join("absent"), objects.join("absent")).is_err_and(|it| it.kind() == ErrorKind::CrossesDevices) {
+        if fs::rename(staging.join("absent"), objects.join("absent"))
+            .is_err_and(|it| it.kind() == ErrorKind::CrossesDevices)
+        {
             let (objects, own) = (objects.display(), own.display());
-            return Err(io::Error::other(format!("{objects} and {own} must be on one mount; make each a link to a directory there")));
+            return Err(io::Error::other(format!(
+                "{objects} and {own} must be on one mount; make each a link to a directory there"
+            )));
         }
         // A predecessor may have been killed between a rename and its sync.
         sync_tree(objects)?;
@@ -353,7 +357,8 @@ mod tests {
 
     #[test]
     fn objects_on_another_mount_are_refused() {
-        let (objects, own) = (tempfile::tempdir_in("/dev/shm").unwrap(), tempfile::tempdir_in("/var/tmp").unwrap());
+        let (objects, own) =
+            (tempfile::tempdir_in("/dev/shm").unwrap(), tempfile::tempdir_in("/var/tmp").unwrap());
         let refusal = Bucket::open(objects.path(), own.path()).err().unwrap();
         assert!(refusal.to_string().contains("must be on one mount"));
     }

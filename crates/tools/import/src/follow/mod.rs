@@ -165,7 +165,7 @@ impl Import<'_> {
             }
             if error.is::<Stopped>() || worked_at.get().elapsed() > failing_max {
                 anyhow::bail!(
-                    "{error:#}\nThe copy stays as it is. The source keeps its WAL until you follow it \
+                    "{error:#}. The copy stays as it is. The source keeps its WAL until you follow it \
                      again, or run \"tidemark import --abandon\"."
                 );
             }

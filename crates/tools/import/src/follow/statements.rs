@@ -12,6 +12,13 @@ use super::messages::{Change, Value, Verb};
 use super::tables::{Column, Key, Table};
 use crate::server::literal;
 
+/// Text that only a type's input function converts. A user may have made any cast from `text` itself.
+const RAW_TYPE: &str = "
+    CREATE TYPE pg_temp.raw;
+    CREATE FUNCTION pg_temp.raw_in(cstring) RETURNS pg_temp.raw IMMUTABLE STRICT LANGUAGE internal AS 'textin';
+    CREATE FUNCTION pg_temp.raw_out(pg_temp.raw) RETURNS cstring IMMUTABLE STRICT LANGUAGE internal AS 'textout';
+    CREATE TYPE pg_temp.raw (INPUT = pg_temp.raw_in, OUTPUT = pg_temp.raw_out, LIKE = text, CATEGORY = 'S');\n";
+
 /// For one session.
 #[derive(Default)]
 pub struct Script {
@@ -27,7 +34,11 @@ pub struct Script {
 
 impl Script {
     pub fn new(tables: Vec<Table>) -> Script {
-        Script { tables: tables.into_iter().map(|it| (it.oid, it)).collect(), ..Script::default() }
+        Script {
+            tables: tables.into_iter().map(|it| (it.oid, it)).collect(),
+            statements: RAW_TYPE.to_owned(),
+            ..Script::default()
+        }
     }
 
     pub fn change(&mut self, change: &Change) -> Result<()> {
@@ -37,7 +48,7 @@ impl Script {
         let next = self.functions.len();
         let function = *self.functions.entry(body).or_insert_with_key(|body| {
             self.statements += &format!(
-                "CREATE FUNCTION pg_temp.change{next}(text[]) RETURNS bool SECURITY DEFINER LANGUAGE plpgsql AS {};
+                "CREATE FUNCTION pg_temp.change{next}(pg_temp.raw[]) RETURNS bool SECURITY DEFINER LANGUAGE plpgsql AS {};
                  ALTER FUNCTION pg_temp.change{next} OWNER TO {};
                  REVOKE ALL ON FUNCTION pg_temp.change{next} FROM PUBLIC;\n",
                 literal(body),
@@ -74,7 +85,7 @@ impl Script {
         }
         let branch = |number| format!(" WHEN {number} THEN pg_temp.change{number}(arguments)");
         self.statements += &format!(
-            "SELECT FROM (SELECT number, ('{{' || convert_from(decode(elements, 'hex'), getdatabaseencoding()) || '}}')::text[] COLLATE \"default\"
+            "SELECT FROM (SELECT number, ('{{' || convert_from(decode(elements, 'hex'), getdatabaseencoding()) || '}}')::pg_temp.raw[]
                           FROM (VALUES {}) sent (number, elements)) calls (number, arguments)
              WHERE CASE number{} END;\n",
             take(&mut self.calls).join(","),
@@ -169,7 +180,7 @@ fn one_row(table: &Table, old: &[Value], arguments: &mut Arguments) -> String {
             conditions += &format!(" AND {name}{cast} {equals} {value}{cast}");
         } else if !has_key {
             conditions += &format!(
-                " AND CASE WHEN num_nulls({name}) = 0 THEN concat({name}) END IS NOT DISTINCT FROM {} COLLATE \"C\"",
+                " AND CASE WHEN num_nulls({name}) = 0 THEN concat({name}) END IS NOT DISTINCT FROM {}::text COLLATE \"C\"",
                 arguments.text(value)
             );
         }

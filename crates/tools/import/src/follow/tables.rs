@@ -62,24 +62,23 @@ pub fn to_publish() -> String {
     )
 }
 
-fn members(publication: &str) -> String {
-    format!(
-        "pg_publication p JOIN pg_publication_rel member ON prpubid = p.oid AND pubname = '{publication}'
-         JOIN pg_class c ON c.oid = prrelid JOIN pg_namespace n ON n.oid = relnamespace"
-    )
-}
-
 /// A query for a digest of all that decides which changes are sent, and what they mean. It is cheap enough to
-/// run before each commit. A rewrite by `USING` sends no change, and shows only in a column's `xmin`.
+/// run before each commit.
+///
+/// A rewrite by `USING` sends no change, and shows only in a column's `xmin`, or in a default that is made anew.
+/// The default is the better sign, since `VACUUM FULL` changes the `xmin` of a column that was added with one.
 pub fn shape(publication: &str) -> String {
     format!(
-        "SELECT md5(concat(string_agg(concat_ws(' ', p.xmin, member.oid, nspname, relname, relreplident,
+        "SELECT md5(concat(string_agg(concat_ws(' ', c.oid, c.oid::regclass, relreplident,
+                    (SELECT (p.xmin, member.oid) FROM pg_publication p JOIN pg_publication_rel member ON prpubid = p.oid
+                     WHERE pubname = '{publication}' AND prrelid = c.oid),
+                    array(SELECT inhparent FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno),
                     (SELECT indkey FROM pg_index WHERE indrelid = c.oid AND indisvalid
                      AND CASE relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END LIMIT 1),
-                    array(SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum)),
+                    array(SELECT coalesce((SELECT oid::text FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum)), xmin::text)
+                          FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum)),
                 ' ' ORDER BY c.oid))) AS name
-         FROM {}",
-        members(publication)
+         FROM {USERS_TABLES}"
     )
 }
 
@@ -97,10 +96,11 @@ pub fn descriptions(publication: &str) -> String {
                     JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)
                     JOIN pg_operator o ON o.oid = amopopr WHERE indkey[place] = attnum LIMIT 1) AS key
                 FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') it) AS columns
-         FROM {} LEFT JOIN pg_index ON indrelid = c.oid AND indisvalid
+         FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid AND pubname = '{publication}'
+         JOIN pg_class c ON c.oid = prrelid JOIN pg_namespace n ON n.oid = relnamespace
+         LEFT JOIN pg_index ON indrelid = c.oid AND indisvalid
               AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary AND indimmediate END
-              AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (indkey) AND attgenerated <> '')",
-        members(publication)
+              AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (indkey) AND attgenerated <> '')"
     )
 }
 
