@@ -202,8 +202,10 @@ impl Session {
                 )?;
             }
         }
-        self.keep(name, table.edited(&is_kept, new, &self.room)?).await?;
-        Ok(is_kept.iter().filter(|it| !**it).count())
+        let (count, room) = (is_kept.iter().filter(|it| !**it).count(), self.room.clone());
+        let edited =
+            apart(&self.seat.occupant.memory, move || table.edited(&is_kept, new, &room)).await?;
+        self.keep(name, edited).await.map(|()| count)
     }
 
     async fn fill(

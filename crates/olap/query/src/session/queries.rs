@@ -325,7 +325,7 @@ impl Session {
             (self.settings.is_serializable(), self.settings.max_wait());
         let (occupant, deadline) = (&self.seat.occupant, Instant::now() + max_wait);
         let fixed = self.kept_reading();
-        let is_fixed = fixed.is_some();
+        let (is_fixed, has_own_role) = (fixed.is_some(), self.settings.role().is_none());
         let reading = async {
             match fixed {
                 Some(fixed) => Ok(fixed),
@@ -344,7 +344,9 @@ impl Session {
             let is_founder =
                 known.catalog.roles.get(occupant.identity.role).is_some_and(Identity::is_founder);
             match choice {
-                _ if is_founder && occupant.identity.unconfirmed.is_none() => Ok(()),
+                _ if is_founder && has_own_role && occupant.identity.unconfirmed.is_none() => {
+                    Ok(())
+                }
                 Choice::Latest if !is_fixed => Ok(()),
                 Choice::Available => positions.check_rights(deadline).await,
                 _ => positions.latest(deadline).await.map(drop),

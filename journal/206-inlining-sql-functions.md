@@ -1,0 +1,41 @@
+# Inlining SQL functions
+
+## The problem
+
+A one-line function such as `usd(amount, currency)` was refused, and so was each view that used it. The row store now answers those, but at row speed.
+
+## Options
+
+**Substitute in the parse tree.** The body's names could capture the arguments', and an argument would be typed anew at each use.
+
+**Substitute while binding.** Then `f(a)` and its body are equal, so `SELECT f(a) ... GROUP BY a + 1` is accepted, and `f(count(*))` with an unused parameter is no longer an aggregate.
+
+**Keep the call as one node until constants are folded** (chosen). Grouping and collations see what PostgreSQL's analysis sees. A body that reads tables becomes a subquery, and one that
+returns a set becomes a lateral query, so the existing decorrelation does the rest.
+
+The catalog keeps each body, and the primary counts it against its owner's limit. Only signatures without domains or polymorphism qualify, since a view's call is resolved again from its arguments' types.
+
+## Figures
+
+Sums over 2 million rows. The development build, on a machine with a load of 115 on 32 cores. Single runs.
+
+| | ms |
+|---|--:|
+| `amount * 0.8` written out, the first scan | 93 |
+| The same as a function | 58 |
+| `amount * rate(currency)`, where `rate` looks up the latest of 90 rows | 367 |
+| `usd(amount, currency)`, with the product inside the lookup | 1,868 |
+
+A subquery is run for each combination of its parameters, and the last had 300,000 of them. So where the result is null whenever the one value that it takes from the table is, the arithmetic
+now stays outside (`Rel::leave_out`). MEASURED
+
+## Wrong guesses
+
+- Keeping the call whole was meant to match PostgreSQL everywhere. But 15 inlines before it finds the keys of grouping sets, so `k + 1` is null wherever `plus(k)` is rolled up. The listed
+  queries found it. Such a query is refused, and the row store answers.
+- A function named as a table was taken for a possible cast, and refused. PostgreSQL leaves composite types out of that rule.
+
+## Next
+
+`SECURITY DEFINER` with `SET search_path` is how policies' helpers are often written, and it sends every query of such a table to the row store. It needs a second session inside the binder,
+since `current_user` is folded later, and a barrier around the body.

@@ -1,0 +1,32 @@
+# Temporary tables, and keeping a result
+
+## The problem
+
+Pricing jobs load a list, build a few intermediate tables and join them to large ones. The analytic endpoint refused all of that with 25006.
+
+## Options
+
+| | Against |
+|---|---|
+| On the primary | Its temporary tables are not in the log, and analysts would load it |
+| In the node's PostgreSQL | A standby cannot write, and it lasts for one position |
+| Arrow that spills | A second kind of file to check and clean up. Not built |
+| **Arrow in the session's memory** | Bounded by an eighth of the node's |
+
+Chunks never change, so a transaction, a savepoint or a cursor keeps its version by holding a pointer. Every change is a query of the engine's: `UPDATE` and `DELETE` select row numbers,
+`COPY` stages its rows and inserts from them, and a key is checked by `GROUP BY`. So casts, domains and collations have no second implementation.
+
+On 2 million rows of five columns: `CREATE TEMP TABLE AS` 228 ms, a join back to the source 60 ms, and an update of one row in 500 139 ms (development build, load of 115 on 32 cores, single runs).
+
+## What real clients found
+
+- SQLAlchemy makes every integer key `SERIAL`, which was refused. Counters were added.
+- A join of a temporary table with an `hstore` column needs both the engine and the row store. Such a query now takes its tables along as `WITH` queries, up to 8 MB each.
+- pandas' `to_sql(if_exists='append')` asks the catalogs for the table, does not find it, and fails with 25006 when it tries to make one. `schema='pg_temp'` works. That is still open.
+
+A temporary table that hides a lasting one would have been a wrong answer in the row store, also from inside a function. So lasting tables of such names are closed there.
+
+## Keeping a result
+
+A query node that wrote to the primary would need its credentials and its transactions. `postgres_fdw` needs a foreign table for each query, and pushes down only some of it. `dblink` sends the whole
+query as it is, so the manual shows that, and a test runs the manual's text. dbt still builds on the transaction endpoint, with such a `SELECT` as a model.
