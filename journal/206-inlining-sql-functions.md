@@ -35,7 +35,8 @@ now stays outside (`Rel::leave_out`). MEASURED
   queries found it. Such a query is refused, and the row store answers.
 - A function named as a table was taken for a possible cast, and refused. PostgreSQL leaves composite types out of that rule.
 
-## Next
+## Functions that run as their owner
 
-`SECURITY DEFINER` with `SET search_path` is how policies' helpers are often written, and it sends every query of such a table to the row store. It needs a second session inside the binder,
-since `current_user` is folded later, and a barrier around the body.
+`SECURITY DEFINER` with `SET search_path` is how policies' helpers are often written, and at first it sent every query of such a table to the row store. Such a body is now bound under
+another role and path. Constants are folded later, for the statement's session, so `current_user` inside it is refused. So are sets and arguments that can fail, since the caller's
+expressions could then be moved among the owner's rows. Sets would need a barrier that decorrelation can pass.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use types::definitions::Routine;
 use types::{Collation, Definitions, PgType, Result};
 
-use crate::{Recipe, Share, Sieve};
+use crate::{Recipe, Session, Share, Sieve};
 
 /// A relation's definition. It is the same object for as long as nothing in it has changed.
 pub type Definition = Arc<dyn Send + Sync + std::fmt::Debug>;
@@ -71,6 +71,11 @@ pub trait Catalog: Send + Sync {
     /// Where to look up what a user's function reads. Fails unless the reader may call it.
     fn inside_function(&self, _function: &Routine) -> Result<Option<Box<dyn Catalog>>> {
         Ok(None)
+    }
+
+    /// The session with this catalog's reader as its user, and with this setting as its search path.
+    fn session_with_path(&self, session: Session, _search_path: &str) -> Session {
+        session
     }
 
     /// Where to look up what a view reads, if that is done with other privileges.

@@ -284,7 +284,8 @@ static int64 value_bytes(Census *census, Oid object, int column, bool is_express
 static int64 body_bytes(Census *census)
 {
     static const int kept[] = {Anum_pg_proc_proallargtypes, Anum_pg_proc_proargnames, Anum_pg_proc_proargdefaults,
-                               Anum_pg_proc_prosrc,         Anum_pg_proc_prosqlbody,  Anum_pg_proc_proacl};
+                               Anum_pg_proc_prosrc,         Anum_pg_proc_prosqlbody,  Anum_pg_proc_proconfig,
+                               Anum_pg_proc_proacl};
     Form_pg_proc function = (Form_pg_proc) GETSTRUCT(census->row);
     int64 bytes = 0;
 

@@ -146,6 +146,12 @@ pub struct SqlBody {
     pub is_strict: bool,
     /// One of PostgreSQL's own functions has its name, though not its parameters.
     pub has_builtin_namesake: bool,
+    /// Its owner, if it runs as that role.
+    #[serde(deserialize_with = "crate::added::since::<10, _, _>")]
+    pub definer: Option<u32>,
+    /// Of its `SET` clause, which sets nothing else.
+    #[serde(deserialize_with = "crate::added::since::<10, _, _>")]
+    pub search_path: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

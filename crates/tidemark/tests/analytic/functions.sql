@@ -57,6 +57,23 @@ SELECT shut.one()
 SELECT peek()
 TABLE peeking
 PREPARE p AS SELECT an.usd($1, $2), total FROM top($2, $3); EXECUTE p (10, 'EUR', 1)
+-- A function may have a role and a search path of its own.
+!CREATE ROLE shut; GRANT USAGE ON SCHEMA shut TO shut; CREATE TABLE shut.secret AS SELECT 2 AS n; GRANT SELECT ON secret, shut.secret TO shut
+!CREATE FUNCTION knows(k int) RETURNS bool LANGUAGE sql SECURITY DEFINER AS 'SELECT EXISTS (SELECT FROM secret WHERE n = k)'
+!CREATE FUNCTION pinned() RETURNS text LANGUAGE sql SECURITY DEFINER SET search_path = public, pg_temp
+    AS $$SELECT n || current_setting('app.x') || peek() || session_user FROM secret$$
+!CREATE FUNCTION denied() RETURNS bigint LANGUAGE sql SECURITY DEFINER AS 'SELECT count(*) FROM rate'
+!CREATE FUNCTION pathless() RETURNS bigint LANGUAGE sql SET search_path = '' AS 'SELECT count(*) FROM public.rate'
+!ALTER FUNCTION knows OWNER TO shut; ALTER FUNCTION pinned OWNER TO shut; ALTER FUNCTION denied OWNER TO shut
+SET app.x = '!'
+SELECT k, knows(k), pinned(), pathless(), current_user FROM few
+SELECT knows(1 / k) FROM few -- 0A000
+SELECT knows(n) FROM secret
+SELECT denied()
+CREATE TEMP TABLE secret AS SELECT 3 AS n
+SELECT pinned()
+SELECT knows(3)
+DROP TABLE secret
 -- A body that is text is read under the caller's search path.
 !CREATE TABLE an.rate AS SELECT 'EUR' AS cur, 9 AS day, 9.9 AS usd; GRANT SELECT ON an.rate TO ann
 SET search_path = an, public

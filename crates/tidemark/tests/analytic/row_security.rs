@@ -13,15 +13,18 @@ const SETUP: &str = "CREATE ROLE ann LOGIN PASSWORD 'x'; CREATE ROLE staff ROLE 
     CREATE TABLE member (name, tenant) AS VALUES ('ann', 1), ('bo', 2); GRANT SELECT ON member TO PUBLIC;
     CREATE FUNCTION is_mine(t int) RETURNS bool LANGUAGE sql
         RETURN EXISTS (SELECT FROM member WHERE tenant = t AND name = current_user);
+    CREATE FUNCTION is_let(t int) RETURNS bool LANGUAGE sql SECURITY DEFINER SET search_path = ''
+        AS 'SELECT t IN (SELECT tenant FROM public.member WHERE name = session_user)';
     ALTER TABLE doc ENABLE ROW LEVEL SECURITY, OWNER TO keeper; GRANT SELECT ON doc TO staff;
     GRANT SELECT (amount) ON doc TO auditor";
 
-const CONDITIONS: [&str; 5] = [
+const CONDITIONS: [&str; 6] = [
     "tenant = 1",
     "100 / (tenant + 1) = 50",
     "tenant IN (SELECT m.tenant FROM member m WHERE name = current_user)",
     "tenant = (SELECT min(m.tenant) FROM member m)",
     "is_mine(tenant)",
+    "is_let(tenant)",
 ];
 
 async fn start() -> (Cluster, Twins) {
@@ -84,6 +87,7 @@ async fn todays_policies_hold_at_every_position() {
         ("ALTER POLICY own ON doc USING (tenant = 2)", "2", "2"),
         ("CREATE POLICY more ON doc AS RESTRICTIVE USING (tenant = 1)", "1", "1"),
         ("DROP POLICY own ON doc", "", ""),
+        ("ALTER POLICY own ON doc USING (is_let(tenant))", "1", "0A000"),
         ("ALTER POLICY own ON doc USING (is_mine(tenant)); DELETE FROM member", "1", "0A000"),
         (
             "CREATE OR REPLACE FUNCTION is_mine(t int) RETURNS bool LANGUAGE sql RETURN false;

@@ -24,8 +24,12 @@ impl Builder<'_, '_> {
         let namesakes = Vec::from_iter(builtins.map(|it| &it.argument_types));
         found((!namesakes.contains(&&row.argument_types)).then_some(()))?;
 
-        let names = source.names.as_ref().map(|it| self.paid_for(it)).transpose()?;
-        let names = names.map(|it| found(Packed::texts(&it).ok())).transpose()?.unwrap_or_default();
+        let search_path = match &self.texts(&source.settings)?[..] {
+            [] => None,
+            [only] => Some(found(only.strip_prefix("search_path="))?.to_owned()),
+            _ => return found(None),
+        };
+        let names = self.texts(&source.names)?;
         let name = |place| names.get(place).cloned().unwrap_or_default();
         let has_mode =
             |place, modes: &[u8]| modes.contains(source.modes.get(place).unwrap_or(&b'i'));
@@ -58,6 +62,8 @@ impl Builder<'_, '_> {
             returns_set: source.returns_set,
             is_strict: source.is_strict,
             has_builtin_namesake: !namesakes.is_empty(),
+            definer: row.is_security_definer.then_some(row.owner),
+            search_path,
         })
     }
 
@@ -88,6 +94,10 @@ impl Builder<'_, '_> {
         self.begin_column();
         let described = self.is_plain(oid).then(|| self.describe(oid, -1)).flatten();
         found(described.map(|(_, ty)| ty))
+    }
+
+    fn texts(&self, array: &Option<Packed>) -> Result<Vec<String>> {
+        array.as_ref().map_or(Ok(vec![]), |it| found(Packed::texts(&self.paid_for(it)?).ok()))
     }
 
     fn paid_for(&self, value: &Packed) -> Result<Vec<u8>> {

@@ -37,7 +37,7 @@ use crate::sessions::{Seat, shortened};
 use crate::temporary::{Room, Temporaries};
 use extended::Prepared;
 use portal::Portal;
-pub use settings::{Scattering, Settings};
+pub use settings::{SEARCH_PATH, Scattering, Settings};
 pub use stored::Stored;
 use transaction::Transaction;
 

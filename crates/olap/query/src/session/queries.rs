@@ -8,7 +8,7 @@ use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use futures::StreamExt;
 use quota::Holder;
 use rows::TableKind;
-use sql::{CopiedTable, Description, Field, Query, Resolved, TEMPORARY_SCHEMA};
+use sql::{CopiedTable, Description, Field, Query, Resolved};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -17,7 +17,7 @@ use types::{Error, PgType, Result, SqlState, Value};
 
 use super::rows::{Rows, text_column};
 use super::transaction::Progress;
-use super::{Session, Stored};
+use super::{SEARCH_PATH, Session, Stored};
 use crate::choice::Choice;
 use crate::engine::Queue;
 use crate::engine::work::apart;
@@ -394,22 +394,12 @@ impl Session {
             Tables::new(server.files.clone(), reading, neighbours.clone(), &self.settings)?;
         let (login, database) = who.names(&neighbours.catalog);
         let (login, database) = (login.clone(), database.clone());
-        let user = self.settings.role().unwrap_or(&login).to_owned();
-        let mut search_path = self.settings.search_path(&user);
-        search_path.retain(|schema| schema == TEMPORARY_SCHEMA || tables.may_search(schema));
-        let schemas_after_temporary =
-            search_path.iter().rev().position(|it| it == TEMPORARY_SCHEMA);
-        search_path.retain(|schema| schema != TEMPORARY_SCHEMA);
         tables.temporaries = self.temporaries.clone();
         let statement_start =
             self.statement_start.map_or_else(super::now, |(_, timestamp)| timestamp);
         let session = sql::Session {
             zone: self.settings.zone().clone(),
             collation: sql::Catalog::definitions(&tables).default_collation.clone(),
-            ties: Default::default(),
-            search_path,
-            schemas_after_temporary,
-            user,
             login,
             database,
             process: self.seat.occupant.key.process.cast_signed(),
@@ -418,8 +408,10 @@ impl Session {
             statement_start,
             position: tables.reading.position().to_string(),
             settings: self.all_settings(),
-            consulted: Default::default(),
+            ..Default::default()
         };
+        let session =
+            sql::Catalog::session_with_path(&tables, session, self.settings.get(SEARCH_PATH)?);
         Ok(Context { tables, session: session.into(), memory: self.seat.occupant.memory.clone() })
     }
 }

@@ -29,7 +29,7 @@ const SCATTER: &str = "tidemark.scatter";
 const MAX_WAIT: &str = "tidemark.max_wait";
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
-const SEARCH_PATH: &str = "search_path";
+pub const SEARCH_PATH: &str = "search_path";
 const TIME_ZONE: &str = "timezone";
 
 const SETTINGS_MAX: usize = 1000;
@@ -423,8 +423,8 @@ impl Settings {
         self.time(IDLE_TIMEOUT)
     }
 
-    pub fn search_path(&self, user: &str) -> Vec<String> {
-        let schemas = parse_names(&self.values[SEARCH_PATH]).into_iter().flatten();
+    pub fn schemas_in(search_path: &str, user: &str) -> Vec<String> {
+        let schemas = parse_names(search_path).into_iter().flatten();
         let mut seen = BTreeSet::new();
         let schemas =
             schemas.map(|schema| if schema == "$user" { user.to_owned() } else { schema });

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use rows::catalog::{CAST, Role, View};
 use rows::{Catalog, Column, Database, Table, TableId, TableKind};
-use sql::{Introspection, Part, Relation, TableColumn};
+use sql::{Introspection, Part, Relation, TEMPORARY_SCHEMA, TableColumn};
 use types::definitions::Routine;
 use types::{Definitions, Error, Result, SqlState};
 
@@ -19,7 +19,7 @@ use crate::choice::Choice;
 use crate::reading::Reading;
 use crate::rights::{Rights, denied};
 use crate::scan::{Files, TableScan, Tally, fresh_id};
-use crate::session::{Settings, Stored};
+use crate::session::{SEARCH_PATH, Settings, Stored};
 use crate::sessions::{ACTIVITY, Neighbours};
 use crate::source::{Source, primary_key};
 use crate::temporary::Temporaries;
@@ -131,6 +131,8 @@ pub struct Tables {
     is_in_present_view: bool,
     /// The tables inside whose policies this is.
     guarded: Vec<TableId>,
+    /// Inside a policy, or a function that runs as its owner.
+    decides_access: bool,
     /// The setting `row_security`.
     applies_policies: bool,
     hides_rows: Arc<AtomicBool>,
@@ -194,6 +196,7 @@ impl Tables {
             view_role: None,
             is_in_present_view: false,
             guarded: vec![],
+            decides_access: false,
             applies_policies: settings.applies_policies(),
             hides_rows: Arc::default(),
             temporaries: Temporaries::default(),
@@ -377,11 +380,14 @@ fn declared(column: &Column) -> TableColumn {
 impl sql::Catalog for Tables {
     fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
         if (schema, name) == ("pg_catalog", ACTIVITY) {
+            if self.reader != self.neighbours.role {
+                return Err(Error::unsupported(format!("{ACTIVITY} as a function's owner")));
+            }
             self.rights.check_builtin(ACTIVITY, None)?;
             self.check_call("pg_stat_get_activity", &[])?;
             return self.neighbours.activity(self.rights.clone()).map(Some);
         }
-        if schema == sql::TEMPORARY_SCHEMA {
+        if schema == TEMPORARY_SCHEMA {
             let Some(table) = self.temporaries.get(name) else { return Ok(None) };
             self.has_read_temporary.store(true, Ordering::Relaxed);
             return self.open_temporary(name, table)?.relation().map(Some);
@@ -477,12 +483,34 @@ impl sql::Catalog for Tables {
         self.database.tables.values().map(|it| (it.id.oid, &*it.schema, &*it.name)).collect()
     }
 
-    /// A function runs with the reader's own rights. A grant is on the function as it is now.
+    /// A function runs with the reader's own rights, or its definer's. A grant is on the function as it is now.
     fn inside_function(&self, then: &Routine) -> Result<Option<Box<dyn sql::Catalog>>> {
-        let rights = self.readers_rights();
-        rights.check_function(then)?;
-        let is_in_present_view = then.body.as_ref().is_some_and(|body| body.is_resolved);
-        Ok(Some(Box::new(Tables { rights, view_role: None, is_in_present_view, ..self.clone() })))
+        self.readers_rights().check_function(then)?;
+        let body = then.body.as_ref().ok_or_else(|| Error::internal("a function has no body"))?;
+        let mut inside =
+            Tables { view_role: None, is_in_present_view: body.is_resolved, ..self.clone() };
+        if let Some(definer) = body.definer {
+            (inside.reader, inside.decides_access) = (definer, true);
+            self.hides_rows.store(true, Ordering::Relaxed);
+        }
+        inside.rights.role = inside.reader;
+        Ok(Some(Box::new(inside)))
+    }
+
+    fn session_with_path(&self, mut session: sql::Session, search_path: &str) -> sql::Session {
+        session.user = self
+            .rights
+            .catalog
+            .roles
+            .get(self.reader)
+            .map(|it| it.name.clone())
+            .unwrap_or_default();
+        let mut path = Settings::schemas_in(search_path, &session.user);
+        path.retain(|schema| schema == TEMPORARY_SCHEMA || self.may_search(schema));
+        session.schemas_after_temporary = path.iter().rev().position(|it| it == TEMPORARY_SCHEMA);
+        path.retain(|schema| schema != TEMPORARY_SCHEMA);
+        session.settings.insert(SEARCH_PATH.to_owned(), search_path.to_owned());
+        sql::Session { search_path: path, ..session }
     }
 
     /// A view lends its owner's privileges, unless that could show more than was meant: a grant is on

@@ -60,6 +60,7 @@ impl Tables {
         let mut inside =
             Tables { rights: rights.clone(), is_in_present_view: true, ..self.clone() };
         inside.guarded.push(then.id);
+        inside.decides_access = true;
         self.hides_rows.store(true, Ordering::Relaxed);
         Ok(Some(sql::Policy { condition, alias: OWN_TABLE, catalog: Arc::new(inside) }))
     }
@@ -70,10 +71,10 @@ impl Tables {
             self.rights.has_kept_its_names(then)
                 && self.rights.present(then).is_some_and(|now| now.kind == then.kind)
         };
-        match self.guarded.is_empty() || !self.is_in_the_past && is_as_today() {
+        match !self.decides_access || !self.is_in_the_past && is_as_today() {
             true => Ok(()),
             false => Err(Error::unsupported(format!(
-                "a policy that reads \"{}\", at an earlier position,",
+                "a policy or a definer's function that reads \"{}\", at an earlier position,",
                 then.name
             ))),
         }

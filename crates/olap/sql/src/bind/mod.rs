@@ -91,6 +91,8 @@ pub struct Binder<'a> {
     /// The users' functions in whose bodies this SQL is, and the arguments of the innermost.
     callers: Vec<u32>,
     arguments: sql_function::Arguments,
+    /// One of them has a role or a search path of its own.
+    has_own_session: bool,
     depth: usize,
 }
 
@@ -126,6 +128,7 @@ impl<'a> Binder<'a> {
             names_default_collation: false,
             are_operators_ours: false,
             callers: vec![],
+            has_own_session: false,
             arguments: Default::default(),
             depth: 0,
         }
@@ -148,7 +151,13 @@ impl<'a> Binder<'a> {
         'a: 'b,
     {
         let fresh = Binder::new(catalog, self.session, vec![], Some(&[]));
-        Binder { depth: self.depth, is_in_view: true, callers: self.callers.clone(), ..fresh }
+        Binder {
+            depth: self.depth,
+            is_in_view: true,
+            callers: self.callers.clone(),
+            has_own_session: self.has_own_session,
+            ..fresh
+        }
     }
 
     fn deeper<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {

@@ -94,6 +94,12 @@ impl Binder<'_> {
                 _ => format!("function {name}({})", types.join(", ")),
             }
         };
+        // It would be computed later, for the statement's session.
+        if self.has_own_session && super::sql_function::reads_own_session(name, &given) {
+            return Err(Error::unsupported(format!(
+                "{name}, in a function with its own role or path,"
+            )));
+        }
         let table = crate::functions::Table::of(self.session.zone.style.version);
         let (builtin, candidates) = table.named(name).unwrap_or_default();
         let rivals = self.rivals(name, syntax);

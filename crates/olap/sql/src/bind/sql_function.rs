@@ -148,8 +148,7 @@ impl<'a> Binder<'a> {
         let SqlFunction(routine, body) = function;
         // A constant goes right in, where it can skip files.
         let passed = arguments.iter().zip(&parameters).map(|(value, parameter)| {
-            let is_constant = value.columns().is_empty() && is_of_one_row(value);
-            if is_constant { value.clone() } else { parameter.scalar() }
+            if is_constant(value) { value.clone() } else { parameter.scalar() }
         });
         let mut value = self.in_body(function, &arguments, passed.collect(), |inside| {
             let Bound { mut rel, fields, order } = inside.subquery(query.tree())?;
@@ -292,7 +291,11 @@ impl<'a> Binder<'a> {
     ) -> Result<T> {
         let SqlFunction(routine, body) = function;
         let collated = Collated::checked(arguments)?;
+        // Where the caller's own expression fails could tell of rows that only the owner may see.
+        let may_probe = body.returns_set
+            || arguments.iter().any(|it| it.may_fail() && !is_constant(it) || has_subquery(it));
         if self.callers.contains(&routine.oid)
+            || body.definer.is_some() && may_probe
             || !matches!(collated, Collated::Default | Collated::By(_))
             || self.check_system_schema().is_err()
         {
@@ -303,7 +306,15 @@ impl<'a> Binder<'a> {
             false => value.collate(collated.clone(), false),
         };
         let own = self.catalog.inside_function(routine)?;
-        let mut inside = self.for_stored_sql(own.as_deref().unwrap_or(self.catalog));
+        let catalog = own.as_deref().unwrap_or(self.catalog);
+        let path = body
+            .search_path
+            .as_ref()
+            .or(body.definer.and(self.session.settings.get("search_path")));
+        let session = path.map(|path| catalog.session_with_path(self.session.clone(), path));
+        let mut inside = self.for_stored_sql(catalog);
+        inside.session = session.as_ref().unwrap_or(self.session);
+        inside.has_own_session |= session.is_some();
         inside.is_in_view = body.is_resolved;
         inside.callers.push(routine.oid);
         inside.arguments = Arguments {
@@ -330,6 +341,23 @@ fn only_expression(select: &pb::SelectStmt) -> Option<&AstNode> {
     };
     let is_bare = pb::SelectStmt { target_list: vec![], ..select.clone() } == bare;
     target.val.as_deref().filter(|it| is_bare && !matches!(it.node, Some(Ast::SubLink(_))))
+}
+
+fn is_constant(value: &Scalar) -> bool {
+    value.columns().is_empty() && is_of_one_row(value)
+}
+
+/// Whether a built-in call gives something else in a function that has a role or a search path of its own.
+pub fn reads_own_session(name: &str, arguments: &[Scalar]) -> bool {
+    let is_made_up = |part: &Scalar| match &part.op {
+        Op::Constant(Value::Text(name)) => name.contains('.'),
+        op => matches!(op, Op::Collate { .. } | Op::Relabel),
+    };
+    match (name, arguments.first()) {
+        ("current_setting", Some(setting)) => setting.any(&mut |part| !is_made_up(part)),
+        _ => ["current_role", "current_schema", "current_schemas", "current_user", "user"]
+            .contains(&name),
+    }
 }
 
 /// Whether it is computed from one row's values alone.

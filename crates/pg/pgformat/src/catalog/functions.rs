@@ -19,7 +19,7 @@ pub struct PgProc {
     pub defaults: i16,
     pub argument_types: Vec<Oid>,
     pub is_sql: bool,
-    /// Of a user's plain function in SQL that runs with its caller's rights and settings.
+    /// Of a user's plain function in SQL.
     pub source: Option<Box<SqlSource>>,
     /// Read only for those, for PostgreSQL's own functions, and for compiled ones, as an extension has.
     pub acl: Option<Vec<Grant>>,
@@ -41,6 +41,8 @@ pub struct SqlSource {
     pub text: Option<Packed>,
     /// In place of the text, for `RETURN` and `BEGIN ATOMIC`.
     pub tree: Option<Packed>,
+    /// [`Packed::texts`], each as `name=value`.
+    pub settings: Option<Packed>,
 }
 
 impl CatalogRow for PgProc {
@@ -57,8 +59,8 @@ impl CatalogRow for PgProc {
         let (defaults, result_type) = (row.int2("pronargdefaults")?, row.oid("prorettype")?);
         let (argument_types, is_sql) = (row.oid_vector("proargtypes")?, language == SQL_LANGUAGE);
         let mut source = None;
-        if oid >= FIRST_USER_OID && is_sql && kind == b'f' && !is_security_definer && !is_variadic {
-            let read = SqlSource {
+        if oid >= FIRST_USER_OID && is_sql && kind == b'f' && !is_variadic {
+            source = Some(Box::new(SqlSource {
                 is_strict,
                 returns_set,
                 result_type,
@@ -68,8 +70,8 @@ impl CatalogRow for PgProc {
                 defaults: row.packed("proargdefaults")?,
                 text: row.packed("prosrc")?,
                 tree: row.packed("prosqlbody")?,
-            };
-            source = row.packed("proconfig")?.is_none().then(|| read.into());
+                settings: row.packed("proconfig")?,
+            }));
         }
         let may_be_known = oid < FIRST_USER_OID
             || source.is_some()
