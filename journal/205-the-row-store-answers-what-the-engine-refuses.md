@@ -49,6 +49,7 @@ Six Django queries on `hstore`, text search and trigrams, pandas, asyncpg, and `
 ## Wrong guesses
 
 Passing every setting in the startup packet looked safe. But `default_text_search_config` takes the right to use `pg_catalog`, and an existing test had a role without it.
+And a made-up setting that has been reset is empty here, but an extension's has a default. Independent testing found that this failed all of a session's later queries.
 
 ## Next
 

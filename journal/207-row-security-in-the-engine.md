@@ -29,3 +29,5 @@ A policy that reads a table of members is the hard case. In the past it would le
 So it is refused at a named position. Under `REPEATABLE READ` it reads the snapshot, as PostgreSQL does.
 
 PostgreSQL checks `SET ROLE` once. We check it at each query, since no node may honour a right that has been withdrawn.
+
+Independent testing found that `RESET SESSION AUTHORIZATION`, by which pools reset a connection, left the role in force. That setting had been a harmless no-op while there was no `SET ROLE`.

@@ -37,6 +37,8 @@ SELECT try('SELECT 1 / 0'), try('TABLE secret')
 SET timezone = 'Asia/Tokyo'; SET datestyle = 'German'; SET extra_float_digits = -3; SET app.tenant = 'it''s \ 7'
 SET pg_trgm.similarity_threshold = 0.9; SET default_text_search_config = 'pg_catalog.simple'
 SELECT *, current_setting('app.tenant'), name % 'box 1', to_tsvector('boxes') FROM box
+RESET pg_trgm.similarity_threshold; RESET app.tenant; BEGIN; SET LOCAL pg_trgm.word_similarity_threshold = 0; COMMIT
+SELECT current_setting('app.tenant'), name % 'box 1', 'zzz' <% name FROM box
 SET search_path = ''
 SELECT twice(1)
 RESET search_path

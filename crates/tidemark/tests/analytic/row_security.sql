@@ -23,6 +23,8 @@ SELECT sum(amount) FROM doc
 RESET ALL; SET app.tenant = 1; SHOW role
 BEGIN; SET LOCAL ROLE staff; SAVEPOINT s; SET ROLE NONE; SELECT current_user; ROLLBACK TO s; SELECT current_user; COMMIT
 SELECT current_user
+SET SESSION AUTHORIZATION DEFAULT; SELECT current_user; SET ROLE staff
+BEGIN; SET LOCAL SESSION AUTHORIZATION ann; SELECT current_user; COMMIT; SELECT current_user
 SELECT set_config('role', 'staff', false)
 SELECT set_config('role', 'postgres', false)
 !GRANT root TO ann

@@ -10,7 +10,7 @@ mod enclosed;
 mod relay;
 mod withdrawn;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -96,6 +96,8 @@ pub struct Request {
     pub tables: Tables,
     pub session: Arc<sql::Session>,
     pub memory: Arc<Holder>,
+    /// Those of the session's settings that it has reset.
+    pub defaulted: Arc<BTreeSet<String>>,
     pub reach: Reach,
     /// From asking for a turn to the last row.
     pub time_max: Duration,
@@ -278,9 +280,13 @@ impl Request {
         for (name, value) in
             settings().filter(|it| is_made_up(it.0) || SET_AFTER_LOGIN.contains(&it.0))
         {
+            let value = if self.defaulted.contains(name) {
+                "DEFAULT".into()
+            } else {
+                escape_literal(value)
+            };
             let name = name.split('.').map(escape_identifier).join(".");
-            let set =
-                connection.command(&format!("SET {name} = {}", escape_literal(value))).await?;
+            let set = connection.command(&format!("SET {name} = {value}")).await?;
             // A preloaded library's may be the server's, and not for a session to set.
             let not_its_own = [SqlState::INSUFFICIENT_PRIVILEGE, SqlState::CANNOT_CHANGE_PARAMETER];
             set.or_else(

@@ -244,6 +244,11 @@ impl Session {
 
     /// The role too, which takes the present roles to check.
     async fn set_any(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
+        if name.eq_ignore_ascii_case("session_authorization") {
+            // It can only stay what it is, but it ends any `SET ROLE`.
+            self.set(name, value, is_local)?;
+            return Box::pin(self.set_any(ROLE, value.and(Some(NO_ROLE)), is_local)).await;
+        }
         let Some(role) = value.filter(|_| name.eq_ignore_ascii_case(ROLE)) else {
             return self.set(name, value, is_local);
         };

@@ -129,6 +129,7 @@ impl Session {
             tables: context.tables.clone(),
             session: context.session.clone(),
             memory: context.memory.clone(),
+            defaulted: self.settings.defaulted.clone(),
             reach,
             time_max: self.settings.fallback_timeout(),
         }

@@ -192,6 +192,8 @@ pub struct Settings {
     /// Stored settings that would change answers and cannot be honoured, each with its value.
     unhonoured: Arc<Values>,
     unhonoured_at_login: Arc<Values>,
+    /// Made-up settings that are empty only because they were reset. An extension may have a default for them.
+    pub defaulted: Arc<BTreeSet<String>>,
 }
 
 impl Settings {
@@ -225,6 +227,7 @@ impl Settings {
             zone: Zone::utc(),
             unhonoured: Arc::default(),
             unhonoured_at_login: Arc::default(),
+            defaulted: Arc::default(),
         };
         settings.zone.style.version = major_version;
         settings.note_current_role(Some(role));
@@ -257,8 +260,15 @@ impl Settings {
         for (name, value) in &values {
             restyle(&mut zone.style, name, value.clone())?;
         }
-        let (at_login, unhonoured, unhonoured_at_login) = Default::default();
-        Ok(Settings { values: values.into(), at_login, zone, unhonoured, unhonoured_at_login })
+        let (at_login, unhonoured, unhonoured_at_login, defaulted) = Default::default();
+        Ok(Settings {
+            values: values.into(),
+            at_login,
+            zone,
+            unhonoured,
+            unhonoured_at_login,
+            defaulted,
+        })
     }
 
     /// Of a login whose settings name a role.
@@ -291,6 +301,7 @@ impl Settings {
             Arc::make_mut(&mut self.values).insert(IS_SUPERUSER.to_owned(), at_login);
         }
         let returning = self.unhonoured_at_login.get(&key).filter(|_| value.is_none()).cloned();
+        let is_defaulted = value.is_none() && !self.at_login.contains_key(&key);
         let value = match value {
             Some(value) => checked(&key, value, self.values.get(&key), &self.zone)?,
             None => self.at_login.get(&key).cloned().unwrap_or_default(),
@@ -307,6 +318,11 @@ impl Settings {
             Arc::make_mut(&mut self.unhonoured).insert(key.clone(), stored);
         } else if self.unhonoured.contains_key(&key) {
             Arc::make_mut(&mut self.unhonoured).remove(&key);
+        }
+        if is_defaulted {
+            Arc::make_mut(&mut self.defaulted).insert(key.clone());
+        } else if self.defaulted.contains(&key) {
+            Arc::make_mut(&mut self.defaulted).remove(&key);
         }
         Arc::make_mut(&mut self.values).insert(key, value);
         Ok(())
@@ -332,6 +348,7 @@ impl Settings {
         for name in self.values.keys().filter(|name| name.contains('.')) {
             if !kept.values.contains_key(name) {
                 Arc::make_mut(&mut kept.values).insert(name.clone(), String::new());
+                Arc::make_mut(&mut kept.defaulted).insert(name.clone());
             }
         }
         *self = kept;
