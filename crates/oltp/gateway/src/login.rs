@@ -24,10 +24,11 @@ use crate::drain::{self, InFlight};
 use crate::heir::Papers;
 use crate::leader::{self, HOLD_MAX, LeaderWatch};
 use crate::link::{self, Link};
+use crate::luggage::Luggage;
 use crate::metrics::{self, Counted};
 use crate::pool::Pool;
 use crate::protocol::{self, End, Packet, violation};
-use crate::session::Session;
+use crate::session::{Newcomer, Session};
 use crate::silence::Wait;
 
 const OPENING_WITHIN: Duration = Duration::from_secs(30);
@@ -152,13 +153,14 @@ async fn run_session(
     let _open = Counted::new(&metrics::SESSIONS);
     let own_backend = gateway.own_backends.try_acquire().ok();
     let session = async {
-        let name = gateway.cancels.new_name();
+        let (name, luggage) = (gateway.cancels.new_name(), Luggage::default());
         let seed = rand::random::<[u8; LOGIN_SEED_BYTES]>().map(|it| format!("{it:02x}")).concat();
         let particulars = format!(" {} {} {seed}", name.id.0, u8::from(own_backend.is_some()));
         let login = Box::pin(log_in(client, startup, particulars, visitor, gateway));
         let login = timeout(LOGIN_WITHIN, login);
         let (backend, welcome) = login.await.map_err(|_| took_too_long())??;
-        Session::run(client, backend, welcome, name, own_backend.is_some(), gateway, pool).await
+        let newcomer = Newcomer { name, luggage, keeps_backend: own_backend.is_some() };
+        Session::run(client, backend, welcome, newcomer, gateway, pool).await
     };
     let Err(end) = session.await;
     end

@@ -192,6 +192,7 @@ pub struct Furnishing {
 pub struct Luggage {
     /// As the client was told it.
     pub process_id: ProcessId,
+    /// When its login began. The client cannot tell that from any later instant of the login.
     logged_in: Moment,
     settings: Arc<[u8]>,
     pub likeness: Likeness,
@@ -257,6 +258,11 @@ impl Luggage {
         Ok(())
     }
 
+    /// Otherwise the backend must drop all its caches before it serves this session.
+    pub fn is_older_than(&self, furnishing: &Furnishing) -> bool {
+        self.logged_in < furnishing.fresh_since
+    }
+
     pub fn application_name(&self) -> &[u8] {
         let name = self.parameters.split(|&it| it == 0).next().unwrap_or_default();
         &name[..name.len().min(APPLICATION_NAME_BYTES_MAX)]
@@ -314,7 +320,7 @@ impl Luggage {
             if let Some(mark) = &furnishing.old_password {
                 put(SECTION_OLD_PASSWORD, mark);
             }
-            if furnishing.fresh_since <= self.logged_in {
+            if !self.is_older_than(furnishing) {
                 furnishing.fresh_since = Moment::default();
                 put(SECTION_NEWCOMER, &[]);
             }

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::backend::{Backend, Dialer, first_of_tries};
 use crate::leader::{self, Leader, LeaderWatch};
-use crate::luggage::{Definitions, Identity, Likeness};
+use crate::luggage::{Definitions, Identity, Likeness, Luggage};
 use crate::protocol::{self, End, ProcessId};
 use crate::runner::Runner;
 use crate::turns::{Turn, Turns};
@@ -293,6 +293,15 @@ impl Seat {
         group.visiting += 1;
         self.is_visiting = true;
         Ok(backend)
+    }
+
+    /// For a session that has just left its login's backend, which has yet to plan or touch anything. In a
+    /// rush of logins the others are new enough for it too, and then that one is used last.
+    pub fn prefer_warmer(&self, luggage: &Luggage) {
+        let idle = &mut self.group.lock().idle;
+        if idle.iter().nth_back(1).is_some_and(|(_, it)| luggage.is_older_than(&it.furnishing)) {
+            idle.rotate_right(1);
+        }
     }
 
     /// Ends a visit, with the backend idle.

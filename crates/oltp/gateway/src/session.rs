@@ -50,6 +50,13 @@ pub struct Session<'a> {
     in_flight: Option<InFlight>,
 }
 
+/// What a session has from before its login.
+pub struct Newcomer<'a> {
+    pub name: Name<'a>,
+    pub luggage: Luggage,
+    pub keeps_backend: bool,
+}
+
 /// Of a session in a backend that it keeps.
 #[derive(PartialEq)]
 enum Stay {
@@ -68,8 +75,7 @@ impl<'a> Session<'a> {
         client: &mut Link,
         mut backend: Backend,
         welcome: Welcome,
-        name: Name<'_>,
-        keeps_backend: bool,
+        Newcomer { name, luggage, keeps_backend }: Newcomer<'_>,
         gateway: &Gateway,
         pool: &Arc<Pool>,
     ) -> Result<Infallible, End> {
@@ -80,7 +86,7 @@ impl<'a> Session<'a> {
         let cancels = name.enter(told, identity.as_ref());
         client.output.extend_from_slice(&protocol::message(b'K', &cancels.key));
         client.output.extend_from_slice(&protocol::message(b'Z', b"I"));
-        let mut session = Session::new(client, gateway, pool, cancels, identity);
+        let mut session = Session::new(client, gateway, pool, cancels, identity, luggage);
         let Some(report) = report else {
             session.visit(&mut backend, &mut None).await?;
             return Err(End::Quietly);
@@ -108,7 +114,14 @@ impl<'a> Session<'a> {
         let report = Report::parse(&papers.report)?;
         let name = gateway.cancels.claim(ProcessId(papers.id)).ok_or_else(End::terminated)?;
         let cancels = name.enter_with(papers.key, Some(&report.identity()?));
-        let mut session = Session::new(client, gateway, pool, cancels, Some(report.identity()?));
+        let mut session = Session::new(
+            client,
+            gateway,
+            pool,
+            cancels,
+            Some(report.identity()?),
+            Luggage::default(),
+        );
         session.luggage.pack(&report, &mut Default::default(), &pool.definitions)?;
         if session.luggage.is_given_up {
             return Err(End::terminated());
@@ -122,8 +135,9 @@ impl<'a> Session<'a> {
         pool: &'a Pool,
         cancels: cancel::Entry<'a>,
         identity: Option<Identity>,
+        mut luggage: Luggage,
     ) -> Session<'a> {
-        let (leaders, mut luggage) = (gateway.leaders.clone(), Luggage::default());
+        let leaders = gateway.leaders.clone();
         luggage.habit = identity.as_ref().map(|it| Habit::of(it.role())).unwrap_or_default();
         Session {
             client,
@@ -155,6 +169,9 @@ impl<'a> Session<'a> {
             if let Some(mut backend) = last {
                 backend.last_visit = Some(visit);
                 seat.leave(backend);
+                if visit.1 == 0 {
+                    seat.prefer_warmer(&self.luggage);
+                }
             }
             drop(turn);
             self.await_request(true).await?;
