@@ -1,4 +1,5 @@
 //! A waiting primary's thread that fetches the leader's hot pages, and keeps them current from the log.
+//! It also makes memory ready for them in shared buffers.
 //!
 //! It reads no log while it fetches, so a page is always asked for at the very position of the others.
 
@@ -15,7 +16,7 @@ use pageclient::{PageClient, ReadAt};
 use pgformat::PAGE_BYTES;
 use pgformat::boot::BootState;
 use pgformat::relation::{BlockNumber, PageId, RelFork};
-use shim::{HotPages, Inheritance};
+use shim::{HotPages, Inheritance, ReadyMemory};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -27,7 +28,11 @@ use crate::metrics;
 const READ_PAUSE: Duration = Duration::from_millis(10);
 const SMALL_READ_BYTES: usize = 256 << 10;
 
+/// About what PostgreSQL's shared memory holds besides its buffers. A small database is given less.
+const OTHER_SHARED_PAGES: usize = (576 << 20) / PAGE_BYTES;
+
 const BATCH_PAGES: usize = 512;
+const HUGE_PAGES_PER_BATCH: usize = 4;
 const REQUESTS_IN_FLIGHT: usize = 2;
 /// Pages that take longer are coming from the object store, and are asked for again with the next list.
 const BATCH_TIME_MAX: Duration = Duration::from_millis(500);
@@ -61,13 +66,14 @@ struct Following {
 }
 
 impl Follower {
-    pub fn start(config: &NodeConfig, pages: PageClient) -> Result<Follower> {
+    pub fn start(config: &NodeConfig, pages: PageClient, memory: ReadyMemory) -> Result<Follower> {
         // The memory that is made ready for shared buffers takes the other half.
         let bytes_max = crate::settings::shared_buffers_bytes_max()? / 2;
         let pages_max = bytes_max.min(config.cluster.postgres.cache_bytes) as usize / PAGE_BYTES;
         let ((wanted, lists), (elected, boot)) =
             (watch::channel(Arc::default()), oneshot::channel());
-        let thread = Thread { config: config.clone(), pages, pages_max, lists, following: None };
+        let thread =
+            Thread { config: config.clone(), pages, pages_max, memory, lists, following: None };
         let runtime = Handle::current();
         let run = move || runtime.block_on(thread.run(boot));
         std::thread::Builder::new().name(node::cores::FOLLOWER_THREAD.into()).spawn(run)?;
@@ -100,6 +106,7 @@ struct Thread {
     config: NodeConfig,
     pages: PageClient,
     pages_max: usize,
+    memory: ReadyMemory,
     lists: watch::Receiver<Arc<HotPages>>,
     following: Option<Following>,
 }
@@ -161,7 +168,14 @@ impl Thread {
             let batch = Vec::from_iter(missing.by_ref().take(BATCH_PAGES.min(room)));
             let began = Instant::now();
             timeout(BATCH_TIME_MAX, following.fetch(&self.pages, &batch)).await.ok();
-            metrics::HELD_PAGES.set(following.held.places.count() as i64);
+            let count = following.held.places.count();
+            metrics::HELD_PAGES.set(count as i64);
+            let ready_pages = self.pages_max.min(count + OTHER_SHARED_PAGES.min(2 * count));
+            for _ in 0..HUGE_PAGES_PER_BATCH {
+                if self.memory.bytes()? < (ready_pages * PAGE_BYTES) as u64 {
+                    self.memory.grow().context("cannot make memory ready")?;
+                }
+            }
 
             let rest_factor = if node::cores::are_divided() { BUSY_REST_FACTOR } else { 1 };
             let rest = if batch.is_empty() { IDLE_REST } else { began.elapsed() * rest_factor };

@@ -123,7 +123,7 @@ impl Supervisor {
             }
             succession.keep_offering().await
         };
-        let follower = Follower::start(&self.config, self.pages.clone())?;
+        let follower = Follower::start(&self.config, self.pages.clone(), self.warmth.memory())?;
         let leader = tokio::select! {
             won = campaign => Arc::new(won??),
             never = offering => match never {},

@@ -1,4 +1,4 @@
-//! A waiting primary learns which pages the leader uses, and makes room for them in memory.
+//! A waiting primary learns which pages the leader uses.
 //!
 //! Only the pages' names pass. The [`Follower`] gets their contents from the pageservers and the log.
 
@@ -13,7 +13,6 @@ use axum::{Json, Router};
 use futures::future::select_ok;
 use node::{ClusterConfig, Member, Role};
 use parking_lot::Mutex;
-use pgformat::PAGE_BYTES;
 use shim::{Channel, HotPages, Inheritance, ReadyMemory};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
@@ -63,6 +62,10 @@ impl Warmth {
         Router::new().route(HOT_PAGES_PATH, get(answer)).route(LACKING_PATH, get(lacking))
     }
 
+    pub fn memory(&self) -> ReadyMemory {
+        self.0.lock().memory.clone()
+    }
+
     /// Hands all that has been made ready to a new incarnation.
     pub fn begin(&self, mut channel: Channel, held: Option<Inheritance>) -> Result<Arc<Channel>> {
         let mut shared = self.0.lock();
@@ -83,23 +86,9 @@ impl Warmth {
                 let count = follower.want(pages);
                 self.0.lock().wanted_pages = Some(count as u64);
                 metrics::HOT_PAGES.set(count as i64);
-                if let Err(error) = self.make_room((count * PAGE_BYTES) as u64).await {
-                    tracing::debug!("cannot make memory ready: {error:#}");
-                }
             }
             sleep(ASK_INTERVAL).await;
         }
-    }
-
-    async fn make_room(&self, bytes: u64) -> Result<()> {
-        let memory = self.0.lock().memory.clone();
-        while memory.bytes()? < bytes {
-            let (memory, began) = (memory.clone(), Instant::now());
-            spawn_blocking(move || memory.grow()).await??;
-            // Making a huge page may move others' pages, and the leader may be on this machine.
-            sleep(began.elapsed()).await;
-        }
-        Ok(())
     }
 }
 

@@ -23,9 +23,13 @@
 #define LOOKS_PER_TICK 64
 #define COLLAPSES_PER_TICK 2
 #define LEAD_BUFFERS_MAX ((256 << 20) / BLCKSZ)
+/* About what follows the buffers: the tables of buffers, locks and processes. */
+#define TABLES_BYTES_MAX (256 << 20)
 
 static char *region;
 static size_t region_bytes;
+/* So many huge pages at its beginning were made ready. */
+static size_t ready_count;
 
 static bool is_main_region(void *address, size_t bytes, int flags)
 {
@@ -33,14 +37,27 @@ static bool is_main_region(void *address, size_t bytes, int flags)
            flags == (MAP_SHARED | MAP_ANONYMOUS) && bytes >= 128 * HUGE_BYTES;
 }
 
+/* All are counted in huge pages. */
+static void map_ready(size_t start, size_t count, size_t offset, int protection)
+{
+    if (count > 0 && REAL(mmap)(region + start * HUGE_BYTES, count * HUGE_BYTES, protection, MAP_SHARED | MAP_FIXED,
+                                READY_MEMORY_FD, offset * HUGE_BYTES) == MAP_FAILED)
+        elog(FATAL, "cannot map the memory that was made ready: %m");
+}
+
 /* The supervisor has made it while it waited to be elected. It is all zeros, as what it replaces is. */
 static void begin_with_ready_memory(int protection)
 {
     struct stat ready;
+    size_t all = region_bytes / HUGE_BYTES, at_end;
 
-    if (fstat(READY_MEMORY_FD, &ready) == 0 && ready.st_size > 0 && region_bytes > 0 &&
-        REAL(mmap)(region, Min((size_t) ready.st_size, region_bytes), protection, MAP_SHARED | MAP_FIXED, READY_MEMORY_FD, 0) == MAP_FAILED)
-        elog(FATAL, "cannot map the memory that was made ready: %m");
+    if (fstat(READY_MEMORY_FD, &ready) < 0)
+        return;
+    ready_count = Min((size_t) ready.st_size / HUGE_BYTES, all);
+    at_end = Min(ready_count / 3, TABLES_BYTES_MAX / HUGE_BYTES);
+    ready_count -= at_end;
+    map_ready(0, ready_count, 0, protection);
+    map_ready(all - at_end, at_end, ready_count, protection);
 }
 
 /* A huge page can be mapped only at an address that is a multiple of its size. */
@@ -110,7 +127,7 @@ void hugepages_watch(void)
     for (int looks = 0, collapses = 0; looks < LOOKS_PER_TICK && collapses < COLLAPSES_PER_TICK; looks++) {
         char *start = region + next * HUGE_BYTES;
 
-        if (!is_done[next] && (is_soon_used(start) || is_half_used(start))) {
+        if (next >= ready_count && !is_done[next] && (is_soon_used(start) || is_half_used(start))) {
             /* The kernel moves nothing that is wholly absent. */
             (void) *(volatile char *) start;
             is_done[next] = madvise(start, HUGE_BYTES, MADV_COLLAPSE) == 0 || errno != EAGAIN;
