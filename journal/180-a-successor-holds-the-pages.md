@@ -34,4 +34,7 @@ The leader was killed under `tidemark bench --rate 10000 --bookings 3000000 --an
 | Warmers | 1.5 | 16.6 | not in 19 | 11,005 | 3,247 |
 | Held pages | 1.5 | 3.8 | 5.8 | 853 | 8 |
 
-The boot took 290 ms either way. Catching up and listing 67,000 pages took 5 ms of it.
+The boot took 290 ms either way. Catching up and listing 67,000 pages took 5 ms of it. Following cost 0.17 cores at 15,000 writes a second, in the development build.
+[Journal 182](182-the-peak-through-faults.md) has the runs at 40,000.
+
+`restart` hands over just after it has restarted the waiting primary. So it and `handover` now wait until that holds nine tenths of the list, or has got no further for 5 s.
