@@ -65,6 +65,8 @@ and 36% with the pageserver killed, which began in the failover's backlog.
 | TLS everywhere | 46,050 against 53,425: **14%** less | 10% |
 | 16 connections, over replicated PostgreSQL's | **0.65** | 1 |
 
+Side by side on an overloaded machine, hot parents made 531 and 167 with 64 and 2,000 connections on `7f11d97`, and 468 and 708 on `b658d1e`. So that fall is not new. The other shapes have no comparison with `7f11d97`.
+
 ## For whoever goes on
 
 1. Run `make bench-faults`. Not measured at 40,000: the stopped transcoder, a stall of the full five minutes, whether deletes stay level, and a failover with 20 million bookings.
