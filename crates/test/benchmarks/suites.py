@@ -66,11 +66,15 @@ class Suite:
         return duck.execute("""SET parquet_metadata_cache = true; SET enable_progress_bar = false; SET TimeZone = 'UTC';
                                SET default_null_order = 'nulls_last_on_asc_first_on_desc'""")
 
-    def load_tpc(self) -> None:
+    def generate_tpc(self) -> None:
         with self.duck() as duck:
             duck.execute(f"CALL {'dbgen' if self.name == 'tpch' else 'dsdgen'}(sf = {self.scale})")
             for (table,) in duck.execute("SHOW TABLES").fetchall():
                 duck.execute(f"COPY {table} TO '{self.home / table}.parquet'")
+
+    def load_tpc(self) -> None:
+        if not any(self.home.glob("*.parquet")):
+            self.generate_tpc()
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(self.copy_in, sorted(self.home.glob("*.parquet"), key=os.path.getsize, reverse=True)))
 
@@ -104,10 +108,12 @@ class Suite:
                 csv.unlink()
 
     def start(self) -> None:
-        is_new = not self.home.exists()
+        is_new = not (self.home / "cluster").exists()
         self.home.mkdir(parents=True, exist_ok=True)
         sizes = ["--retention", "20s", "--primary-cache", "500MB", "--query-memory", self.options.query_memory]
-        self.tidemark("up", "--detach", "--port", self.options.port, *sizes)
+        # Only query nodes are measured, and copies of the others would double the disk that it takes.
+        single = ["--safekeepers", "1", "--replicas", "1", "--primaries", "1"] if is_new else []
+        self.tidemark("up", "--detach", "--port", self.options.port, *sizes, *single)
         if not is_new:
             return
         self.load_kestrel() if self.name == "ordinary" else self.load_tpc()

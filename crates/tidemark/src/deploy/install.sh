@@ -12,7 +12,9 @@ id tidemark >/dev/null 2>&1 || useradd --system --home-dir @DATA@ --shell /usr/s
 install -d -o tidemark -m 700 /etc/tidemark @DATA@
 for name in @NAMES@; do
     install -d -o tidemark -m 700 "@DATA@/$name"
-    install -o tidemark -m 600 "$name.toml" /etc/tidemark
+    # A running node reads it again, and must not find half of it.
+    install -o tidemark -m 600 "$name.toml" "/etc/tidemark/$name.new"
+    mv "/etc/tidemark/$name.new" "/etc/tidemark/$name.toml"
     install -D -m 644 -t /etc/systemd/system "tidemark-$name.service"
 done
 

@@ -70,7 +70,9 @@ impl MemoryPool for QueryMemory {
         };
         // Batches that share their buffers each declare all of them, which may be far too much.
         let held = after(&self.spillable).min(self.session.bytes()) + after(&self.exact);
-        let needed = if can_spill { held.saturating_mul(FREE_FOR_EACH_SPILLABLE_BYTE) } else { 0 };
+        // They may also keep far more than they declare, as a few texts do the buffers that they were taken from.
+        let needed = held.saturating_mul(FREE_FOR_EACH_SPILLABLE_BYTE).max(self.session.bytes());
+        let needed = if can_spill { needed } else { 0 };
         let free = quota::free_bytes(needed);
         if free < needed {
             let [needed, free] = [needed, free].map(|it| ByteSize(it as u64));

@@ -17,7 +17,7 @@ use lake::{AddressMap, Condition, DataFile, FileReader, ROW_GROUP_ROWS, Values};
 
 use super::block::Block;
 use super::filter::RowFilter;
-use super::leaf::{Leaf, LeafExec, Place};
+use super::leaf::{Leaf, LeafExec, Pieces, Place};
 use super::{Conditions, TableScan, Tally, batch_of};
 use crate::engine::storage_failure;
 use crate::tail::Part;
@@ -92,7 +92,11 @@ impl Scanning {
         filters: Arc<[RowFilter]>,
         threads: usize,
     ) -> LeafExec<Scanning> {
-        let (pieces, tally) = Piece::all(&table, &conditions);
+        let (mut pieces, tally) = Piece::all(&table, &conditions);
+        if table.sieves.iter().any(|(_, sieve)| sieve.is_descending()) {
+            // Numbers and times tend to grow with the table.
+            pieces.reverse();
+        }
         table.tally.lock().add(tally);
         let (schema, work) =
             (table.arrow(), pieces.iter().map(|it| (it.clone(), it.rows())).collect());
@@ -190,7 +194,13 @@ impl PieceReader {
         self: Arc<Self>,
         block: Block,
     ) -> anyhow::Result<BoxStream<'static, anyhow::Result<Values>>> {
-        self.row_groups_read.add(matches!(block, Block::RowGroup(..)).into());
+        if let Block::RowGroup(file, number) = &block {
+            // A sort's sieve may have become finer since it was opened.
+            if !self.table.may_pass(&file.row_groups()[*number]) {
+                return Ok(stream::empty().boxed());
+            }
+            self.row_groups_read.add(1);
+        }
         // A block that gives no rows must still let the query be stopped, and others run.
         tokio::task::yield_now().await;
         let PieceReader { table, filters, row_bytes_max, .. } = &*self;
@@ -205,8 +215,8 @@ impl Leaf for Scanning {
 
     fn stream(
         &self,
-        pieces: Vec<Piece>,
-        Place { partition, metrics, .. }: Place,
+        pieces: Pieces,
+        Place { partition, metrics }: Place,
         context: &TaskContext,
     ) -> SendableRecordBatchStream {
         let counter = |name| MetricBuilder::new(metrics).counter(name, partition);
@@ -217,9 +227,8 @@ impl Leaf for Scanning {
             row_groups_read: counter("row_groups_read"),
             row_bytes_max: row_bytes_max(context),
         });
-        let pieces = stream::iter(pieces);
         let opener = reader.clone();
-        let opened = pieces.map(move |it| opener.clone().open(it)).buffered(OPEN_AHEAD);
+        let opened = pieces.opened(move |it| opener.clone().open(it));
         let blocks = opened.map_ok(|blocks| stream::iter(blocks).map(anyhow::Ok)).try_flatten();
         let values = blocks.and_then(move |block| reader.clone().read(block)).try_flatten();
 

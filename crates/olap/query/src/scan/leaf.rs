@@ -1,11 +1,13 @@
-//! The node of a physical plan that reads a table. Each partition streams the pieces that it was dealt.
+//! The node of a physical plan that reads a table. Each partition reads the pieces that it was dealt,
+//! and then those that the others have not come to.
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Result, internal_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
@@ -13,8 +15,10 @@ use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricsSet};
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
 };
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, future};
 
-use super::exec::Piece;
+use super::exec::{OPEN_AHEAD, Piece};
 
 /// Fewer rows than this are not worth another thread.
 const PARTITION_ROWS_MIN: usize = 64 << 10;
@@ -25,7 +29,7 @@ pub trait Leaf: fmt::Display + Send + Sync + 'static {
 
     fn stream(
         &self,
-        pieces: Vec<Piece>,
+        pieces: Pieces,
         place: Place,
         context: &TaskContext,
     ) -> SendableRecordBatchStream;
@@ -34,13 +38,58 @@ pub trait Leaf: fmt::Display + Send + Sync + 'static {
 /// Of one partition among its node's.
 pub struct Place<'a> {
     pub partition: usize,
-    pub partitions: usize,
     pub metrics: &'a ExecutionPlanMetricsSet,
 }
 
+/// What one partition was dealt.
+struct Hand {
+    /// Each with whether some partition has taken it.
+    pieces: Vec<(Piece, AtomicBool)>,
+    is_begun: AtomicBool,
+}
+
+impl FromIterator<Piece> for Hand {
+    fn from_iter<I: IntoIterator<Item = Piece>>(pieces: I) -> Hand {
+        let pieces = pieces.into_iter().map(|piece| (piece, false.into())).collect();
+        Hand { pieces, is_begun: false.into() }
+    }
+}
+
+/// Those that one partition may take.
+pub struct Pieces {
+    hands: Arc<[Hand]>,
+    own: usize,
+}
+
+impl Pieces {
+    /// It opens its own ahead, and takes each only when it comes to it. Then it takes the others', from their ends.
+    pub fn opened<F: Future<Output: Send> + Send + 'static>(
+        self,
+        open: impl Fn(Piece) -> F + Clone + Send + 'static,
+    ) -> BoxStream<'static, F::Output> {
+        let Pieces { hands, own } = self;
+        let (all, open_ahead, count) = (hands.clone(), open.clone(), hands.len());
+        let ahead = stream::iter(0..hands[own].pieces.len())
+            .map(move |at| open_ahead(all[own].pieces[at].0.clone()).map(move |it| (at, it)))
+            .buffered(OPEN_AHEAD);
+        let all = hands.clone();
+        let take = move |hand: usize, at: usize| {
+            let (piece, is_taken) = &all[hand].pieces[at];
+            (!is_taken.swap(true, Relaxed)).then(|| piece.clone())
+        };
+        let take_own = take.clone();
+        let first = ahead.filter_map(move |(at, it)| future::ready(take_own(own, at).map(|_| it)));
+        let stolen = (1..count).map(move |step| (own + step) % count).flat_map(move |hand| {
+            let take = take.clone();
+            (0..hands[hand].pieces.len()).rev().filter_map(move |at| take(hand, at))
+        });
+        first.chain(stream::iter(stolen).then(open)).boxed()
+    }
+}
+
 pub struct LeafExec<L> {
-    pub leaf: L,
-    partitions: Vec<Vec<Piece>>,
+    pub leaf: Arc<L>,
+    partitions: Arc<[Hand]>,
     properties: Arc<PlanProperties>,
     metrics: ExecutionPlanMetricsSet,
 }
@@ -55,13 +104,13 @@ impl<L> LeafExec<L> {
             EmissionType::Incremental,
             Boundedness::Bounded,
         ));
-        LeafExec { leaf, partitions, properties, metrics: ExecutionPlanMetricsSet::new() }
+        LeafExec { leaf: leaf.into(), partitions, properties, metrics: Default::default() }
     }
 }
 
 /// Each piece, of so many rows, goes to whoever has least. Neighbours, which a condition tends to select together,
 /// so go to different partitions.
-fn deal(pieces: Vec<(Piece, usize)>, threads: usize) -> Vec<Vec<Piece>> {
+fn deal(pieces: Vec<(Piece, usize)>, threads: usize) -> Arc<[Hand]> {
     let rows: usize = pieces.iter().map(|(_, rows)| rows).sum();
     let count = (rows / PARTITION_ROWS_MIN).min(threads).min(pieces.len()).max(1);
     let mut partitions = vec![(0, Vec::new()); count];
@@ -71,7 +120,7 @@ fn deal(pieces: Vec<(Piece, usize)>, threads: usize) -> Vec<Vec<Piece>> {
         *rows += more;
         own.push(piece);
     }
-    partitions.into_iter().map(|(_, pieces)| pieces).collect()
+    partitions.into_iter().map(|(_, pieces)| Hand::from_iter(pieces)).collect()
 }
 
 impl<L: Leaf> ExecutionPlan for LeafExec<L> {
@@ -94,6 +143,16 @@ impl<L: Leaf> ExecutionPlan for LeafExec<L> {
         Ok(self)
     }
 
+    fn reset_state(self: Arc<Self>) -> Result<Arc<dyn ExecutionPlan>> {
+        let anew = |hand: &Hand| hand.pieces.iter().map(|(piece, _)| piece.clone()).collect();
+        Ok(Arc::new(LeafExec {
+            leaf: self.leaf.clone(),
+            partitions: self.partitions.iter().map(anew).collect(),
+            properties: self.properties.clone(),
+            metrics: self.metrics.clone(),
+        }))
+    }
+
     fn apply_expressions(
         &self,
         _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
@@ -106,8 +165,12 @@ impl<L: Leaf> ExecutionPlan for LeafExec<L> {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        let place = Place { partition, partitions: self.partitions.len(), metrics: &self.metrics };
-        Ok(self.leaf.stream(self.partitions[partition].clone(), place, &context))
+        let place = Place { partition, metrics: &self.metrics };
+        if self.partitions[partition].is_begun.swap(true, Relaxed) {
+            return internal_err!("a scan was run twice");
+        }
+        let pieces = Pieces { hands: self.partitions.clone(), own: partition };
+        Ok(self.leaf.stream(pieces, place, &context))
     }
 
     fn metrics(&self) -> Option<MetricsSet> {

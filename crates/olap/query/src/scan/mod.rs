@@ -17,7 +17,7 @@ mod totals;
 mod withheld;
 
 use std::borrow::Borrow;
-use std::cmp::Ordering::{Greater, Less};
+use std::cmp::Ordering::{Equal, Greater, Less};
 use std::fmt;
 use std::sync::Arc;
 
@@ -189,12 +189,15 @@ impl TableScan {
     fn may_pass(&self, statistics: &lake::Statistics) -> bool {
         self.sieves.iter().all(|(column, sieve)| {
             let is_known = self.files.iter().any(|it| it.has_statistics_for(&column[0]));
-            let Some(range) = sieve.range().filter(|_| is_known) else { return true };
-            let is = |order, value| {
-                let test = Test::Is(order, Bound::Integer(value));
-                statistics.may_meet(&Condition::Column(column[0].number, test))
+            let Some((range, passes_nulls)) = sieve.range().filter(|_| is_known) else {
+                return true;
             };
-            is(Greater, i128::from(*range.start()) - 1) && is(Less, i128::from(*range.end()) + 1)
+            let may_be = |test| statistics.may_meet(&Condition::Column(column[0].number, test));
+            let reaches = |order, end: &i128| {
+                [order, Equal].into_iter().any(|it| may_be(Test::Is(it, Bound::Integer(*end))))
+            };
+            reaches(Greater, range.start()) && reaches(Less, range.end())
+                || passes_nulls && may_be(Test::IsNull)
         })
     }
 

@@ -4,26 +4,25 @@ use std::fmt;
 use std::sync::Arc;
 
 use datafusion::common::{Result, internal_datafusion_err};
-use datafusion::execution::memory_pool::MemoryLimit;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::Expr;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::metrics::MetricBuilder;
 use datafusion::physical_plan::stream::RecordBatchReceiverStreamBuilder;
-use futures::{StreamExt, stream};
+use futures::StreamExt;
 use itertools::{Either, Itertools};
 use sql::{KeptTotals, Recipe, Totals};
 
 use super::TableScan;
-use super::exec::{OPEN_AHEAD, Piece, Scanning, row_bytes_max};
+use super::exec::{Piece, Scanning, row_bytes_max};
 use super::kept::Aggregate;
-use super::leaf::{Leaf, LeafExec, Place};
+use super::leaf::{Leaf, LeafExec, Pieces, Place};
 use super::totaller::{Totaller, Totalling};
 use crate::engine::storage_failure;
 
 /// Of one set of totals that is being made, of which a partition has two.
 const BYTES_MAX: usize = 32 << 20;
-/// So many sets for each partition would take all of the query's memory.
+/// So many sets for each thread would take all the memory that is free.
 const MEMORY_SHARES: usize = 8;
 /// Finding which of so many rows have changed costs what scanning one does.
 const ROWS_COMPARED_FOR_ONE: usize = 64;
@@ -95,7 +94,7 @@ struct TotalsLeaf {
     shown: String,
 }
 
-async fn total(totaller: Totaller, pieces: Vec<Piece>) -> anyhow::Result<()> {
+async fn total(totaller: Totaller, pieces: Pieces) -> anyhow::Result<()> {
     let of = totaller.of.clone();
     let open = move |piece| {
         let of = of.clone();
@@ -106,7 +105,7 @@ async fn total(totaller: Totaller, pieces: Vec<Piece>) -> anyhow::Result<()> {
             })
         }
     };
-    let mut opened = stream::iter(pieces).map(open).buffered(OPEN_AHEAD).boxed();
+    let mut opened = pieces.opened(open);
     let mut totals = Totals::new(&totaller.of.recipe)?;
     while let Some(piece) = opened.next().await {
         match piece? {
@@ -123,14 +122,13 @@ impl Leaf for TotalsLeaf {
 
     fn stream(
         &self,
-        pieces: Vec<Piece>,
-        Place { partition, partitions, metrics }: Place,
+        pieces: Pieces,
+        Place { partition, metrics }: Place,
         context: &TaskContext,
     ) -> SendableRecordBatchStream {
-        let bytes_max = match context.memory_pool().memory_limit() {
-            MemoryLimit::Finite(bytes) => bytes / MEMORY_SHARES / partitions,
-            _ => BYTES_MAX,
-        };
+        // They declare nothing, and cannot be told to spill.
+        let threads = context.session_config().target_partitions();
+        let bytes_max = quota::free_bytes(0) / MEMORY_SHARES / threads;
         let mut batches =
             RecordBatchReceiverStreamBuilder::new(self.totalling.recipe.schema.clone(), 1);
         let counter = |name| MetricBuilder::new(metrics).counter(name, partition);

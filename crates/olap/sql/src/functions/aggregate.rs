@@ -124,7 +124,9 @@ impl Input {
             (PgType::Float8, _) => self.fold::<folds::Float8Sum>(vec![value], ty),
             (PgType::Interval(_), _) => self.fold::<folds::IntervalSum>(vec![value], ty),
             (_, Some((precision, scale))) if precision <= folds::DecimalSum::INPUT_DIGITS_MAX => {
-                self.fold::<folds::DecimalSum>(vec![value], decimal::shaped(38, scale.into()))
+                let digits = (precision + folds::DecimalSum::CARRIED_DIGITS).min(38);
+                let ty = decimal::shaped(digits.into(), scale.into());
+                self.fold::<folds::DecimalSum>(vec![value], ty)
             }
             _ => self.fold::<folds::NumericSum>(vec![value], ty),
         })

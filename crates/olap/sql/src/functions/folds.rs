@@ -246,6 +246,8 @@ pub struct DecimalSum(Option<i128>);
 impl DecimalSum {
     /// It then takes 10^12 rows of the greatest value to pass 38 digits.
     pub const INPUT_DIGITS_MAX: u8 = 26;
+    /// Its type has so many more than its input's, and no more, so that a sum of sums is short too.
+    pub const CARRIED_DIGITS: u8 = 14;
 }
 
 /// Two such cannot overflow, and neither is NaN.
@@ -270,7 +272,8 @@ impl Fold for DecimalSum {
     }
 
     fn finish_all(states: &[Self], ty: &PgType) -> Result<ArrayRef> {
-        let is_too_long = |sum: i128| sum != DECIMAL_NAN && sum.unsigned_abs() >= 10u128.pow(38);
+        let beyond = 10u128.pow(ty.decimal().map_or(38, |(digits, _)| digits.into()));
+        let is_too_long = |sum: i128| sum != DECIMAL_NAN && sum.unsigned_abs() >= beyond;
         if states.iter().any(|state| state.0.is_some_and(is_too_long)) {
             return Err(Error::unsupported("a sum this long"));
         }

@@ -79,7 +79,7 @@ impl Lowering {
             schema: self.schema(&wanted),
             columns: self.origins(&wanted, &inputs),
         });
-        own(inputs, join.schema.clone(), move |inputs| JoinExec::over(join.clone(), inputs))
+        own(inputs, join.schema.clone(), move |inputs, _| JoinExec::over(join.clone(), inputs))
     }
 
     fn pair_filter(&mut self, conditions: &[Scalar], inputs: &[LogicalPlan]) -> Result<PairFilter> {

@@ -35,8 +35,12 @@ pub use window::window_call;
 
 use crate::Session;
 use crate::error::external;
-use crate::physical::{GatherExec, recursion_name};
-use crate::plan::{Column, Id, Named, Node, Optimized, Rel, Scalar, Scan, estimate_rows, filters};
+use crate::physical::{GatherExec, LeadingExec, Sieve, SpreadExec, recursion_name};
+use crate::plan::{
+    Column, Id, Named, Node, ORDERED_ROWS_MAX, Op, Optimized, Rel, Scalar, Scan, SortKey, estimate_rows, filters,
+};
+
+const GATHERED_ROWS_FOR_ONE_THREAD: f64 = 32_000.0;
 
 pub struct Lowering {
     session: Arc<Session>,
@@ -91,7 +95,7 @@ impl Lowering {
             }
             Node::Filter(conditions) if conditions.iter().any(filters::is_never_true) => {
                 let (input, schema) = (self.rel(&rel.inputs[0])?, self.schema(&rel.columns()));
-                own::own(vec![input], schema.clone(), move |_| {
+                own::own(vec![input], schema.clone(), move |_, _| {
                     Arc::new(EmptyExec::new(schema.clone()))
                 })?
             }
@@ -104,9 +108,14 @@ impl Lowering {
                 self.join(rel, (kind, conditions), rel.columns(), siftings)?
             }
             Node::Aggregate { keys, aggregates } => {
-                let input = self.read_by_scalars(rel, siftings)?.into();
+                let mut input = self.read_by_scalars(rel, siftings)?;
+                if is_of_one_large_window(&rel.inputs[0])
+                    && !aggregates.iter().any(|it| it.value.keeps_rows())
+                {
+                    input = spread(input)?;
+                }
                 LogicalPlan::Aggregate(Aggregate::try_new(
-                    input,
+                    input.into(),
                     self.named(keys)?,
                     self.named(aggregates)?,
                 )?)
@@ -122,9 +131,10 @@ impl Lowering {
                 let input = self.reorder(input, &columns, &columns)?;
                 let (of, schema) = (gathering.clone(), self.schema(&columns));
                 let session = self.session.clone();
-                own::own(vec![input], schema.clone(), move |inputs| {
+                let all = own::own(vec![input], schema.clone(), move |inputs, _| {
                     GatherExec::over(inputs[0].clone(), of.clone(), schema.clone(), session.clone())
-                })?
+                })?;
+                if estimate_rows(rel) > GATHERED_ROWS_FOR_ONE_THREAD { spread(all)? } else { all }
             }
             Node::Window(calls) => {
                 let input = self.input(rel)?;
@@ -322,7 +332,7 @@ impl Lowering {
     /// Any plan, of which only the first `fetch` rows will be read.
     fn sort(&mut self, rel: &Rel, fetch: Option<usize>) -> Result<LogicalPlan> {
         let Node::Sort(keys) = &rel.node else { return self.rel(rel) };
-        let input = self.input(rel)?;
+        let input = Arc::new(self.leading(&rel.inputs[0], &keys[0], fetch)?);
         let varying = keys.iter().filter(|sort| sort.key.value().is_none());
         let expr = varying
             .map(|sort| self.sort_key(&sort.key, sort.direction))
@@ -331,6 +341,29 @@ impl Lowering {
             return Ok(Arc::unwrap_or_clone(input));
         }
         Ok(LogicalPlan::Sort(Sort { expr, input, fetch }))
+    }
+
+    /// It may leave out rows that so many others come before.
+    fn leading(&mut self, rel: &Rel, by: &SortKey, rows: Option<usize>) -> Result<LogicalPlan> {
+        const ROWS_MAX: usize = 4096;
+        let is_number = by.key.ty.arrow().is_signed_integer() || by.key.ty.decimal().is_some();
+        let (Op::Column(id), Some(rows @ 1..=ROWS_MAX)) = (&by.key.op, rows) else {
+            return self.rel(rel);
+        };
+        // PostgreSQL computes every row, and so meets every error.
+        if !is_number || self.recursions > 0 || rel.any_scalar(&Scalar::may_fail) {
+            return self.rel(rel);
+        }
+        let sieve = Arc::new(Sieve::for_first_rows(by.direction));
+        let input = self.sifted(rel, Sifting::new(&by.key, sieve.clone(), false).as_slice())?;
+        if Arc::strong_count(&sieve) == 1 {
+            return Ok(input);
+        }
+        let schema = input.schema().inner().clone();
+        let column = schema.index_of(&self.name(*id))?;
+        own::own(vec![input], schema, move |inputs, _| {
+            Arc::new(LeadingExec { input: inputs[0].clone(), column, rows, sieve: sieve.clone() })
+        })
     }
 
     fn unnest(&mut self, input: &Rel, arrays: &[Named]) -> Result<LogicalPlan> {
@@ -351,6 +384,23 @@ impl Lowering {
     fn column(&mut self, id: Id) -> Expr {
         ident(self.name(id))
     }
+}
+
+/// Whether one thread gives all its rows, and they are too many to have an order that matters.
+fn is_of_one_large_window(rel: &Rel) -> bool {
+    match &rel.node {
+        Node::Project(_) | Node::Filter(_) => is_of_one_large_window(&rel.inputs[0]),
+        Node::Window(calls) => {
+            matches!(&calls[0].value.op, Op::Window(call) if call.partition_keys == 0)
+                && estimate_rows(rel) > ORDERED_ROWS_MAX
+        }
+        _ => false,
+    }
+}
+
+fn spread(input: LogicalPlan) -> Result<LogicalPlan> {
+    let schema = input.schema().inner().clone();
+    own::own(vec![input], schema, |inputs, threads| SpreadExec::over(inputs[0].clone(), threads))
 }
 
 /// The recursion whose rows `rel` gives as they come. Only the first filter is told how many will do,

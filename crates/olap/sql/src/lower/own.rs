@@ -18,7 +18,7 @@ use datafusion::physical_planner::{ExtensionPlanner, PhysicalPlanner};
 use crate::physical::Operator;
 use crate::plan::Id;
 
-type Maker = dyn Fn(&[Operator]) -> Operator + Send + Sync;
+type Maker = dyn Fn(&[Operator], usize) -> Operator + Send + Sync;
 
 #[derive(Clone)]
 struct Own {
@@ -28,11 +28,11 @@ struct Own {
     make: Arc<Maker>,
 }
 
-/// `make` is given the operators that the inputs have become.
+/// `make` is given the operators that the inputs have become, and the query's threads.
 pub fn own(
     inputs: Vec<LogicalPlan>,
     schema: SchemaRef,
-    make: impl Fn(&[Operator]) -> Operator + Send + Sync + 'static,
+    make: impl Fn(&[Operator], usize) -> Operator + Send + Sync + 'static,
 ) -> Result<LogicalPlan> {
     let (schema, make) = (DFSchema::try_from(schema)?.into(), Arc::new(make));
     let node = Arc::new(Own { id: Id::fresh(), inputs, schema, make });
@@ -49,10 +49,11 @@ impl ExtensionPlanner for OwnPlanner {
         node: &dyn UserDefinedLogicalNode,
         _: &[&LogicalPlan],
         inputs: &[Operator],
-        _: &dyn Session,
+        session: &dyn Session,
         _: &PhysicalPlanningContext,
     ) -> Result<Option<Operator>> {
-        Ok(node.as_any().downcast_ref::<Own>().map(|own| (own.make)(inputs)))
+        let threads = session.config().target_partitions();
+        Ok(node.as_any().downcast_ref::<Own>().map(|own| (own.make)(inputs, threads)))
     }
 }
 

@@ -13,12 +13,10 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::common::runtime::SpawnedTask;
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::config::ConfigOptions;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::EquivalenceProperties;
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricBuilder, MetricsSet};
-use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PhysicalExpr, PlanProperties,
@@ -37,18 +35,6 @@ use crate::{Session, Share};
 
 /// Another node may take twice as long as this one did, and at least this much longer.
 const PATIENCE_MIN: Duration = Duration::from_millis(500);
-
-/// What comes after a gather gets all the threads, unless only a few rows can come.
-pub fn spread(operator: Operator, config: &ConfigOptions) -> Result<Operator> {
-    let threads = config.execution.target_partitions;
-    match operator.downcast_ref::<GatherExec>() {
-        Some(gather) if threads > 1 && !gather.of.fragment.has_few_rows() => {
-            let in_turn = Partitioning::RoundRobinBatch(threads);
-            Ok(Arc::new(RepartitionExec::try_new(operator, in_turn)?))
-        }
-        _ => Ok(operator),
-    }
-}
 
 #[derive(Clone, Debug)]
 pub struct GatherExec {

@@ -4,15 +4,19 @@
 //! constants, uniqueness and statistics, and many of those beliefs are false. So only the rules
 //! that are named here run, and none of them lets a belief decide an answer.
 
+mod deal;
 mod gather;
 mod grouping;
 pub mod join;
+mod leading;
 mod limits;
 mod opaque;
+mod parallel;
 mod recursion;
 mod requirements;
 mod sieve;
 pub mod spilling;
+mod spread;
 
 use std::sync::Arc;
 
@@ -27,10 +31,12 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::prelude::SessionConfig;
 
 pub use gather::GatherExec;
+pub use leading::LeadingExec;
 pub use opaque::explained;
 pub use recursion::recursion_name;
 pub use sieve::Sieve;
 pub use spilling::EXACT_CONSUMER;
+pub use spread::SpreadExec;
 
 pub type Operator = Arc<dyn ExecutionPlan>;
 
@@ -47,9 +53,8 @@ pub fn planner(mut config: SessionConfig) -> SessionStateBuilder {
     SessionStateBuilder::new().with_config(config).with_physical_optimizer_rules(vec![
         Arc::new(FromTheLeaves("Recursion", recursion::complete)),
         Arc::new(FromTheLeaves("Limits", limits::stop_early)),
-        Arc::new(FromTheLeaves("Gathered", gather::spread)),
-        Arc::new(FromTheLeaves("Requirements", requirements::meet)),
         Arc::new(FromTheLeaves("Grouping", grouping::replace)),
+        Arc::new(FromTheLeaves("Requirements", requirements::meet)),
         Arc::new(EnsureCooperative::new()),
         Arc::new(SanityCheckPlan::new()),
         Arc::new(FromTheLeaves("Spilling", spilling::take_over)),

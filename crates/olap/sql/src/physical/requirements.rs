@@ -13,12 +13,12 @@ use datafusion::physical_optimizer::combine_partial_final_agg::CombinePartialFin
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
-use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
-use datafusion::physical_plan::{Distribution, ExecutionPlanProperties};
+use datafusion::physical_plan::{Distribution, ExecutionPlanProperties, Partitioning};
 
 use super::Operator;
+use super::deal::DealExec;
 use super::opaque::OpaqueExec;
 
 /// A sort that keeps only its first rows does not spill, so for more than these it sorts them all.
@@ -49,10 +49,10 @@ pub fn meet(operator: Operator, config: &ConfigOptions) -> Result<Operator> {
         // Inputs that are each in one piece stay so, and keep their order.
         if is_parallel
             && !wants_one
-            && !matches!(distribution, Distribution::UnspecifiedDistribution)
+            && let threads = config.execution.target_partitions
+            && let Partitioning::Hash(keys, _) = distribution.create_partitioning(threads)
         {
-            let by_hash = distribution.create_partitioning(config.execution.target_partitions);
-            input = Arc::new(RepartitionExec::try_new(input, by_hash)?);
+            input = DealExec::over(input, keys, threads);
         }
         given.push(match keys {
             Some(keys) if wants_one => merged(input, &keys, None),

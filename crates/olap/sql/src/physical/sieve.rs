@@ -1,16 +1,19 @@
-//! The keys that a join holds, for the scans beneath its other side to drop rows by.
+//! The keys that a join holds, for the scans beneath its other side to drop rows by. Or the keys that can
+//! still be among a sort's first rows.
 //!
 //! A sieve may let a row through that has no match, and nobody waits for one, so no answer depends on it.
 
 use std::ops::RangeInclusive;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Mutex, OnceLock};
 
-use datafusion::arrow::array::{Array, ArrayRef};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray};
 use datafusion::arrow::buffer::BooleanBuffer;
+use datafusion::arrow::datatypes::Decimal128Type;
 use datafusion::common::Result;
 
 use super::join::keys::{hashes, range_of, with_integers};
+use crate::plan::Direction;
 
 /// A bitmap of a wider range of integers would be too sparse to stay in a cache.
 const BITS_ALWAYS: i128 = 8 << 20;
@@ -26,6 +29,10 @@ const PASSING_SHARE_MAX: f64 = 0.75;
 #[derive(Debug, Default)]
 pub struct Sieve {
     keys: OnceLock<Keys>,
+    /// Of a sort.
+    direction: Direction,
+    /// The greatest [rank](Sieve::rank) that passes.
+    last: Mutex<Option<i128>>,
     tried: AtomicUsize,
     passed: AtomicUsize,
 }
@@ -41,6 +48,31 @@ struct Keys {
 }
 
 impl Sieve {
+    /// For integers or decimals.
+    pub(crate) fn for_first_rows(direction: Direction) -> Sieve {
+        Sieve { direction, ..Sieve::default() }
+    }
+
+    /// Whether the greatest values are wanted.
+    pub fn is_descending(&self) -> bool {
+        self.direction.descending
+    }
+
+    /// The least is sorted first. It is its own inverse.
+    pub(super) fn rank(&self, value: i128) -> i128 {
+        if self.direction.descending { !value } else { value }
+    }
+
+    pub(super) fn tighten(&self, rank: i128) {
+        if let Ok(mut last) = self.last.lock() {
+            *last = Some(last.map_or(rank, |last| last.min(rank)));
+        }
+    }
+
+    fn last(&self) -> Option<i128> {
+        *self.last.lock().ok()?
+    }
+
     pub(super) fn fill(&self, keys: &ArrayRef, matches_nulls: bool) -> Result<()> {
         let (range, passes_nulls) = (range_of(keys), matches_nulls && keys.null_count() > 0);
         let span = range.as_ref().map(|it| i128::from(*it.end()) - i128::from(*it.start()) + 1);
@@ -65,13 +97,21 @@ impl Sieve {
         Ok(())
     }
 
-    /// Integers outside this do not pass, and nor do nulls.
-    pub fn range(&self) -> Option<RangeInclusive<i64>> {
-        self.keys.get().filter(|keys| !keys.passes_nulls)?.range.clone()
+    /// Values outside this do not pass. Also says whether nulls may.
+    pub fn range(&self) -> Option<(RangeInclusive<i128>, bool)> {
+        if let Some(last) = self.last() {
+            let ends = [i128::MIN, last].map(|rank| self.rank(rank));
+            return Some((ends[0].min(ends[1])..=ends[0].max(ends[1]), self.direction.nulls_first));
+        }
+        let Keys { range, passes_nulls, .. } = self.keys.get()?;
+        range.as_ref().map(|it| ((*it.start()).into()..=(*it.end()).into(), *passes_nulls))
     }
 
     /// The share of rows that it has let through so far. `None` if it is not worth trying.
     pub fn passing_share(&self) -> Option<f64> {
+        if self.last().is_some() {
+            return Some(0.0);
+        }
         let tried = self.tried.load(Relaxed);
         let share = self.passed.load(Relaxed) as f64 / tried.max(1) as f64;
         self.keys.get().and((tried < TRIAL_ROWS || share <= PASSING_SHARE_MAX).then_some(share))
@@ -79,10 +119,18 @@ impl Sieve {
 
     /// Those of the selected rows that may have a match. Integers may be of any width.
     pub fn narrow(&self, values: &ArrayRef, selected: &BooleanBuffer) -> Result<BooleanBuffer> {
+        if let Some(last) = self.last() {
+            let passing = with_integers!(
+                values,
+                all => passing(all, selected, |it| self.rank(it.into()) <= last),
+                _ => passing(decimals(values), selected, |it| self.rank(it) <= last)
+            );
+            return Ok(with_nulls(passing, values, selected, self.direction.nulls_first));
+        }
         let Some(keys) = self.keys.get() else { return Ok(selected.clone()) };
         let (bits, least) = (&keys.bits[..], keys.least());
         let has = |(word, mask): (usize, u64)| bits[word] & mask == mask;
-        let mut passing = with_integers!(
+        let passing = with_integers!(
             values,
             all => match keys.is_hashed {
                 true => passing(all, selected, |it| has(hashed(code(it, least), bits.len()))),
@@ -90,16 +138,29 @@ impl Sieve {
             },
             _ => passing(&hashes([values])?, selected, |it| has(hashed(it, bits.len())))
         );
-        if let Some(known) = values.nulls() {
-            passing = match keys.passes_nulls {
-                true => &passing | &(selected & &!known.inner()),
-                false => &passing & known.inner(),
-            };
-        }
+        let passing = with_nulls(passing, values, selected, keys.passes_nulls);
         self.tried.fetch_add(selected.count_set_bits(), Relaxed);
         self.passed.fetch_add(passing.count_set_bits(), Relaxed);
         Ok(passing)
     }
+}
+
+/// Corrects what was found for the values that lie under nulls.
+fn with_nulls(
+    passing: BooleanBuffer,
+    values: &ArrayRef,
+    selected: &BooleanBuffer,
+    passes_nulls: bool,
+) -> BooleanBuffer {
+    match values.nulls() {
+        Some(known) if passes_nulls => &passing | &(selected & &!known.inner()),
+        Some(known) => &passing & known.inner(),
+        None => passing,
+    }
+}
+
+pub fn decimals(values: &ArrayRef) -> &[i128] {
+    values.as_primitive::<Decimal128Type>().values()
 }
 
 impl Keys {

@@ -14,6 +14,7 @@ const ROWS_MAX: f64 = 1e100;
 const PERHAPS_ENDLESS_ROWS: f64 = 1e5;
 /// The shares of rows that pass a condition of which nothing else is known.
 const EQUAL_SHARE: f64 = 0.1;
+const PATTERN_SHARE: f64 = 0.05;
 const OTHER_SHARE: f64 = 0.35;
 
 /// What is known of a column where it comes from, before any filter.
@@ -137,6 +138,11 @@ fn passing(rel: &Rel, conditions: &[Scalar]) -> f64 {
         share *= match condition.op {
             Op::Constant(Value::Bool(true)) => 1.0,
             Op::Constant(_) => 0.0,
+            // A code of one letter has few others beside it.
+            Op::Compare(Comparison::Equal) if matches!(args[1].value(), Some(Value::Text(code)) if code.len() == 1) => {
+                OTHER_SHARE
+            }
+            Op::Call(callee) if callee.name.ends_with("like") => PATTERN_SHARE,
             Op::Compare(Comparison::Equal) if args[1].value().is_some() => equal(&args[0]),
             Op::Compare(Comparison::Equal | Comparison::NotDistinct) | Op::IsNull => EQUAL_SHARE,
             Op::Compare(Comparison::NotEqual) => 1.0 - EQUAL_SHARE,

@@ -33,6 +33,7 @@ pub use estimate::{estimate_rows, held_side, is_endless, least_groups};
 pub use inlined::Inlined;
 pub use scalar::*;
 pub use sharing::Optimized;
+pub use whole_groups::ORDERED_ROWS_MAX;
 pub use window::*;
 
 use crate::{Session, Storage};

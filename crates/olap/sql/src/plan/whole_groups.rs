@@ -11,7 +11,7 @@ use crate::functions::folds::{self, AnyFold};
 use crate::functions::statistics;
 
 /// More rows are read by several threads, and have no order to keep.
-const ORDERED_ROWS_MAX: f64 = 512.0 * 1024.0;
+pub const ORDERED_ROWS_MAX: f64 = 512.0 * 1024.0;
 
 pub fn rewrite(rel: &mut Rel) {
     rel.inputs.iter_mut().for_each(rewrite);

@@ -51,13 +51,6 @@ impl Fragment {
         (Fragment { rel, divided: divided.to_vec() }, merge)
     }
 
-    pub fn has_few_rows(&self) -> bool {
-        match &self.rel.node {
-            Node::Aggregate { keys, .. } => keys.is_empty(),
-            node => matches!(node, Node::Limit { .. }),
-        }
-    }
-
     pub(super) fn for_share(&self, share: &Share) -> Result<Rel> {
         let mut rel = self.rel.clone();
         let narrow = |path: &Path| {

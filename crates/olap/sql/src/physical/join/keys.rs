@@ -2,7 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use datafusion::arrow::array::{Array, ArrayRef};
+use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions, UInt32Array};
+use datafusion::arrow::compute::take_arrays;
 use datafusion::common::Result;
 use datafusion::common::hash_utils::{RandomState, create_hashes};
 
@@ -61,6 +62,29 @@ pub fn mix(code: u64) -> u64 {
     let product = u128::from(code) * 0x9E37_79B9_7F4A_7C15;
     let folded = (product >> 64) as u64 ^ product as u64;
     folded ^ folded >> 32
+}
+
+/// Cuts a batch into so many parts by its keys, and gives those that have rows, each with its number.
+/// A part can be dealt again in a later round, which goes by other bits. A join's slots go by the lowest.
+pub fn dealt(
+    batch: &RecordBatch,
+    keys: &[ArrayRef],
+    parts: usize,
+    round: u32,
+) -> Result<impl Iterator<Item = Result<(usize, RecordBatch)>> + use<>> {
+    let expected = (batch.num_rows() + batch.num_rows() / 8) / parts;
+    let mut all = Vec::from_iter((0..parts).map(|_| Vec::with_capacity(expected)));
+    let used_bits = round * parts.ilog2();
+    for (row, hash) in (0..).zip(hashes(keys)?) {
+        all[((u128::from(mix(hash) << used_bits) * parts as u128) >> u64::BITS) as usize].push(row);
+    }
+    let (all, batch) = (all.into_iter().enumerate().filter(|it| !it.1.is_empty()), batch.clone());
+    Ok(all.map(move |(number, rows)| {
+        quota::checkpoint();
+        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+        let columns = take_arrays(batch.columns(), &UInt32Array::from(rows), None)?;
+        Ok((number, RecordBatch::try_new_with_options(batch.schema(), columns, &options)?))
+    }))
 }
 
 pub enum Coding {

@@ -11,8 +11,8 @@ mod split;
 mod table;
 
 use std::fmt;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
-use std::sync::{Arc, OnceLock};
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::SchemaRef;
@@ -26,10 +26,10 @@ use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, Distribution, ExecutionPlan, ExecutionPlanProperties,
     InputDistributionRequirements, Partitioning, PhysicalExpr, PlanProperties,
 };
-use futures::future::{BoxFuture, Shared};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 
+use super::parallel::Once;
 use super::spilling::Batches;
 use super::spilling::room::Room;
 use super::{Operator, Sieve};
@@ -80,7 +80,6 @@ pub enum Origin {
     Mark,
 }
 
-type Collecting = Shared<BoxFuture<'static, Result<Held, Arc<DataFusionError>>>>;
 type Joined = BoxStream<'static, Result<Option<RecordBatch>>>;
 
 #[derive(Debug)]
@@ -88,8 +87,7 @@ pub struct JoinExec {
     join: Arc<Join>,
     held: Operator,
     streamed: Operator,
-    /// One for each partition to take, so that the table goes when the last of them ends.
-    tickets: OnceLock<std::sync::Mutex<Vec<Collecting>>>,
+    table: Once<Held>,
     properties: Arc<PlanProperties>,
     metrics: ExecutionPlanMetricsSet,
 }
@@ -103,21 +101,8 @@ impl JoinExec {
             streamed.pipeline_behavior(),
             streamed.boundedness(),
         ));
-        let (tickets, metrics) = Default::default();
-        Arc::new(JoinExec { join, held, streamed, tickets, properties, metrics })
-    }
-
-    fn ticket(&self, joining: &Joining) -> Option<Collecting> {
-        let tickets = self.tickets.get_or_init(|| {
-            let count = self.properties.partitioning.partition_count();
-            let (joining, held) = (joining.clone(), self.held.clone());
-            let collecting = async move {
-                let input = held.execute(0, joining.room.context.clone())?;
-                joining.hold(input.boxed(), count).await
-            };
-            vec![collecting.map_err(Arc::new).boxed().shared(); count].into()
-        });
-        tickets.lock().ok()?.pop()
+        let (table, metrics) = Default::default();
+        Arc::new(JoinExec { join, held, streamed, table, properties, metrics })
     }
 }
 
@@ -193,11 +178,16 @@ impl ExecutionPlan for JoinExec {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        let twice = || DataFusionError::Internal("a join was run twice".into());
         let room = Room { context: context.clone(), partition, metrics: self.metrics.clone() };
         let schemas = [self.held.schema(), self.streamed.schema()];
         let joining = Joining { join: self.join.clone(), schemas, room, splits: 0 };
-        let (held, streamed) = (self.ticket(&joining).ok_or_else(twice)?, self.streamed.clone());
+        let (count, streamed) =
+            (self.properties.partitioning.partition_count(), self.streamed.clone());
+        let (holder, held) = (joining.clone(), self.held.clone());
+        let held = self.table.ticket(count, async move {
+            let input = held.execute(0, holder.room.context.clone())?;
+            holder.hold(input.boxed(), count).await
+        })?;
         let start = async move {
             let held = match held.await {
                 // As with an empty held side: if one side has no rows, the other's error does not count.

@@ -62,7 +62,7 @@ impl Probe {
     /// The next pairs with equal keys: their held rows, and their streamed ones.
     fn pairs(&mut self) -> [Vec<u32>; 2] {
         let Probe { join, table, codes, chains, comparators, .. } = self;
-        if table.codes.is_empty() && !table.has_chains {
+        if table.codes.is_empty() && !table.has_chains.load(Relaxed) {
             let (mut held, mut count) = (std::mem::take(chains), 0);
             let mut streamed = vec![0; held.len()];
             for row in 0..held.len() {
@@ -86,7 +86,7 @@ impl Probe {
                     chains[row] = at as u32;
                     break 'rows;
                 }
-                if table.codes.get(at).is_none_or(|code| *code == codes[row])
+                if table.codes.get(at).is_none_or(|code| code.load(Relaxed) == codes[row])
                     && comparators.iter().all(|compare| compare(row, at - 1).is_eq())
                 {
                     if marks_held && table.is_matched[at - 1].load(Relaxed) {
@@ -101,7 +101,7 @@ impl Probe {
                         }
                     }
                 }
-                at = table.next[at] as usize;
+                at = table.next[at].load(Relaxed) as usize;
             }
             row += 1;
         }

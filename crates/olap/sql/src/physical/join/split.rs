@@ -5,14 +5,12 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
-use datafusion::arrow::array::UInt32Array;
-use datafusion::arrow::compute::take_record_batch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
-use super::keys::{hashes, mix};
-use super::table::Table;
+use super::keys::dealt;
+use super::table::{Building, Table};
 use super::{Join, Joined, evaluate, joined};
 use crate::physical::spilling::Batches;
 use crate::physical::spilling::room::{File, Room, fill, keeping, read};
@@ -59,12 +57,11 @@ impl Joining {
         } else if !is_all {
             batches.extend(input.try_collect::<Vec<_>>().await?);
         }
-        let table = Table::of(&self.join, &self.schemas[HELD], batches, partitions, memory)?;
+        let threads = self.room.context.session_config().target_partitions();
         // A part has only some of the keys.
-        for (key, sieve) in self.join.sieves.iter().filter(|_| self.splits == 0) {
-            sieve.fill(&table.keys[*key], self.join.matches_nulls[*key])?;
-        }
-        Ok(Held::Whole(table.into()))
+        let sieves = if self.splits == 0 { &self.join.sieves[..] } else { &[] };
+        let building = Building { join: &self.join, schema: &self.schemas[HELD], sieves, threads };
+        building.table(batches, partitions, memory).await.map(Held::Whole)
     }
 
     /// Joins one partition of the streamed side.
@@ -87,21 +84,15 @@ impl Joining {
     async fn split(&self, side: usize, mut input: Batches) -> Result<Vec<File>> {
         let keys = [&self.join.held_keys, &self.join.streamed_keys][side];
         let files = self.room.files(self.schemas[side].clone());
-        // Each split takes other bits, from the top. A table's slots go by the lowest.
-        let shift = u64::BITS - PARTS.ilog2() * (self.splits + 1);
         let mut parts = [const { None }; PARTS];
         while let Some(batch) = input.try_next().await? {
-            let mut rows: [Vec<u32>; PARTS] = Default::default();
-            for (row, hash) in (0..).zip(hashes(&evaluate(keys, &batch)?)?) {
-                rows[(mix(hash) >> shift) as usize % PARTS].push(row);
-            }
-            for (part, rows) in parts.iter_mut().zip(rows).filter(|(_, rows)| !rows.is_empty()) {
-                let file = match part {
+            for own in dealt(&batch, &evaluate(keys, &batch)?, PARTS, self.splits)? {
+                let (number, rows) = own?;
+                let file = match &mut parts[number] {
                     Some(file) => file,
-                    None => part.insert(files.create_in_progress_file("a part of a join")?),
+                    none => none.insert(files.create_in_progress_file("a part of a join")?),
                 };
-                quota::checkpoint();
-                file.append_batch(&take_record_batch(&batch, &UInt32Array::from(rows))?)?;
+                file.append_batch(&rows)?;
             }
         }
         parts.into_iter().map(|part| part.map_or(Ok(None), |mut file| file.finish())).collect()

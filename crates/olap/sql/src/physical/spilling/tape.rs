@@ -11,7 +11,7 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_plan::SpillManager;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::room::{File, Room, batch_bytes, keeping, read};
+use super::room::{File, Room, batch_bytes, read};
 use super::{Batches, Expr, evaluate};
 
 /// A reader holds one file at a time.
@@ -25,6 +25,7 @@ pub struct Tape {
     pub rows: usize,
     memory: MemoryReservation,
     files: SpillManager,
+    copies: usize,
 }
 
 #[derive(Clone)]
@@ -38,11 +39,17 @@ impl Tape {
     pub fn new(room: &Room, schema: SchemaRef) -> Tape {
         let (spilled, held) = Default::default();
         let (memory, files) = (room.reservation(), room.files(schema));
-        Tape { spilled, held, spilled_end: 0, rows: 0, memory, files }
+        Tape { spilled, held, spilled_end: 0, rows: 0, memory, files, copies: 1 }
+    }
+
+    /// It then keeps room for so many copies of its rows.
+    pub fn reserving(self, copies: usize) -> Tape {
+        Tape { copies, ..self }
     }
 
     pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
-        let (rows, reserved_bytes) = (self.rows..self.rows + batch.num_rows(), batch_bytes(&batch));
+        let rows = self.rows..self.rows + batch.num_rows();
+        let reserved_bytes = self.copies * batch_bytes(&batch);
         if self.memory.try_grow(reserved_bytes).is_err() {
             self.spill()?;
             self.memory.grow(reserved_bytes);
@@ -86,8 +93,15 @@ impl Tape {
         stream::iter(spilled).try_flatten().chain(stream::iter(held)).boxed()
     }
 
+    /// It gives back each file and each page's memory as it goes.
     pub fn into_batches(self) -> Batches {
-        keeping(self.share(0, 1), self.memory)
+        let Tape { spilled, held, memory, files, .. } = self;
+        let spilled = stream::iter(spilled).map(move |(_, file)| read(&files, file)).try_flatten();
+        let held = stream::iter(held).map(move |page| {
+            memory.shrink(page.reserved_bytes);
+            Ok(page.batch)
+        });
+        spilled.chain(held).boxed()
     }
 
     /// The page that has `row`. `loaded` has the pages of the file that this reader last needed.
