@@ -5,17 +5,17 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use datafusion::arrow::array::{
-    ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch,
+    ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch, UInt32Array,
 };
 use datafusion::arrow::buffer::BooleanBuffer;
-use datafusion::arrow::compute::{FilterBuilder, FilterPredicate, interleave};
+use datafusion::arrow::compute::{FilterBuilder, FilterPredicate};
 use itertools::Itertools;
 use lake::{FileReader, Values};
 use rows::Column;
 use types::disk::Withheld;
 
-use super::decoded::Batches;
 use super::filter::RowFilter;
+use super::packed::Packed;
 use super::withheld::Whole;
 use super::{BATCH_ROWS, TableScan};
 use crate::tail::Part;
@@ -37,7 +37,7 @@ struct Loaded {
     own: Arc<[Column]>,
     wanted: Arc<[Column]>,
     /// For each wanted column that the block has, its place in `own` and its values.
-    values: Vec<Option<(usize, Batches)>>,
+    values: Vec<Option<(usize, Arc<Packed>)>>,
 }
 
 impl Block {
@@ -157,7 +157,8 @@ impl Block {
                 (Some(place), Block::Tail(part)) => {
                     let whole = part.array(place)?;
                     let slice = |at| whole.slice(at, BATCH_ROWS.min(whole.len() - at));
-                    Some((place, (0..whole.len()).step_by(BATCH_ROWS).map(slice).collect()))
+                    let batches = (0..whole.len()).step_by(BATCH_ROWS).map(slice).collect();
+                    Some((place, Packed::Plain(batches).into()))
                 }
             });
         }
@@ -190,6 +191,13 @@ impl Loaded {
         filter: &RowFilter,
         row_bytes_max: usize,
     ) -> Result<BooleanBuffer> {
+        if let [Some((_, column))] = &self.values[..]
+            && let Some(coded) = column.with_few_values(selected.count_set_bits())
+        {
+            let values = coded.values()?;
+            let values = self.conformed(values.len(), |_| Ok(values.clone()))?;
+            return Ok(coded.narrow(selected, &passing(filter, values)?));
+        }
         let mut narrowed = BooleanBufferBuilder::new(selected.len());
         if selected.count_set_bits() <= selected.len() / ROWS_TESTED_FOR_ONE_PICKED {
             let picked = self.gather(selected)?;
@@ -238,12 +246,11 @@ impl Loaded {
 
     /// Of the whole block.
     fn gather(&self, selected: &BooleanBuffer) -> Result<Values> {
-        let places =
-            Vec::from_iter(selected.set_indices().map(|it| (it / BATCH_ROWS, it % BATCH_ROWS)));
-        let pick = |batches: &Batches| {
-            Ok(interleave(&Vec::from_iter(batches.iter().map(|it| &**it)), &places)?)
-        };
-        Ok(Values { rows: places.len(), arrays: self.conformed(places.len(), pick)? })
+        let rows = UInt32Array::from_iter_values(selected.set_indices_u32());
+        Ok(Values {
+            rows: rows.len(),
+            arrays: self.conformed(rows.len(), |all| all.gather(&rows))?,
+        })
     }
 
     fn select(&self, batch: usize, selected: BooleanBuffer) -> Result<Values> {
@@ -258,22 +265,20 @@ impl Loaded {
         rows: usize,
         selection: Option<&FilterPredicate>,
     ) -> Result<Vec<ArrayRef>> {
-        self.conformed(rows, |batches| {
-            Ok(selection.map_or(Ok(batches[batch].clone()), |it| it.filter(&batches[batch]))?)
-        })
+        self.conformed(rows, |all| all.batch(batch, selection))
     }
 
     /// The same rows of each column, in the type that it has now.
     fn conformed(
         &self,
         rows: usize,
-        pick: impl Fn(&Batches) -> Result<ArrayRef>,
+        pick: impl Fn(&Packed) -> Result<ArrayRef>,
     ) -> Result<Vec<ArrayRef>> {
-        let array = |(wanted, values): (&Column, &Option<(usize, Batches)>)| {
-            let Some((own, batches)) = values else {
+        let array = |(wanted, values): (&Column, &Option<(usize, Arc<Packed>)>)| {
+            let Some((own, all)) = values else {
                 return Ok(rows::conform(None, wanted, rows)?);
             };
-            Ok(rows::conform(Some((&self.own[*own], &pick(batches)?)), wanted, rows)?)
+            Ok(rows::conform(Some((&self.own[*own], &pick(all)?)), wanted, rows)?)
         };
         self.wanted.iter().zip(&self.values).map(array).collect()
     }

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::buffer::BooleanBuffer;
 use futures::TryFutureExt;
 use lake::{FileReader, ROW_GROUP_ROWS};
@@ -14,29 +13,23 @@ use quick_cache::sync::Cache;
 use quota::Cached;
 
 use super::BATCH_ROWS;
+use super::packed::Packed;
 use crate::metrics::METRICS;
 
 /// A file, a row group, and one of the file's columns.
 type Key = (Arc<str>, usize, usize);
 
-/// Of [`BATCH_ROWS`] each, but the last.
-pub type Batches = Arc<[ArrayRef]>;
-
 pub struct Decoded(Cache<Key, Kept, ByMemory>);
 
-type Kept = (Batches, Arc<Cached>);
+type Kept = (Arc<Packed>, Arc<Cached>);
 
 #[derive(Clone)]
 struct ByMemory;
 
 impl quick_cache::Weighter<Key, Kept> for ByMemory {
-    fn weight(&self, (file, ..): &Key, (batches, _): &Kept) -> u64 {
-        (size_of::<Key>() + file.len() + bytes_of(batches)) as u64
+    fn weight(&self, (file, ..): &Key, (column, _): &Kept) -> u64 {
+        (size_of::<Key>() + file.len() + column.bytes()) as u64
     }
-}
-
-fn bytes_of(batches: &Batches) -> usize {
-    batches.iter().map(|array| array.get_array_memory_size()).sum()
 }
 
 impl Decoded {
@@ -52,17 +45,23 @@ impl Decoded {
         self.0.contains_key(&(file.key().clone(), row_group, own))
     }
 
-    pub async fn column(&self, file: &FileReader, row_group: usize, own: usize) -> Result<Batches> {
+    pub async fn column(
+        &self,
+        file: &FileReader,
+        row_group: usize,
+        own: usize,
+    ) -> Result<Arc<Packed>> {
         let decode = async {
             METRICS.columns_decoded.inc();
             let all = BooleanBuffer::new_set(file.row_groups()[row_group].rows as usize);
             let column = Arc::from([file.columns()[own].clone()]);
             let batches = file.read_selected(row_group, &column, all, BATCH_ROWS).await?;
-            batches.map(|values| Ok(values?.arrays.remove(0))).collect::<Result<Batches>>()
+            batches.map(|values| Ok(values?.arrays.remove(0))).collect::<Result<Vec<_>>>()
         };
         let keep = decode.map_ok(|batches| {
-            let cached = Cached::new(bytes_of(&batches));
-            (batches, Arc::new(cached))
+            let column = Packed::of(batches);
+            let cached = Cached::new(column.bytes());
+            (Arc::new(column), Arc::new(cached))
         });
         Ok(quota::shared(lake::get_or_load(&self.0, &(file.key().clone(), row_group, own), keep))
             .await?

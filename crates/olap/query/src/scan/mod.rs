@@ -11,6 +11,7 @@ mod exec;
 mod filter;
 mod kept;
 mod leaf;
+mod packed;
 mod stripes;
 mod totaller;
 mod totals;

@@ -37,7 +37,8 @@ use crate::Session;
 use crate::error::external;
 use crate::physical::{GatherExec, LeadingExec, Sieve, SpreadExec, recursion_name};
 use crate::plan::{
-    Column, Id, Named, Node, ORDERED_ROWS_MAX, Op, Optimized, Rel, Scalar, Scan, SortKey, estimate_rows, filters,
+    Column, Id, Named, Node, ORDERED_ROWS_MAX, Op, Optimized, Rel, Scalar, Scan, SortKey,
+    estimate_rows, filters,
 };
 
 const GATHERED_ROWS_FOR_ONE_THREAD: f64 = 32_000.0;

@@ -34,7 +34,7 @@ pub use gather::GatherExec;
 pub use leading::LeadingExec;
 pub use opaque::explained;
 pub use recursion::recursion_name;
-pub use sieve::Sieve;
+pub use sieve::{Sieve, passing, with_nulls};
 pub use spilling::EXACT_CONSUMER;
 pub use spread::SpreadExec;
 

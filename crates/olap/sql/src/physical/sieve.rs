@@ -146,7 +146,7 @@ impl Sieve {
 }
 
 /// Corrects what was found for the values that lie under nulls.
-fn with_nulls(
+pub fn with_nulls(
     passing: BooleanBuffer,
     values: &ArrayRef,
     selected: &BooleanBuffer,
@@ -186,8 +186,9 @@ fn hashed(code: u64, words: usize) -> (usize, u64) {
     (mixed as usize & (words - 1), 1 << (mixed >> 58) | 1 << (mixed >> 52 & 63))
 }
 
+/// Those of the selected rows whose values pass.
 #[inline]
-fn passing<T: Copy>(
+pub fn passing<T: Copy>(
     values: &[T],
     selected: &BooleanBuffer,
     test: impl Fn(T) -> bool,

@@ -74,7 +74,8 @@ impl ExecutionPlan for SpreadExec {
 
     fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let input = self.input.clone();
-        let begin = async { Ok(Arc::new(Mutex::new(execute_stream(input, context)?.fuse().boxed()))) };
+        let begin =
+            async { Ok(Arc::new(Mutex::new(execute_stream(input, context)?.fuse().boxed()))) };
         let in_turn = |rows| {
             stream::unfold(rows, async |rows: Arc<Mutex<Batches>>| {
                 let next = rows.lock().await.next().await?;
