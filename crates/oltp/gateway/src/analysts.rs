@@ -4,20 +4,21 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::future::join_all;
 use node::lobby::{self, Visitor};
 use node::roster::{self, Roll};
-use node::{ClusterConfig, Stream};
+use node::{ClusterConfig, NodeConfig, Stream};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional_with_sizes};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::backend::Dialer;
+use crate::heir::HAS_HEIR;
 use crate::login::read_opening;
 use crate::protocol::{self, HEADER_BYTES, Header, Packet, STARTUP_BYTES_MAX, fatal, violation};
 
@@ -25,10 +26,16 @@ const LOGIN_WITHIN: Duration = Duration::from_secs(60);
 const CANCEL_WITHIN: Duration = Duration::from_secs(2);
 /// A node that has answered no roll call for this long loses its sessions.
 const ABSENCE_MAX: Duration = Duration::from_secs(10);
-const LISTEN_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const AUTHENTICATION_OK: &[u8] = b"R\0\0\0\x08\0\0\0\0";
 const QUERY_BUFFER_BYTES: usize = 8 << 10;
 const RESULT_BUFFER_BYTES: usize = 64 << 10;
+
+/// Each connection has a clone.
+static OPEN: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
+
+pub fn are_connected() -> bool {
+    Arc::strong_count(&OPEN) > 1
+}
 
 struct Analysts {
     dialer: Arc<Dialer>,
@@ -37,22 +44,27 @@ struct Analysts {
     sessions: Mutex<BTreeMap<String, Arc<()>>>,
 }
 
-/// Applications do not depend on this port, so one that is taken is only waited for.
-pub async fn serve(address: String, cluster: ClusterConfig, dialer: Arc<Dialer>) {
-    let listener = loop {
-        match crate::listen(&address).await {
-            Ok(listener) => break listener,
-            Err(error) => tracing::warn!("cannot listen for analysts on {address}: {error}"),
-        }
-        sleep(LISTEN_AGAIN_AFTER).await;
-    };
+/// Applications do not depend on this port, so the gateway runs without it if it is taken.
+pub async fn listen(config: &NodeConfig) -> Option<std::net::TcpListener> {
+    let address = config.cluster.analysts_address(config.me().ok()?)?;
+    let listener = crate::listen(&address).await.and_then(TcpListener::into_std);
+    listener.inspect_err(|it| tracing::warn!("cannot listen for analysts on {address}: {it}")).ok()
+}
+
+/// Once the gateway has an heir, that takes the new sessions, and this process keeps those that it has.
+pub async fn serve(
+    listener: std::net::TcpListener,
+    cluster: ClusterConfig,
+    dialer: Arc<Dialer>,
+) -> io::Result<()> {
+    let listener = TcpListener::from_std(listener)?;
     let roll =
         watch::Sender::new(Roll { members: roster::query_nodes(&cluster), ..Roll::default() });
     let analysts = Arc::new(Analysts { dialer, roll, sessions: Mutex::default() });
-    tokio::select! {
-        () = lobby::serve(listener, |socket, visitor| analysts.clone().attend(socket, visitor)) => {}
-        never = roster::watch(&cluster, |roll| drop(analysts.roll.send_replace(roll))) => match never {},
-    }
+    let serving =
+        lobby::serve(listener, |socket, visitor| analysts.clone().attend(socket, visitor));
+    let watching = roster::watch(&cluster, |roll| drop(analysts.roll.send_replace(roll)));
+    match tokio::join!(HAS_HEIR.run_until_cancelled(serving), watching).1 {}
 }
 
 struct Session {
@@ -64,6 +76,7 @@ struct Session {
 
 impl Analysts {
     async fn attend(self: Arc<Self>, socket: TcpStream, visitor: Visitor) {
+        let _open = OPEN.clone();
         let Ok(Ok(Some(mut session))) = timeout(LOGIN_WITHIN, self.open(socket)).await else {
             return;
         };

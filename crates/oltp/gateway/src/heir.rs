@@ -2,11 +2,13 @@
 //!
 //! A session goes between two transactions, as its socket and its luggage. The state of TLS cannot
 //! go, so the old process stays for as long as it has such connections, and only encrypts for them.
+//! It stays for its analysts too.
 
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::sync::LazyLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -21,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use shim::pooling::{DRAIN_TIME_MAX, POOLING_VERSION};
 use tokio::io::AsyncReadExt;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use crate::link::Link;
 use crate::protocol::CancelKey;
@@ -32,6 +35,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// The connections that this process encrypts for an heir.
 static ENCRYPTING: AtomicUsize = AtomicUsize::new(0);
+
+/// It is cancelled once this process has given its ports away.
+pub(crate) static HAS_HEIR: LazyLock<CancellationToken> = LazyLock::new(CancellationToken::new);
 
 /// All that a session is, besides its socket.
 #[derive(Serialize, Deserialize)]
@@ -89,10 +95,14 @@ impl Predecessor {
         if_ours(UnixStream::connect_addr(&address(config).ok()?).ok()?).map(Predecessor)
     }
 
-    /// From now on it accepts nobody, and sends its sessions.
-    pub(crate) fn take_port(&mut self) -> io::Result<tokio::net::TcpListener> {
+    /// The applications' and the analysts'. From now on it accepts nobody, and sends its sessions.
+    pub(crate) fn take_ports(
+        &mut self,
+    ) -> io::Result<(tokio::net::TcpListener, Option<std::net::TcpListener>)> {
         self.0.write_all(&[VERSION])?;
-        tokio::net::TcpListener::from_std(receive(&self.0)?.0.into())
+        let (first, has_second) = receive(&self.0)?;
+        let second = (has_second == [1]).then(|| receive(&self.0)).transpose()?;
+        Ok((tokio::net::TcpListener::from_std(first.into())?, second.map(|it| it.0.into())))
     }
 
     /// Blocks. `None` after the last.
@@ -105,8 +115,12 @@ impl Predecessor {
 pub struct Heir(Mutex<UnixStream>);
 
 impl Heir {
-    /// Returns once a new process has been given the port.
-    pub async fn await_one(config: &NodeConfig, port: impl AsFd) -> anyhow::Result<Heir> {
+    /// Returns once a new process has been given the ports.
+    pub async fn await_one(
+        config: &NodeConfig,
+        port: impl AsFd,
+        for_analysts: Option<&std::net::TcpListener>,
+    ) -> anyhow::Result<Heir> {
         let listener = UnixListener::bind_addr(&address(config)?)?;
         listener.set_nonblocking(true)?;
         let listener = tokio::net::UnixListener::from_std(listener)?;
@@ -114,7 +128,10 @@ impl Heir {
             let (mut peer, _) = listener.accept().await.ok()?;
             timeout(SILENCE_MAX, peer.read_u8()).await.ok()?.ok()?;
             let peer = if_ours(peer.into_std().ok()?)?;
-            peer.set_nonblocking(false).and_then(|()| send(&peer, &port, &[])).ok()?;
+            peer.set_nonblocking(false).ok()?;
+            send(&peer, &port, &[for_analysts.is_some().into()]).ok()?;
+            for_analysts.map(|port| send(&peer, port, &[])).transpose().ok()?;
+            HAS_HEIR.cancel();
             Some(Heir(peer.into()))
         };
         loop {
@@ -155,7 +172,8 @@ impl Heir {
 
 /// For a process whose gateway has ended. If it encrypts for an heir, this ends all else and waits for that to end too.
 pub fn linger(runtime: &mut Option<tokio::runtime::Runtime>) {
-    while ENCRYPTING.load(SeqCst) > 0 {
+    while ENCRYPTING.load(SeqCst) > 0 || HAS_HEIR.is_cancelled() && crate::analysts::are_connected()
+    {
         if runtime.take().is_some() {
             node::processes::retire_this_one();
         }

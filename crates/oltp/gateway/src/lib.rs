@@ -104,19 +104,21 @@ pub async fn run(
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
     let address = &config.me()?.address;
-    let listener = match &mut predecessor {
-        Some(predecessor) => predecessor.take_port(),
-        None => listen(address).await,
+    let listeners = match &mut predecessor {
+        Some(predecessor) => predecessor.take_ports(),
+        None => async { Ok((listen(address).await?, analysts::listen(&config).await)) }.await,
     };
-    let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+    let (listener, for_analysts) =
+        listeners.with_context(|| format!("cannot listen on {address}"))?;
     let limits = &config.cluster.gateway;
     let no_threads = "cannot start the gateway's threads";
     let dialer = Arc::new(Dialer::new(&config.cluster));
     let workers = Workers::start(&config, &dialer).context(no_threads)?;
     let gate_thread = workers::start_thread("gate").context(no_threads)?;
     let leader = leader::follow(config.cluster.clone(), gate_thread);
-    if let Some(address) = config.cluster.analysts_address(config.me()?) {
-        let serving = analysts::serve(address, config.cluster.clone(), dialer.clone());
+    if let Some(listener) = &for_analysts {
+        let serving =
+            analysts::serve(listener.try_clone()?, config.cluster.clone(), dialer.clone());
         workers::start_thread("analysts").context(no_threads)?.spawn(serving);
     }
 
@@ -186,7 +188,7 @@ pub async fn run(
     }
     node::admin::serve_with_outsiders(&config, status, routes, pages).await?;
 
-    let mut succeeded = Box::pin(Heir::await_one(&config, &listener).fuse());
+    let mut succeeded = Box::pin(Heir::await_one(&config, &listener, for_analysts.as_ref()).fuse());
     for (number, worker) in workers.all.iter().enumerate().cycle() {
         let (client, visitor) = tokio::select! {
             accepted = newcomers.accept(&listener) => accepted,
