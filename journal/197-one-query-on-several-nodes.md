@@ -31,7 +31,7 @@ The transport is `wire`, on the analytic port. The status port already had strea
 ## Dealing the stripes
 
 A random hash gives the busiest of four nodes about 13 stripes of 40, which alone caps the gain at 3.1. Taking turns is even, but moves nearly every stripe when a node is added.
-`share.rs` has both virtues: the nth node takes every nth stripe of each earlier one. In any run of 40, the busiest of four has at most 11.
+`share.rs` has both virtues: the nth node takes every nth stripe of each earlier one. In any run of 40, the busiest of four has at most 11. With more nodes it is less even than was guessed: up to 14 of 80 with eight.
 
 ## One address, and changing the nodes
 

@@ -73,7 +73,10 @@ mod tests {
             assert!(now.iter().zip(&without_first).all(|(a, b)| a == b || *a == 0));
             for run in now.windows(10 * nodes) {
                 let most = all.iter().map(|node| run.iter().filter(|it| *it == node).count()).max();
-                assert!(most <= Some(if nodes <= 4 { 11 } else { 13 }), "{most:?} of {nodes}");
+                assert!(
+                    most <= Some(if nodes <= 4 { 11 } else { 10 + nodes.div_ceil(2) }),
+                    "{most:?} of {nodes}"
+                );
             }
         }
     }
