@@ -13,6 +13,8 @@ Found by independent testing of the operator's tools, which flipped one bit in e
 | The dry run marks what is damaged | It should write nothing, and a user who never runs it is no safer |
 | Read a part each night | Until its turn, a backup that reports success cannot be restored |
 
+A second tester found that damage to the newest run of log still failed every later backup, which reads it to compare the histories. The receipts now decide then.
+
 **Cost.** Each backup now reads all of the destination. `--trust-earlier` does without, for a large database.
 
 **Left.** The plain copies of the manifests serve only when a backup takes the bucket's place. The dry run does not read them. Each backup writes them anew.

@@ -102,7 +102,9 @@ impl Index {
         let records = self.records.iter().map(record).collect::<Result<_>>();
         let sizes = self.sizes.iter().map(|(key, size)| (Path::from(&**key), *size)).collect();
         let records = records.with_context(|| format!("{KEY} is damaged"))?;
-        let survey = Survey::of_image(&self.cluster, store, records, sizes).await?;
+        let survey = Survey::of_image(&self.cluster, store, records, sizes).await;
+        let survey =
+            survey.context("the backup is damaged; make another, in an empty destination")?;
         ensure!(self.position.is_none_or(|it| it == survey.reach), "{KEY} is damaged");
         Ok(survey)
     }

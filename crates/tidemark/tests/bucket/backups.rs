@@ -305,9 +305,10 @@ async fn damage_to_any_object_of_a_backup_is_found_by_its_check_and_mended_by_th
 
     let (to, elsewhere) = (backup.to_str().unwrap(), cluster.prepare_another());
     let check = ["restore", "--dry-run", "--from", to];
-    for kind in ["/changes-", "/log/", ".parquet"] {
+    let oldest = files(&backup.join("log")).into_keys().next().unwrap();
+    for kind in [oldest.to_str().unwrap(), "/changes-", "/log/", ".parquet"] {
         let file =
-            files(&backup).into_keys().find(|it| it.to_string_lossy().contains(kind)).unwrap();
+            files(&backup).into_keys().rfind(|it| it.to_string_lossy().contains(kind)).unwrap();
         let whole = fs::read(&file).unwrap();
         fs::write(&file, Vec::from_iter(whole.iter().map(|byte| byte ^ 4))).unwrap();
         assert_fails(

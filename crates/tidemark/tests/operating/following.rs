@@ -202,3 +202,16 @@ async fn all_that_cannot_be_followed_is_named_before_the_source_is_touched() {
     }
     assert_eq!(psql(&it.shop, KEPT).await, "0");
 }
+
+#[tokio::test]
+async fn a_table_that_is_truncated_between_the_slot_and_the_locks_fails_the_first_copy() {
+    let mut it = Move::prepare().await;
+    it.crash_source().await;
+    let truncate = "DO 'BEGIN WHILE (SELECT count(confirmed_flush_lsn) = 0 FROM pg_replication_slots) LOOP END LOOP;
+                        TRUNCATE event; END'";
+    let truncater = connect(&it.shop).await;
+    let (said, truncated) =
+        tokio::join!(it.refusal(&["import", "--follow"]), truncater.batch_execute(truncate));
+    truncated.unwrap();
+    assert!(said.contains("public.event was truncated"), "{said}");
+}

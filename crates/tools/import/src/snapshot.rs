@@ -127,6 +127,11 @@ const NOT_DUMPED: &str = r#"
             SELECT FROM dumped d WHERE d.relnamespace = n.oid AND left(d.relname, k) = left(c.relname, k))) its (beginning)
     WHERE relkind IN ('r', 'm', 'S') AND nspname !~ '^(pg_|information_schema$)' AND c.oid NOT IN (SELECT oid FROM dumped)"#;
 
+/// The tables whose file is no longer the one that the snapshot knows. An exported one is older than the locks.
+const REWRITTEN: &str = "
+    SELECT oid::regclass AS name FROM pg_class
+    WHERE relkind = 'r' AND relpersistence <> 't' AND oid >= 16384 AND relfilenode <> pg_relation_filenode(oid)";
+
 const FACTS: &str = "
     SELECT pg_export_snapshot() AS id, current_database() AS database,
            getdatabaseencoding() AS encoding";
@@ -225,6 +230,11 @@ impl Snapshot {
         let (holder, of_extensions) = ask(holder, &as_json(&extensions::listing())).await?;
         let (holder, not_dumped) = ask(holder, &as_json(NOT_DUMPED)).await?;
         let (holder, with_row_security) = ask(holder, &as_json(WITH_ROW_SECURITY)).await?;
+        let (holder, rewritten) = ask(holder, &as_json(REWRITTEN)).await?;
+        let is_copied = |it: &&Name| tables.iter().any(|table| table.name == it.name);
+        if let Some(Name { name }) = rewritten.iter().find(is_copied) {
+            anyhow::bail!("{name} was truncated or rewritten just as the import began; try again");
+        }
         let locked: std::collections::HashSet<_> = known.iter().map(|table| &table.name).collect();
         if let Some(new) = tables.iter().find(|table| !locked.contains(&table.name)) {
             anyhow::bail!("{} was created just as the import began; try again", new.name);

@@ -100,19 +100,22 @@ impl Survey {
         }
         let has_end = |run: &&Run| run.range.start < end && end <= run.range.end;
         let last = |survey: &Survey| survey.runs.iter().find(has_end).cloned();
-        let Some((ours, theirs)) = last(self).zip(last(earlier)) else {
+        let by_receipt = async {
             let (ours, theirs) = (Receipts::read(self.store()), Receipts::read(earlier.store()));
             let ((ours, _), (theirs, _)) = tokio::try_join!(ours, theirs)?;
-            return Ok(ours.has_that_of(&theirs));
+            Ok(ours.has_that_of(&theirs))
         };
+        let Some((ours, theirs)) = last(self).zip(last(earlier)) else { return by_receipt.await };
         let start = ours.range.start.max(theirs.range.start);
         let part = async |run: &Run, survey: &Survey| {
             let mut log = run.read(survey.store()).await?;
             log.truncate(end.bytes_since(run.range.start) as usize);
             anyhow::Ok(log.split_off(start.bytes_since(run.range.start) as usize))
         };
-        let (ours, theirs) = tokio::try_join!(part(&ours, self), part(&theirs, earlier))?;
-        Ok(ours == theirs)
+        match tokio::try_join!(part(&ours, self), part(&theirs, earlier)) {
+            Ok((ours, theirs)) => Ok(ours == theirs),
+            Err(_) => by_receipt.await,
+        }
     }
 }
 

@@ -138,6 +138,7 @@ impl Import<'_> {
         tell: &dyn Fn(&str),
     ) -> Result<()> {
         let (worked_at, mut said) = (&Cell::new(Instant::now()), String::new());
+        let seen = Cell::new(None);
         let attempt = async || {
             let url = leader().await?;
             let follow = async {
@@ -146,6 +147,10 @@ impl Import<'_> {
                     anyhow::Ok(Progress::of(&sides.copy).await?.filter(|it| !it.is_cut_over))
                 };
                 let Some(Progress { applied, .. }) = progress().await? else { return Ok(()) };
+                // Another command may be doing the work.
+                if seen.replace(Some(applied)) != Some(applied) {
+                    worked_at.set(Instant::now());
+                }
                 let Err(error) =
                     Follower { sides, applied: applied.into(), worked_at, tell }.run().await;
                 if let Ok(None) = progress().await { Ok(()) } else { Err(error) }
@@ -160,9 +165,6 @@ impl Import<'_> {
             tokio::select! { outcome = follow => outcome, outcome = failover => outcome }
         };
         while let Err(error) = attempt().await {
-            if error.is::<Taken>() {
-                worked_at.set(Instant::now());
-            }
             if error.is::<Stopped>() || worked_at.get().elapsed() > failing_max {
                 anyhow::bail!(
                     "{error:#}. The copy stays as it is. The source keeps its WAL until you follow it \
