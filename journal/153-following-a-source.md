@@ -37,6 +37,7 @@ A dump of the schema is compared every ten seconds or so, and names what differs
 - **W88.** Values were cast from `text`, so a user's cast to `jsonb` changed them. Only the cutover's comparison noticed. They now travel as a temporary type, which can have no cast.
 - **W89.** The digest had only the published tables. Until the next dump, transactions were committed without their rows in a new partition. It now has every table.
 - **W90.** The slot's snapshot is older than the locks, so a table that was truncated between them was copied empty. Each table's file is now compared once it is locked.
+- **W91.** A key was compared by its column's collation, and not its index's, so one delete took two rows of a caseless column.
 - `VACUUM FULL` changes the `xmin` of a column that was added with a default, and so ended following. A column's default now stands for it.
 
 ## Figures

@@ -315,7 +315,8 @@ async fn damage_to_any_object_of_a_backup_is_found_by_its_check_and_mended_by_th
             elsewhere.try_tidemark(&check).await,
             file.file_name().unwrap().to_str().unwrap(),
         );
-        cluster.tidemark(&["backup", to, "--trust-earlier"]).await;
+        // It fails if it needs that object for its rehearsal.
+        let _ = cluster.try_tidemark(&["backup", to, "--trust-earlier"]).await;
         assert!(fs::read(&file).unwrap() != whole);
         cluster.tidemark(&["backup", to]).await;
         elsewhere.tidemark(&check).await;

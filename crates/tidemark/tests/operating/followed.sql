@@ -23,6 +23,10 @@ CREATE TABLE cart_above PARTITION OF cart DEFAULT;
 CREATE TABLE "it's ""odd"" $$ 100%" (found ltree NOT NULL CONSTRAINT odd_key UNIQUE, "a b" char(3), bits bit(2), mood mood,
                                      pair pair, list text[], day date, ratio float8, bytes bytea);
 ALTER TABLE "it's ""odd"" $$ 100%" REPLICA IDENTITY USING INDEX odd_key;
+CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+CREATE TABLE code (s text COLLATE caseless NOT NULL);
+CREATE UNIQUE INDEX exact ON code (s COLLATE "C");
+ALTER TABLE code REPLICA IDENTITY USING INDEX exact;
 CREATE VIEW odd AS TABLE "it's ""odd"" $$ 100%";
 CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS
     $$ BEGIN INSERT INTO public.event VALUES (to_json(E'it''s \\ :n\n'::text), NULL), ('1', true); RETURN NULL; END $$;

@@ -1,5 +1,9 @@
 //! `tidemark import --follow` and `tidemark cutover`.
 
+use std::process::Stdio;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use testkit::stock::StockServer;
 use testkit::{Cluster, Ports, connect, patiently, psql, wait_until};
 use tokio::process::Child;
@@ -16,6 +20,7 @@ const ROUND: &str = r#"SET ROLE app;
     TRUNCATE cart; INSERT INTO cart SELECT id, id FROM item; UPDATE cart SET id = -id;
     UPDATE item SET n = n + 1; DELETE FROM item WHERE id = (SELECT min(id) FROM item);
     UPDATE item SET id = DEFAULT WHERE id = (SELECT min(id) FROM item);
+    INSERT INTO code SELECT letter || pg_current_xact_id() FROM unnest('{a,A}'::text[]) letter; DELETE FROM code WHERE ascii(s) = 97;
     BEGIN; DELETE FROM item; ROLLBACK;
     UPDATE event SET is_new = false WHERE ctid = (SELECT min(ctid) FROM event WHERE is_new);
     DELETE FROM event WHERE ctid = (SELECT min(ctid) FROM event WHERE is_new IS NULL);
@@ -207,11 +212,20 @@ async fn all_that_cannot_be_followed_is_named_before_the_source_is_touched() {
 async fn a_table_that_is_truncated_between_the_slot_and_the_locks_fails_the_first_copy() {
     let mut it = Move::prepare().await;
     it.crash_source().await;
-    let truncate = "DO 'BEGIN WHILE (SELECT count(confirmed_flush_lsn) = 0 FROM pg_replication_slots) LOOP END LOOP;
-                        TRUNCATE event; END'";
-    let truncater = connect(&it.shop).await;
-    let (said, truncated) =
-        tokio::join!(it.refusal(&["import", "--follow"]), truncater.batch_execute(truncate));
-    truncated.unwrap();
+    // The slot waits for this transaction.
+    let writer = connect(&it.shop).await;
+    writer.batch_execute("BEGIN; SELECT pg_current_xact_id()").await.unwrap();
+    let mut follower = it.cluster.command(&["import", "--follow", &it.as_mover]);
+    let follower = follower.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let pid = Pid::from_raw(follower.id().unwrap() as i32);
+    let is_ready = "SELECT confirmed_flush_lsn IS NOT NULL FROM pg_replication_slots";
+    wait_until("the slot", async || psql(&it.shop, is_ready).await == "f").await;
+    kill(pid, Signal::SIGSTOP).unwrap();
+    writer.batch_execute("COMMIT").await.unwrap();
+    wait_until("its snapshot", async || psql(&it.shop, is_ready).await == "t").await;
+    writer.batch_execute("TRUNCATE event").await.unwrap();
+    kill(pid, Signal::SIGCONT).unwrap();
+    let said = patiently("it to stop", follower.wait_with_output()).await.unwrap().stderr;
+    let said = String::from_utf8(said).unwrap();
     assert!(said.contains("public.event was truncated"), "{said}");
 }

@@ -42,6 +42,8 @@ pub async fn require_followable(source: &Server) -> Result<()> {
         "SELECT * FROM (SELECT c.oid::regclass || ' ' || {} AS name FROM {USERS_TABLES} OFFSET 0) it WHERE name <> ''
          UNION ALL SELECT format('the event trigger %I is enabled for replicas', evtname)
                    FROM pg_event_trigger WHERE evtenabled IN ('A', 'R')
+         UNION ALL SELECT format('the domain %s has a check that is not validated', contypid::regtype)
+                   FROM pg_constraint WHERE contypid > 0 AND NOT convalidated
          UNION ALL SELECT 'it has large objects' WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
          UNION ALL SELECT 'it is a standby' WHERE pg_is_in_recovery()
          UNION ALL SELECT 'its wal_level must be logical' WHERE current_setting('wal_level') <> 'logical'",
@@ -90,7 +92,8 @@ pub fn descriptions(publication: &str) -> String {
                 SELECT attnum, quote_ident(attname) AS name, format_type(atttypid, atttypmod) AS type,
                        attidentity = 'a' AS is_always_identity, (
                     SELECT jsonb_build_object('equals', format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname),
-                               'cast', CASE WHEN typtype = 'p' THEN '' ELSE '::' || format_type(opcintype, -1) END)
+                               'cast', CASE WHEN typtype = 'p' THEN '' ELSE '::' || format_type(opcintype, -1) END ||
+                                       coalesce(' COLLATE ' || nullif(indcollation[place], 0)::regcollation, ''))
                     FROM generate_subscripts(indclass, 1) place JOIN pg_opclass class ON class.oid = indclass[place]
                     JOIN pg_type input ON input.oid = opcintype
                     JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)
