@@ -33,6 +33,7 @@ now stays outside (`Rel::leave_out`). MEASURED
 
 - Keeping the call whole was meant to match PostgreSQL everywhere. But 15 inlines before it finds the keys of grouping sets, so `k + 1` is null wherever `plus(k)` is rolled up. The listed
   queries found it. Such a query is refused, and the row store answers.
+- Moving the arithmetic outside also took it from under the body's `WHERE kg <> 0`. Independent testing found the division by zero. It now runs only where a row was found.
 - A function named as a table was taken for a possible cast, and refused. PostgreSQL leaves composite types out of that rule.
 
 ## Functions that run as their owner

@@ -26,6 +26,15 @@ On 2 million rows of five columns: `CREATE TEMP TABLE AS` 228 ms, a join back to
 
 A temporary table that hides a lasting one would have been a wrong answer in the row store, also from inside a function. So lasting tables of such names are closed there.
 
+## What independent testing found
+
+Each came from taking a statement for the query that resembles it, and each is now right or refused.
+
+- `VALUES` sent to the row store first made its rows agree on a type, which rounded 1234567.89 to a `real`. An `INSERT` converts each cell by itself.
+- An `UPDATE`'s assignments took window functions, as a target list does. A `VALUES` with a subquery came in any order, which a `serial` shows.
+- A domain's default was stored as null, and `RESTART IDENTITY` was ignored.
+- A function that caught "no such table" answered as if there were none, and a hidden table's name still meant the lasting one as a type.
+
 ## Keeping a result
 
 A query node that wrote to the primary would need its credentials and its transactions. `postgres_fdw` needs a foreign table for each query, and pushes down only some of it. `dblink` sends the whole

@@ -60,7 +60,7 @@ static object_access_hook_type next_access_hook;
 static post_parse_analyze_hook_type next_analysis_hook;
 static ProcessUtility_hook_type next_utility_hook;
 
-static bool is_open;
+static bool is_open, lacks_temporary_tables;
 static TimestampTz statement_start;
 /* In order: the relations and functions to which the role may have fewer rights today. */
 static Oid *withdrawn;
@@ -100,6 +100,7 @@ static void check_builtin(Oid function)
     char *name = get_func_name(function);
 
     if (is_among(name, SELF_DESCRIBING) || (is_open && function == F_PG_SHOW_ALL_SETTINGS) ||
+        (lacks_temporary_tables && (function == F_TO_REGCLASS || function == F_PG_MY_TEMP_SCHEMA)) ||
         (func_volatile(function) == PROVOLATILE_VOLATILE && !is_among(name, HARMLESS)))
         refuse("function", name);
     pfree(name);
@@ -217,7 +218,7 @@ static Datum passed_setting(PG_FUNCTION_ARGS)
 {
     char *name = TextDatumGetCString(PG_GETARG_DATUM(0));
 
-    if (is_open && pg_strncasecmp(name, "tidemark.", strlen("tidemark.")) == 0)
+    if (is_open && (pg_strncasecmp(name, "tidemark.", strlen("tidemark.")) == 0 || pg_strcasecmp(name, "transaction_isolation") == 0))
         refuse("in this query, the setting", name);
     if (is_open && strchr(name, '.') == NULL) {
         for each_setting(setting) {
@@ -234,12 +235,13 @@ static Datum clients_statement_start(PG_FUNCTION_ARGS pg_attribute_unused())
     PG_RETURN_TIMESTAMPTZ(is_open ? statement_start : GetCurrentStatementStartTimestamp());
 }
 
-/* `numbers` are the starts of the client's transaction and statement, and then what is withdrawn. */
+/* `numbers` are the starts of the client's transaction and statement, its count of temporary tables, and what is withdrawn. */
 static void open_up(char *numbers)
 {
     TimestampTz transaction_start = strtoll(numbers, &numbers, 10);
 
     statement_start = strtoll(numbers, &numbers, 10);
+    lacks_temporary_tables = strtoul(numbers, &numbers, 10) > 0;
     SetParallelStartTimestamps(transaction_start, GetCurrentStatementStartTimestamp());
     withdrawn = MemoryContextAlloc(TopMemoryContext, strlen(numbers) * sizeof(Oid));
     for (Oid object; (object = strtoul(numbers, &numbers, 10)) != InvalidOid;)
@@ -268,6 +270,7 @@ static void on_error(void *unused pg_attribute_unused())
     int code = geterrcode(), class = ERRCODE_TO_CATEGORY(code);
 
     if (own_error_code == 0 && (code == ERRCODE_FEATURE_NOT_SUPPORTED || code == ERRCODE_READ_ONLY_SQL_TRANSACTION ||
+                                (lacks_temporary_tables && code == ERRCODE_UNDEFINED_TABLE) ||
                                 class == ERRCODE_INSUFFICIENT_RESOURCES || class == ERRCODE_SYSTEM_ERROR))
         own_error_code = code;
 }

@@ -43,6 +43,9 @@ SELECT plus(k) FROM few GROUP BY k + 1
 SELECT first(k, n) FROM few GROUP BY k
 SELECT first(1, count(*)), first(2, rank() OVER ()) FROM few
 SELECT first(3000000000, 0)
+!CREATE FUNCTION per(a int, b int) RETURNS int LANGUAGE sql AS 'SELECT a / b * day FROM rate WHERE day = 2 AND b <> 0'
+SELECT per(n, k) FROM few
+SELECT per(1, 0) -- 0A000
 SELECT plus(unnest(ARRAY[1, 2]))
 SELECT plus(2147483647, k) FROM few
 SELECT plus(k) FILTER (WHERE true) FROM few

@@ -54,6 +54,8 @@ SELECT count(*), (TABLE sales), sales(), (SELECT count(*) FROM public.sale) FROM
 SELECT same(count(*)) FROM sale -- 0A000
 SELECT count(*) FROM same(1), sale -- 0A000
 SELECT slow_sales() -- 0A000
+SELECT (NULL::sale).* -- 0A000
+SELECT 'sale'::regclass::oid -- 0A000
 SET search_path = public, pg_temp
 SELECT count(*) FROM sale
 DELETE FROM sale -- 25006
@@ -77,6 +79,15 @@ CREATE TEMP TABLE counted (id serial PRIMARY KEY, n int, k bigint GENERATED ALWA
 BEGIN; INSERT INTO counted (n) VALUES (1), (2); ROLLBACK
 INSERT INTO counted (n) SELECT n FROM sale WHERE n < 9 ORDER BY n DESC; INSERT INTO counted (id) VALUES (99); TABLE counted
 INSERT INTO counted (id) VALUES (NULL)
+TRUNCATE counted RESTART IDENTITY; INSERT INTO counted (n) VALUES (1), ((TABLE sales)), (3), (4); TABLE counted
+INSERT INTO counted VALUES (DEFAULT, 1) -- 0A000
+UPDATE counted SET n = row_number() OVER ()
+UPDATE counted SET n = generate_series(1, 2)
+INSERT INTO slow VALUES (1, 1234567.89), (1, same(0.5::real)) -- 0A000
+INSERT INTO hollow (lane) VALUES (1) -- 0A000
+!CREATE FUNCTION optional() RETURNS bigint LANGUAGE plpgsql
+    AS 'BEGIN RETURN count(*) FROM counted; EXCEPTION WHEN undefined_table THEN RETURN 0; END'
+SELECT optional() -- 42P01
 CREATE TEMP TABLE collated AS SELECT same(word) FROM sale -- 0A000
 -- Rights
 SET ROLE staff

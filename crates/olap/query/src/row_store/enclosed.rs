@@ -30,6 +30,26 @@ impl Request {
         self.query.relations().into_iter().filter_map(enclose).collect()
     }
 
+    /// As a type or a `regclass`, the name of a temporary table would mean a lasting one there.
+    pub(super) fn check_nothing_hidden(&self) -> Result<()> {
+        let is_in_word = |it: char| it.is_alphanumeric() || it == '_';
+        for table in self.tables.hidden_by_temporaries() {
+            let text = self.query.text().unwrap_or_default().to_lowercase();
+            let is_word = |(at, name): (usize, &str)| {
+                !text[..at].ends_with(is_in_word)
+                    && !text[at + name.len()..].starts_with(is_in_word)
+            };
+            let is_on_path = self.session.search_path.contains(&table.schema);
+            if is_on_path && text.match_indices(&table.name.to_lowercase()).any(is_word) {
+                let name = &table.name;
+                return Err(Error::unsupported(format!(
+                    "this query, while a temporary table hides \"{name}\","
+                )));
+            }
+        }
+        Ok(())
+    }
+
     fn enclosed(&self, name: &str, table: &Temporary) -> Result<String> {
         let refusal = |what| {
             Error::unsupported(format!(

@@ -246,14 +246,16 @@ impl Request {
         let enclosed = self.enclosed_tables(will_run)?;
         let sql =
             self.query.text_after(&enclosed).ok_or_else(|| Error::unsupported("this query"))?;
+        self.check_nothing_hidden()?;
         let mut beginning = "BEGIN ISOLATION LEVEL REPEATABLE READ".to_owned();
         if self.reach == Reach::Everything {
             let sql::Session { transaction_start, statement_start, .. } = *self.session;
             let mut closed = withdrawn::objects(&self.tables)?;
-            closed.extend(self.tables.hidden_by_temporaries());
+            closed.extend(self.tables.hidden_by_temporaries().map(|it| it.id.oid));
+            let temporaries = self.tables.temporaries.count();
             let withdrawn = closed.iter().join(" ");
             beginning += &format!(
-                "; SET tidemark.open = '{transaction_start} {statement_start} {withdrawn}'"
+                "; SET tidemark.open = '{transaction_start} {statement_start} {temporaries} {withdrawn}'"
             );
         }
         Ok((sql, beginning, !enclosed.is_empty()))

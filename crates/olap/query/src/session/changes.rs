@@ -32,7 +32,7 @@ impl Session {
             Ok(Action::Insert(insertion)) => {
                 let (_, table) = self.targets(change).await?.remove(0);
                 match self.describe_query(&insertion.query(&table.shape)?, types).await {
-                    Err(error) if may_fall_back(&error) => {
+                    Err(error) if may_fall_back(&error) && insertion.can_be_staged() => {
                         self.describe_query(&insertion.source, types).await
                     }
                     outcome => outcome,
@@ -75,7 +75,12 @@ impl Session {
                 Action::Copy(it, format) => {
                     return self.begin_copy(name, table, it, format).map(|()| None);
                 }
-                Action::Truncate => self.temporaries.set(&name, Some(table.emptied())),
+                Action::Truncate { restarts } => {
+                    if *restarts {
+                        std::sync::Arc::make_mut(&mut table.shape).restart_counters();
+                    }
+                    self.temporaries.set(&name, Some(table.emptied()))
+                }
                 Action::Drop { .. } => self.temporaries.set(&name, None),
                 Action::Index { columns, is_unique } => {
                     table.shape.places(columns)?;
@@ -163,7 +168,7 @@ impl Session {
         let (mut table, counted) = (before.clone(), insertion.counted(&before.shape)?);
         match self.fill(&mut table, &insertion.query(&before.shape)?, parameters, &counted).await {
             // The row store may have the rows, which the engine then only has to convert.
-            Err(error) if may_fall_back(&error) => {
+            Err(error) if may_fall_back(&error) && insertion.can_be_staged() => {
                 let context = self.context_to_describe().await?;
                 let rows = self.referred(&insertion.source, parameters, error, &context).await?;
                 let mut staged =

@@ -47,9 +47,9 @@ impl Tables {
         Ok(table)
     }
 
-    /// The oids of the lasting relations that the row store might take a temporary one's name for.
-    pub fn hidden_by_temporaries(&self) -> impl Iterator<Item = u32> {
+    /// The lasting relations that the row store might take a temporary one's name for.
+    pub fn hidden_by_temporaries(&self) -> impl Iterator<Item = &Arc<rows::Table>> {
         let all = self.database.tables.values().take_while(|_| self.temporaries.count() > 0);
-        all.filter(|it| self.temporaries.get(&it.name).is_some()).map(|it| it.id.oid)
+        all.filter(|it| self.temporaries.get(&it.name).is_some())
     }
 }

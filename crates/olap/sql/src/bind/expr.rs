@@ -83,6 +83,9 @@ impl Binder<'_> {
             Ast::AArrayExpr(array) => self.array(&array.elements, None),
             Ast::RowExpr(row) => self.row(row, &[]),
             Ast::AIndirection(access) => self.indirection(access),
+            Ast::SetToDefault(_) => {
+                Err(Error::unsupported("the DEFAULT of a domain or a serial column"))
+            }
             Ast::CollateClause(collate) => self.collate(collate),
             Ast::GroupingFunc(grouping) if grouping.args.len() >= 32 => {
                 Err(SqlState("54023").error("GROUPING must have fewer than 32 arguments"))

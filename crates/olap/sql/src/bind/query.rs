@@ -169,9 +169,18 @@ impl Binder<'_> {
         }
         let constants =
             rows.iter().map(|row| row.iter().map(|cell| cell.value.value().cloned()).collect());
+        let mut order = vec![];
         let rel = match constants.collect() {
             Some(rows) => Node::Values { columns: outputs, rows }.over([]),
             None => {
+                // A serial column numbers the rows as they come.
+                if !stored_in.is_empty() {
+                    let number = outputs.push_mut(crate::plan::Column::fresh(PgType::Int8));
+                    order.push(SortKey::ascending(number.scalar()));
+                    rows.iter_mut()
+                        .zip(0..)
+                        .for_each(|(row, at)| row.push(Named::fresh(Scalar::int8(at))));
+                }
                 let one = |mut row: Vec<Named>| {
                     Ok(Rel::unit()
                         .subqueries(row.iter_mut().map(|cell| &mut cell.value))?
@@ -180,7 +189,7 @@ impl Binder<'_> {
                 Rel::union(outputs, rows.into_iter().map(one).collect::<Result<_>>()?)
             }
         };
-        Ok(Bound { rel, fields, order: vec![] })
+        Ok(Bound { rel, fields, order })
     }
 
     fn limit(&mut self, mut bound: Bound, select: &pb::SelectStmt) -> Result<Bound> {

@@ -30,6 +30,9 @@ impl Binder<'_> {
         self.scope().subqueries = (is_grouped || !select.distinct_clause.is_empty()).then(Vec::new);
         let mut fields = self.targets(&select.target_list)?;
         check_width(fields.len(), "target lists")?;
+        if fields.first().is_some_and(|first| first.name == crate::ROW_NUMBER) {
+            fields.iter().try_for_each(|it| only_plain(it.value.clone(), "UPDATE").map(drop))?;
+        }
         let known = self.scope().subqueries.take();
         let mut rel = match &select.where_clause {
             None => from.plan(&mut vec![])?,

@@ -12,7 +12,7 @@ use crate::Query;
 use crate::functions::aggregate::is_row;
 use crate::functions::{Table, cast};
 use crate::plan::subquery::has_subquery;
-use crate::plan::{Collated, Column, Inlined, Node};
+use crate::plan::{Collated, Column, Inlined, Node, Rel};
 
 /// Of a call, once each argument has been copied to all its uses.
 const PARTS_MAX: usize = 5000;
@@ -155,13 +155,16 @@ impl<'a> Binder<'a> {
             let [Field { value, .. }] = &fields[..] else {
                 return Err(function.refusal("whose query has not just one column"));
             };
+            inside.check_constants(function, &rel)?;
             if !sublink::is_one_row(&rel) {
                 rel = rel.sort(order);
                 rel.cut_short();
                 rel = Node::Limit { skip: 0, fetch: Some(1) }.over([rel]);
             }
             let value = match rel.leave_out(value, &parameters) {
-                Some((part, mut result)) => {
+                Some((part, result)) => {
+                    // The body's `WHERE` may be what keeps it from failing.
+                    let mut result = part.scalar().null_test().negated().only(result);
                     result.substitute(&[(part.id, sublink::only_value(rel, part.scalar()))].into());
                     result
                 }
@@ -238,6 +241,7 @@ impl<'a> Binder<'a> {
         let (query, arguments) = (Query::parse(&body.sql)?, self.completed(function, given)?);
         let mut bound = self.in_body(function, &arguments, arguments.clone(), |inside| {
             let mut bound = inside.subquery(query.tree())?;
+            inside.check_constants(function, &bound.rel)?;
             let fits = |(given, (_, ty)): (&Field, &(String, PgType))| {
                 !is_row(&given.value.ty) && (ty.modifier() < 0 || given.value.ty == *ty)
             };
@@ -258,6 +262,14 @@ impl<'a> Binder<'a> {
             return Err(function.refusal("which is volatile"));
         }
         Item::new(bound, source, alias)
+    }
+
+    /// A constant argument must not fail in a part of the body that no row reaches.
+    fn check_constants(&self, function: SqlFunction, body: &Rel) -> Result<()> {
+        match body.any_scalar(&|it| fold(&mut it.clone(), self.session).is_err()) {
+            true => Err(function.refusal("with these constants")),
+            false => Ok(()),
+        }
     }
 
     /// With the defaults, and as the parameters' types.

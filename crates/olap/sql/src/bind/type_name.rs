@@ -69,6 +69,12 @@ impl<'a> Binder<'a> {
     /// Refuses a name that is both PostgreSQL's and a user's, unless it leads to the one that we take.
     pub(super) fn check_type_name(&self, name: &pb::TypeName) -> Result<()> {
         let (schema, own) = split(name);
+        if schema.is_empty()
+            && !self.is_in_view
+            && self.catalog.relation(crate::TEMPORARY_SCHEMA, own)?.is_some()
+        {
+            return Err(Error::unsupported("the type of a temporary table's rows"));
+        }
         let is_users = |schema: &str| {
             self.definitions.user_type(schema, own).is_some()
                 || self.catalog.row_type(schema, own).is_some()

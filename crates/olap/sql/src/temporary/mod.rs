@@ -37,7 +37,9 @@ pub enum Action {
     /// Its rows are to be [`STAGED`].
     Copy(Insertion, CopyFormat),
     Edit(Box<Edit>),
-    Truncate,
+    Truncate {
+        restarts: bool,
+    },
     Drop {
         if_exists: bool,
     },
@@ -61,7 +63,11 @@ impl Change {
             Ast::UpdateStmt(it) => ("UPDATE", one(&it.relation)?, Edit::of_update(it)),
             Ast::DeleteStmt(it) => ("DELETE", one(&it.relation)?, Edit::of_delete(it)),
             Ast::CopyStmt(it) if it.is_from => ("COPY FROM", one(&it.relation)?, copy(it, version)),
-            Ast::TruncateStmt(it) => ("TRUNCATE TABLE", all(&it.relations)?, Ok(Action::Truncate)),
+            Ast::TruncateStmt(it) => (
+                "TRUNCATE TABLE",
+                all(&it.relations)?,
+                Ok(Action::Truncate { restarts: it.restart_seqs }),
+            ),
             Ast::DropStmt(it) if it.remove_type() == pb::ObjectType::ObjectTable => {
                 ("DROP TABLE", all(&it.objects)?, Ok(Action::Drop { if_exists: it.missing_ok }))
             }

@@ -96,11 +96,18 @@ impl Shape {
         refuse_if(counters.any(|it| it.is_sole), "naming a column that is GENERATED ALWAYS")
     }
 
-    /// A counter's `DEFAULT` stays, and is refused.
+    pub fn restart_counters(&mut self) {
+        for counter in self.counters.values_mut() {
+            *counter = Counter { last: 0.into(), is_sole: counter.is_sole }.into();
+        }
+    }
+
+    /// A counter's `DEFAULT` stays, and is refused. So does a domain's, which the catalog does not have.
     fn or_default(&self, value: Option<&AstNode>, place: usize) -> AstNode {
-        let is_counted = self.counters.contains_key(&self.columns[place].name);
-        let given = value.filter(|it| is_counted || !matches!(it.node, Some(Ast::SetToDefault(_))));
-        given.or(self.defaults.get(&self.columns[place].name)).cloned().unwrap_or_else(null)
+        let TableColumn { name, domain, .. } = &self.columns[place];
+        let given = value.filter(|it| self.counters.contains_key(name) || !is_default(it));
+        let unknown = domain.map(|_| node(Ast::SetToDefault(Default::default())));
+        given.or(self.defaults.get(name)).cloned().or(unknown).unwrap_or_else(null)
     }
 }
 
@@ -143,6 +150,15 @@ impl Insertion {
             (self.places(shape)?, shape.places(&Vec::from_iter(shape.counters.keys().cloned()))?);
         counted.retain(|place| !given.contains(place));
         Ok(counted)
+    }
+
+    /// Whether its source means the same as a query of its own, whose rows must first agree on types.
+    pub fn can_be_staged(&self) -> bool {
+        match &self.source.tree().values_lists[..] {
+            [] => true,
+            [AstNode { node: Some(Ast::List(only)) }] => !only.items.iter().any(is_default),
+            _ => false,
+        }
     }
 
     /// It gives the new rows.
@@ -221,6 +237,10 @@ impl Edit {
         let places = (0..columns.len()).collect();
         Ok(query.stored_as(Assignment { columns, places, are_all_given: true, defaults: vec![] }))
     }
+}
+
+fn is_default(value: &AstNode) -> bool {
+    matches!(value.node, Some(Ast::SetToDefault(_)))
 }
 
 fn assigned(node: &AstNode) -> Result<&pb::ResTarget> {
