@@ -39,8 +39,19 @@ A URL with several hosts balances only in libpq 16 and later. Passing TLS throug
 
 Nodes read the list of query nodes from their configuration file again. Letting a new node announce itself would be simpler for operators, but a waiting primary that had not heard of it would acknowledge a `REVOKE` that the node has not seen.
 
+## Measured
+
+`make bench-scatter` adds nodes to a running cluster, each on four cores of its own, and checks every answer. A first run of a development build, on TPC-H at scale 2 and at a load of 150 on 32 cores, gave these gains from one node to four:
+query 1, 2.4; 6, 3.3; 12, 3.1; 14, 2.6; 19, 2.2; 3, 1.6; 5, 1.2. On such a machine that shows only that the work is divided.
+
 ## What went wrong
 
 - **A short query was scattered for ever.** A node that had no stripe of a file never read that file's index, and so took a scan of one row group for a scan of four million rows. The test of real stripes found it.
   Of up to 16 files, each node now opens all.
 - `tidemark.scatter = always` deals by pages and ignores the cost. It exists so that generated queries on 540,000 rows cross every boundary.
+
+## Next
+
+- Each node builds the other sides of a join whole, which is why TPC-H 3 and 5 gain little. Sending a subquery's result, or a sieve, along with the share would let many more plans be divided.
+- A late share could be divided among all who have finished.
+- The chaos checker's tables are too small to be scattered. Its analysts should set `tidemark.scatter = always`.
