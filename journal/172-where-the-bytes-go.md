@@ -20,14 +20,14 @@ Files were listed every second through the ten-minute run of [journal 171](171-t
 
 After ten minutes the cluster held 50 GB: 23 in the pageservers, 13 in the bucket, 6 in the safekeepers and 4 in the primary.
 
-**The guess that bytes were the main cause was wrong.** No second of the worst in 600 had more than 310 MB written or 132 discarded. The one long stall of the disk, 1.2 s, came with 130 MB and no discards. *Guess:* it was the host's.
+**The guess that bytes were the main cause was wrong.** No second with a p99 over 60 ms had more than 310 MB written or 133 discarded. The one long stall of the disk, 1.2 s, came with 130 MB and no discards. *Guess:* it was the host's.
 
 ## Changes
 
 | Change | Why | Its own gain |
 |---|---|---|
 | `max_wal_size` of 16 GB, for 4 | A checkpoint was always running, and saves nothing here. It costs up to 16 GB of disk where transactions are prepared all the time | Not measured alone |
-| Indexes are imaged a quarter as often while the cores are divided | They were most of the images, and only a miss in the primary reads one. Such a miss may now look in four times as many layers | Not measured alone |
+| Indexes are imaged a quarter as often while the cores are divided | Only a miss in the primary reads one. Such a miss may now look in four times as many layers | None shown. *Guess:* they were most of the images. But the next run ended with 51 GB too |
 | Deleted files are freed one at a time, by a thread that rests in between | Journal 120 saw 1 to 3 GB discarded at once, with a p99 of 60 to 200 ms | Seconds with 0.9 GB discarded had 22 and 35 ms |
 | A memory table's flush skips the node's queue for the disk | By reading: it had one turn among dozens of downloads, and ingest stops two tables later | Not measured alone |
 | Only buffers go to huge pages after the start | `strace` caught the unpinner moving the first 2 MB of shared memory a minute into a load, when it had become half used. Every transaction touches that | No sleep in `shmem_get_folio` among the worst seconds of eight runs |
