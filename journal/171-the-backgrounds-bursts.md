@@ -18,7 +18,7 @@ For two more runs, each pageserver logged every difference that took over 190 ms
 | Each step decoded 64 kB of journal from its beginning | Journal 120 | It begins at the run of records that it needs |
 | The bench's own checks | A cold row store kept up to 22 page reads under way, every ten seconds | One at a time. **This mends the measurement, and is no gain** |
 
-The first two together ended the errors: none in two runs of ten minutes. The lower priority alone did little, since the kernel here shares the cores among sessions first.
+The first two together ended the errors: none in two runs of ten minutes. The lower priority alone was not enough. *Guess:* the kernel here shares the cores among sessions first.
 The rest were measured only together, between the two runs below, which were on different machines. **The pageservers' CPU did not fall**, so the gain seems to be from spreading the bursts, and the cheaper pruning and the fewer images have shown none.
 
 ## Ten minutes
