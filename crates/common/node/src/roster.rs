@@ -72,11 +72,13 @@ pub async fn watch(cluster: &ClusterConfig, mut tell: impl FnMut(Roll)) -> Infal
 }
 
 impl ClusterConfig {
-    /// Where a gateway passes analysts on to the query nodes. `None` if a node has that port.
+    /// Where a gateway passes analysts on to the query nodes. Only a machine's first does, unless a node has that port.
     pub fn analysts_address(&self, gateway: &Member) -> Option<String> {
         let (host, port) = gateway.address.rsplit_once(':')?;
         let address = format!("{host}:{}", port.parse::<u16>().ok()?.checked_add(ANALYSTS_PORT)?);
-        self.members.iter().all(|member| member.address != address).then_some(address)
+        let is_here = |it: &&Member| it.address.starts_with(&format!("{host}:"));
+        let is_first = self.with_role(Role::Gateway).find(is_here)?.name == gateway.name;
+        (is_first && self.members.iter().all(|it| it.address != address)).then_some(address)
     }
 }
 
