@@ -50,6 +50,9 @@ After the stall, 82 files a minute followed. At their most, a pageserver and the
 A's run with 10 million bookings lost two cores to its host, and missed the limits before any fault, with 58% of the writes over 25 ms. That was 51% under the pauses, 93% with the safekeeper killed,
 and 36% with the pageserver killed, which began in the failover's backlog.
 
+The transcoder was stopped for five minutes only at 1,500 writes a second, with a development build at a low priority on an overloaded machine. There was no error, the analysts' limits held, and 85 files a minute followed.
+A `restart` at the end of that run gave **103 errors**, under a load of over 200. The ten that were kept are all refusals of `latest` on the analytic endpoint. Whether that takes a starved machine is not known, and `restart` has not been run at the peak.
+
 ## Other shapes
 
 `bench-overload` with 16, 64, 256 and 2,000 connections for 3 s each (A), and `bench-commit closed-loop` for 6 s with 500,000 bookings (B).
