@@ -51,7 +51,7 @@ A's run with 10 million bookings lost two cores to its host, and missed the limi
 and 36% with the pageserver killed, which began in the failover's backlog.
 
 The transcoder was stopped for five minutes only at 1,500 writes a second, with a development build at a low priority on an overloaded machine. There was no error, the analysts' limits held, and 85 files a minute followed.
-A `restart` at the end of that run gave **103 errors**, under a load of over 200. The ten that were kept are all refusals of `latest` on the analytic endpoint. Whether that takes a starved machine is not known, and `restart` has not been run at the peak.
+A `restart` at the end of that run gave **103 errors**, under a load of over 200. The ten that were kept are all refusals of `latest` on the analytic endpoint. All came in 6 s before the handover, so presumably while the pageservers restarted. Whether that takes a starved machine is not known, and `restart` has not been run at the peak.
 
 ## Other shapes
 
