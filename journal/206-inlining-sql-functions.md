@@ -27,7 +27,10 @@ Sums over 2 million rows. The development build, on a machine with a load of 115
 | `usd(amount, currency)`, with the product inside the lookup | 1,868 |
 
 A subquery is run for each combination of its parameters, and the last had 300,000 of them. So where the result is null whenever the one value that it takes from the table is, the arithmetic
-now stays outside (`Rel::leave_out`). MEASURED
+now stays outside (`Rel::leave_out`). That gained nothing at first, since `numeric` arithmetic was not marked as strict.
+With that mark the last two take the same time: 914 and 903 ms in one run, at a load of 330.
+
+Seventeen scripts of PostgreSQL 15's regression suite, among them `rangefuncs`, `create_function_sql` and `polymorphism`, had no wrong answer in 1,745 queries.
 
 ## Wrong guesses
 

@@ -66,9 +66,9 @@ pub fn register(table: &mut Table) {
 
     const NUMERIC: Declared = Declared::Exact(PgType::NUMERIC);
     let operator = |expansion| Function::expanding(vec![NUMERIC; 2], NUMERIC, expansion);
-    table.add(&["+"], operator(|operands, _| Ok(decimal::add(operands))));
-    table.add(&["-"], operator(|operands, _| Ok(decimal::subtract(operands))));
-    table.add(&["*"], operator(|operands, _| Ok(decimal::multiply(operands))));
+    table.add(&["+"], operator(|operands, _| Ok(decimal::add(operands).strict())));
+    table.add(&["-"], operator(|operands, _| Ok(decimal::subtract(operands).strict())));
+    table.add(&["*"], operator(|operands, _| Ok(decimal::multiply(operands).strict())));
     let unary = |expansion| Function::expanding(vec![NUMERIC], NUMERIC, expansion);
     table.add(
         &["-"],
