@@ -38,3 +38,7 @@ The boot took 290 ms either way. Catching up and listing 67,000 pages took 5 ms 
 [Journal 182](182-the-peak-through-faults.md) has the runs at 40,000.
 
 `restart` hands over just after it has restarted the waiting primary. So it and `handover` now wait until that holds nine tenths of the list, or has got no further for 5 s.
+
+## What is left
+
+A test with over 64 MB that fails over to read the pageservers' pages may now read held ones, and so checks less. `images/rebuilding.rs` has one. The test kit's `failover` should restart a successor that holds pages.
