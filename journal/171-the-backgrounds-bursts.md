@@ -12,7 +12,7 @@ For two more runs, each pageserver logged every difference that took over 190 ms
 |---|---|---|
 | **A vacuum's records counted as changes** | As autovacuum went through the bookings, differences of 25,673, 92,512 and 56,019 blocks, where a step has 900. They took up to 4 s, and there were 213 errors | A block that was only pruned, frozen or marked visible is not compared |
 | Autovacuum was not paced | The log grew by 80 MB in a second. Its pages were dirty already, and so cost 1 where they would cost 20 | Every page costs 20, and the limit gives 160 MB a second. That vacuum now takes 37 s, for 11 |
-| Bulk work ran 60 threads wide | As a round of images was packed or adopted, 60 threads waited for the 8 cores, and others for the process's memory map. Ingest fell 20 MB behind | `chores`: a lower priority, and three threads while the cores are divided |
+| Bulk work ran 60 threads wide | As a round of images was packed or adopted, 60 threads waited for the 8 cores, and others for the process's memory map. Ingest fell 20 MB behind | `chores`: three threads of a lower priority, while the cores are divided |
 | Indexes were imaged every two minutes | [Journal 172](172-where-the-bytes-go.md) | A quarter of the credit while divided |
 | A page's tuples were copied one by one at each pruning | `memmove` and `Page::compact` were 19% of a pageserver's threads | Neighbours are copied together |
 | Each step decoded 64 kB of journal from its beginning | Journal 120 | It begins at the run of records that it needs |
