@@ -21,6 +21,9 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 /// The uploader first ends its round, which may be a long one on a slow store.
 const PLANNED_WITHIN: Duration = Duration::from_secs(300);
 
+/// A replica with an old disk knows nothing of the plan until it has read the bucket.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(30);
+
 /// Between two lines of progress.
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -149,6 +152,7 @@ async fn check_newcomers(after: &ClusterConfig, now: u32) -> Result<()> {
 async fn follow(after: &ClusterConfig, before: u32) -> Result<()> {
     let pageservers = Vec::from_iter(after.with_role(Role::Pageserver));
     let (count, mut shown, mut shown_at) = (Some(after.shards), String::new(), None::<Instant>);
+    let mut planned_at = Instant::now();
     loop {
         let ask = async |it: &&'_ Member| status::ask(after, it).await.unwrap_or_default();
         let statuses = join_all(pageservers.iter().map(ask)).await;
@@ -156,10 +160,10 @@ async fn follow(after: &ClusterConfig, before: u32) -> Result<()> {
         let of = |shard| nodes.iter().filter(move |it| it.0.shard == shard).map(|it| &it.1);
         let is_done = |shard: &u32| of(*shard).any(|status| status.shards >= count);
         let Some(unfinished) = (0..before).find(|shard| !is_done(shard)) else { return Ok(()) };
-        ensure!(
-            !of(0).all(|it| it.shards == Some(before) && it.splitting_into != count) || is_done(&0),
-            "the split was given up by another command"
-        );
+        if is_done(&0) || of(0).any(|it| it.shards.is_none() || it.splitting_into == count) {
+            planned_at = Instant::now();
+        }
+        ensure!(planned_at.elapsed() < GIVEN_UP_AFTER, "the split was given up by another command");
         let line = match unfinished {
             0 => describe(nodes.iter().filter(|(member, _)| member.shard >= before)),
             _ => format!(

@@ -99,6 +99,12 @@ mod with_probes {
         replay(191).await;
     }
 
+    /// The store returns flipped bits while a new shard warms up. The split once waited for good.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn seed_19002() {
+        replay(19002).await;
+    }
+
     /// Pageservers once stopped for good in its fifth episode, as in seed 1103.
     #[tokio::test(flavor = "multi_thread")]
     async fn compaction_deletion_and_cold_starts() {

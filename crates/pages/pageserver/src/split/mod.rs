@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use base::Lsn;
 use futures::future::join_all;
-use node::{ClusterConfig, Role, Shards, State, Status};
+use node::{ClusterConfig, Member, Role, Shards, State};
 use pageclient::protocol::Refusal;
 use pageclient::{Error, PageClient};
 use tokio::time::{sleep, timeout};
@@ -105,8 +105,9 @@ pub async fn run(replica: &Replica) {
         std::future::pending().await
     };
     let keep_stepping = async {
+        let mut awaited = String::new();
         while !shard.closing.is_cancelled() {
-            match step(replica).await {
+            match step(replica, &mut awaited).await {
                 Ok(()) => shard.health.clear(Concern::Split),
                 Err(error) => shard.health.report(Concern::Split, format!("{error:#}")),
             }
@@ -120,7 +121,8 @@ pub async fn run(replica: &Replica) {
     }
 }
 
-async fn step(replica: &Replica) -> Result<()> {
+/// `awaited` is the last reason that was logged.
+async fn step(replica: &Replica, awaited: &mut String) -> Result<()> {
     let (shard, cluster) = (&replica.shard, &replica.shard.config.cluster);
     let (own, number) = (shard.layers().catalog.manifest.clone(), shard.number);
     if number >= cluster.shard_count() {
@@ -135,7 +137,16 @@ async fn step(replica: &Replica) -> Result<()> {
     }
     let heard = cluster.shard_count();
     let (split, is_in_effect) = match own.planned() {
-        Some(split) if are_ready(shard, &own, split).await => (split.clone(), false),
+        Some(split) => match check_ready(shard, &own, split).await {
+            Ok(()) => (split.clone(), false),
+            Err(why) => {
+                let why = why.to_string();
+                if std::mem::replace(awaited, why.clone()) != why {
+                    tracing::info!("the split waits, since {why}");
+                }
+                return Ok(());
+            }
+        },
         // Only the bucket can say that stripes may be given up.
         None if heard > own.shards => {
             let all = all_manifests(shard).await?;
@@ -160,28 +171,34 @@ async fn step(replica: &Replica) -> Result<()> {
             false => Err(Refusal::Unavailable("the plan has changed".into())),
         }
     };
-    if replica.remote.amend(narrow).await.is_ok() {
-        tracing::info!("shard {number} is now one of {count}");
+    match replica.remote.amend(narrow).await {
+        Ok(()) => tracing::info!("shard {number} is now one of {count}"),
+        Err(why) => tracing::info!("shard {number} keeps its stripes for now: {why}"),
     }
     Ok(())
 }
 
-/// Whether each new shard has its manifest, and all its replicas are warm and keep up.
-async fn are_ready(shard: &Shard, first: &Manifest, split: &Split) -> bool {
-    if children(shard, first, split).await.contains(&None) {
-        return false;
-    }
+/// Fails unless each new shard has its manifest, and all its replicas are warm and keep up.
+async fn check_ready(shard: &Shard, first: &Manifest, split: &Split) -> Result<()> {
+    ensure!(!children(shard, first, split).await.contains(&None), "a shard is being copied");
     let (cluster, applied) = (shard.config.cluster.with_shards(&split.into), shard.applied());
     sleep(LAG_MAX).await;
-    let new = cluster.with_role(Role::Pageserver).filter(|it| it.shard >= split.from);
-    let is_ready = |status: Status| {
-        (status.state, status.shards) == (State::Up, Some(split.into.count))
-            && status.layers_to_fetch.is_none()
-            && status.lost_objects.is_empty()
-            && status.consumed >= Some(applied)
+    let check = |member @ Member { name, .. }: &Member| {
+        let (member, name) = (member.clone(), name.clone());
+        async move {
+            let status = status_of(shard, &member).await.unwrap_or_default();
+            ensure!(status.state == State::Up, "{name} is {}", status.state);
+            ensure!(status.shards == Some(split.into.count), "{name} is of another split");
+            ensure!(status.layers_to_fetch.is_none(), "{name} is warming up");
+            // The lake's are the parent's too, and a node goes on naming one that it once misread.
+            let is_whole = status.lost_objects.iter().all(|key| key.starts_with(lake::DIRECTORY));
+            ensure!(is_whole, "{name} lacks an object");
+            ensure!(status.consumed >= Some(applied), "{name} is behind");
+            Ok(())
+        }
     };
-    let statuses = join_all(new.map(|member| status_of(shard, member))).await;
-    statuses.into_iter().all(|status| status.is_some_and(is_ready))
+    let new = cluster.with_role(Role::Pageserver).filter(|it| it.shard >= split.from);
+    join_all(new.map(check)).await.into_iter().collect()
 }
 
 /// Tells this process, and so its clients, what a manifest says of the shards.

@@ -21,6 +21,7 @@ pub struct Counters {
     lake_objects: f64,
     layers: f64,
     fetched_layers: f64,
+    fetched_slices: f64,
     memory_bytes: f64,
     imaged_stripes: f64,
     cpu_seconds: f64,
@@ -43,6 +44,7 @@ impl Counters {
             lake_objects: first("tidemark_lake_files_written_total").await,
             layers: shards("tidemark_pageserver_layers").await,
             fetched_layers: shards("tidemark_pageserver_fetches_total").await,
+            fetched_slices: shards("tidemark_pageserver_slices_total").await,
             memory_bytes: first("process_resident_memory_bytes").await,
             imaged_stripes: shards("tidemark_pageserver_imaged_stripes_total").await,
             cpu_seconds: first("process_cpu_seconds_total").await,
@@ -139,10 +141,8 @@ pub async fn of_a_cold_page(
     ensure!(read().await? == expected, "a cold page is not as it was");
     let after = Counters::read(cluster).await;
     report.add("a cold page: seconds", (after.at - before.at).as_secs_f64());
-    report.add(
-        "a cold page: layers, or 0 if it was not cold",
-        after.fetched_layers - before.fetched_layers,
-    );
+    report.add("a cold page: whole layers", after.fetched_layers - before.fetched_layers);
+    report.add("a cold page: slices of layers", after.fetched_slices - before.fetched_slices);
     report.add(
         "a cold page: MB from the store meanwhile",
         (after.bytes_out - before.bytes_out) / 1e6,

@@ -37,7 +37,7 @@ struct Options {
     /// thin or sparse table that is not imaged first. A day has 8640
     #[arg(long)]
     rounds: Option<u32>,
-    /// Split the shards into so many as the timed writes begin
+    /// Split the shards into so many as the timed writes begin. Counts of layers leave the new ones out
     #[arg(long)]
     reshard: Option<u32>,
     /// Of the store, after the load
