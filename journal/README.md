@@ -134,5 +134,17 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [162](162-a-successor-starts-warm.md) A successor starts with the leader's hot pages
 - [165](165-a-short-manual.md) A short manual, with the rare cases beside the code
 - [166](166-a-package.md) A package, with PostgreSQL 18 in it where the distribution has none
+- [170](170-seventeen-cores-for-transactions.md) Seventeen cores for transactions, and the background's only when saturated
+- [171](171-the-backgrounds-bursts.md) The background's bursts, and the first runs of ten minutes
+- [172](172-where-the-bytes-go.md) Where the bytes go
 - [180](180-a-successor-holds-the-pages.md) A successor holds the hot pages before it is needed
 - [181](181-a-gateway-hands-over-its-sessions.md) A gateway hands its sessions to its new process
+- [182](182-the-peak-through-faults.md) The peak through each fault
+- [183](183-a-rush-of-logins.md) A rush of logins leaves warm backends warm
+- [197](197-one-query-on-several-nodes.md) one query on several nodes
+- [198](198-groupings-and-deals-of-our-own.md) groupings and deals of our own, and less work on one thread
+- [199](199-decoded-columns-as-codes.md) decoded columns as short codes
+- [205](205-the-row-store-answers-what-the-engine-refuses.md) The row store answers what the engine refuses
+- [206](206-inlining-sql-functions.md) Inlining SQL functions
+- [207](207-row-security-in-the-engine.md) Row security in the engine
+- [208](208-temporary-tables.md) Temporary tables, and keeping a result

@@ -210,7 +210,8 @@ def live(status, node):
 
 def main():
     if not Path(DIR).exists():
-        tidemark("up", "--detach", "--retention", "20s", "--primary-cache", "1GB", "--port", os.environ.get("PORT", "7400"))
+        options = ["--retention", "20s", "--primary-cache", "1GB", "--set", "tidemark.fallback=off"]
+        tidemark("up", "--detach", *options, "--port", os.environ.get("PORT", "7400"))
     status = json.loads(tidemark("status", "--json"))
     load(status["oltp_url"])
     (node,) = [node["pids"][0] for node in status["nodes"] if node["role"] == "query"]

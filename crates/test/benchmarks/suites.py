@@ -113,7 +113,8 @@ class Suite:
         sizes = ["--retention", "20s", "--primary-cache", "500MB", "--query-memory", self.options.query_memory]
         # Only query nodes are measured, and copies of the others would double the disk that it takes.
         single = ["--safekeepers", "1", "--replicas", "1", "--primaries", "1"] if is_new else []
-        self.tidemark("up", "--detach", "--port", self.options.port, "--query-nodes", "1", *sizes, *single)
+        engine = ["--query-nodes", "1", "--set", "tidemark.fallback=off"]
+        self.tidemark("up", "--detach", "--port", self.options.port, *engine, *sizes, *single)
         if not is_new:
             return
         self.load_kestrel() if self.name == "ordinary" else self.load_tpc()

@@ -246,5 +246,5 @@ async fn a_scale_that_is_raised_in_the_catalog_adds_no_digit() {
     let raise = "UPDATE pg_attribute SET atttypmod = (6 << 16) + 2 + 4 WHERE attrelid = 't'::regclass AND attnum = 1";
     cluster.psql(raise).await;
     let answer = cluster.connect_olap().await.query_one("SELECT n::text FROM t", &[]).await;
-    assert!(answer.map_or(true, |row| row.get::<_, &str>(0) == "123.4"));
+    assert_eq!(answer.unwrap_err().code().map(|it| it.code()), Some("XX001"));
 }
