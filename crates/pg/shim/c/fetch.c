@@ -218,6 +218,9 @@ void read_ahead_note(ReadAhead *ahead, PageKey key)
         ahead->window = Min(ahead->window + 1, window_max);
     else
         ahead->window = ahead->requested_to = 0;
+    if (key.block < ahead->last_block)
+        ahead->foreseen_to = 0;
+    ahead->previous_block = ahead->last_block;
     ahead->last_block = key.block;
 }
 
@@ -252,7 +255,8 @@ static void fetch_or_give_up(ReadAhead *ahead, PageKey key, uint32 end_block, ch
         if (cache_read(key, page))
             break;
     }
-    read_ahead(ahead, key, end_block);
+    if (!vacuum_read_ahead(ahead, key, end_block))
+        read_ahead(ahead, key, end_block);
 }
 
 /* Reads a page that the cache did not have. `end_block` is where its file ends. False if an error is postponed. */
@@ -268,13 +272,16 @@ bool fetch_page(ReadAhead *ahead, PageKey key, uint32 end_block, char *page)
     return true;
 }
 
-void prefetch_page(PageKey key)
+void prefetch_pages(PageKey first, uint32 count)
 {
-    uint32 version;
+    for (PageKey key = first; key.block - first.block < count;) {
+        uint32 version, requested = 0;
 
-    if (!cache_lacks(key, &version))
-        return;
-    connect_if_needed();
-    if (!is_in_flight(key))
-        request_missing(key, 1);
+        if (cache_lacks(key, &version)) {
+            connect_if_needed();
+            if (!is_in_flight(key))
+                requested = request_missing(key, Min(count - (key.block - first.block), REQUEST_PAGES_MAX));
+        }
+        key.block += Max(requested, 1);
+    }
 }

@@ -384,8 +384,8 @@ int posix_fadvise(int fd, off_t offset, off_t length, int advice)
         return REAL(posix_fadvise)(fd, offset, length, advice);
     if (advice != POSIX_FADV_WILLNEED || fstat(fd, &placeholder) < 0)
         return 0;
-    for (off_t at = offset; at < Min(offset + Max(length, 1), placeholder.st_size); at += BLCKSZ)
-        prefetch_page(page_at(open_files[fd].first_page, at));
+    if (offset < placeholder.st_size)
+        prefetch_pages(page_at(open_files[fd].first_page, offset), Max(Min(length, placeholder.st_size - offset) / BLCKSZ, 1));
     return 0;
 }
 

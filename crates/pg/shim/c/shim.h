@@ -172,11 +172,18 @@ typedef struct {
     uint32 last_block;
     uint32 window;
     uint32 requested_to;
+    /* For vacuum.c */
+    uint32 previous_block;
+    uint32 foreseen_to;
+    bool is_freezing;
 } ReadAhead;
 
 void read_ahead_note(ReadAhead *ahead, PageKey key);
 bool fetch_page(ReadAhead *ahead, PageKey key, uint32 end_block, char *page);
-void prefetch_page(PageKey key);
+void prefetch_pages(PageKey first, uint32 count);
+
+/* vacuum.c */
+bool vacuum_read_ahead(ReadAhead *ahead, PageKey key, uint32 end_block);
 
 /* files.c */
 ssize_t insist(FileKind kind, ssize_t result);
