@@ -80,6 +80,20 @@ groups:
         labels: {severity: page}
         annotations: {summary: An object in the bucket is missing or damaged, runbook: An object is missing or damaged}
 
+  - name: tidemark-vacuum
+    rules:
+      - alert: TidemarkVacuumBehind
+        expr: min(tidemark_pageserver_xid_age > 0) > 1e9 or min(tidemark_pageserver_multixact_bytes > 0) > 5e8
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: Vacuum is behind with freezing, runbook: Vacuum is behind}
+      # PostgreSQL's own failsafe begins at 1.6e9, and has not been enough.
+      - alert: TidemarkWraparoundNear
+        expr: min(tidemark_pageserver_xid_age > 0) > 1.7e9
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: Writes will stop for lack of transaction ids, runbook: Vacuum is behind}
+
   - name: tidemark-disk
     rules:
       - alert: TidemarkDiskFilling

@@ -87,6 +87,12 @@ pub struct Status {
     /// From a pageserver: by how much the layers of its newest pages exceed its room on disk.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub overflow_bytes: Option<u64>,
+    /// From a pageserver: PostgreSQL's greatest `age(datfrozenxid)`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub xid_age: Option<u64>,
+    /// From a pageserver: the size of the multixacts that vacuum has yet to freeze.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub multixact_bytes: Option<u64>,
     /// From a pageserver: it holds the stripes of one of so many shards.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shards: Option<u32>,

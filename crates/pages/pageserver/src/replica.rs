@@ -370,6 +370,7 @@ async fn work(
         failed = ingest_failure => failed?,
         next = follow_log => return Ok(next),
         () = replica.ingest.flush_by_age() => {}
+        () = replica.ingest.watch_freezing() => {}
         () = chores::run(replica.imager.run(|| replica.remote.is_uploader())) => {}
         () = chores::run(replica.remote.run()) => {}
         () = replica.transcoder.run() => {}

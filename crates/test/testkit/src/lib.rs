@@ -16,6 +16,7 @@
 //! Neither gains speed. The first is off so that failures do not fill the disk: turn it on to debug one. The
 //! second is off so that tests see the defaults: turn it on after changing the pool. See journal/51.
 
+mod aged;
 mod analytic;
 mod cluster;
 pub mod differential;

@@ -8,18 +8,23 @@ use tokio::process::Command;
 
 use crate::{Cluster, run};
 
+/// Compiles a file that lies beside this one, for PostgreSQL to load.
+pub(crate) async fn server_library(file: &str) -> TempPath {
+    let library = NamedTempFile::with_suffix(".so").expect("a temporary file").into_temp_path();
+    let mut compiler = Command::from(Postgres::find().expect("PostgreSQL is installed").compiler());
+    let source = format!("{}/src/{file}", env!("CARGO_MANIFEST_DIR"));
+    run(compiler.args(["-shared", "-fPIC", &source, "-o"]).arg(&library)).await;
+    std::fs::set_permissions(&library, PermissionsExt::from_mode(0o755)).expect("it is ours");
+    library
+}
+
 impl Cluster {
     /// Creates the empty table `t (id, v, pad)`, and `skip_to(table, block)`, which makes a table end
     /// with that block, puts the next row there, and gives 0. That works while the answer is kept.
     ///
     /// Nothing may scan the table on the primary, so it is never vacuumed.
     pub async fn prepare_sparse_table(&self) -> TempPath {
-        let library = NamedTempFile::with_suffix(".so").expect("a temporary file").into_temp_path();
-        let mut compiler =
-            Command::from(Postgres::find().expect("PostgreSQL is installed").compiler());
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/src/sparse.c");
-        run(compiler.args(["-shared", "-fPIC", source, "-o"]).arg(&library)).await;
-        std::fs::set_permissions(&library, PermissionsExt::from_mode(0o755)).expect("it is ours");
+        let library = server_library("sparse.c").await;
         let script = format!(
             "CREATE FUNCTION skip_to(regclass, bigint) RETURNS int LANGUAGE c AS '{}';
              CREATE TABLE t (id bigint PRIMARY KEY, v int, pad text) WITH (autovacuum_enabled = off)",

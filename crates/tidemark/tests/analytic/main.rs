@@ -26,6 +26,7 @@ mod ties;
 mod tools;
 mod totals;
 mod twins;
+mod vacuum;
 mod verify;
 
 use base::Lsn;

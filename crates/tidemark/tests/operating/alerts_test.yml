@@ -30,3 +30,17 @@ tests:
           - {labels: '{alertname="TidemarkNodeLags"}', value: 1}
           - {labels: '{alertname="TidemarkBacklog"}', value: 1}
           - {labels: '{alertname="TidemarkDiskFilling"}', value: 1}
+  # Vacuum stands still, and one pageserver has yet to start.
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_pageserver_xid_age{node="pageserver-1"}', values: 1e8+1e8x20}
+      - {series: 'tidemark_pageserver_xid_age{node="pageserver-2"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="TidemarkNoPrimary"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="TidemarkVacuumBehind"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page", alertname!="TidemarkNoPrimary"})
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="TidemarkWraparoundNear"}', value: 1}

@@ -14,6 +14,13 @@ const NODE_LAG_SECONDS_MAX: f64 = 10.0;
 const STORE_LAG_MAX: Lag = Lag { bytes: 16 << 20, seconds: 300.0 };
 /// A disk is nearly full with less than a tenth free, and less than this.
 const DISK_FREE_BYTES_MIN: u64 = 5 << 30;
+/// At 40,000 transactions a second, eight hours are left from here.
+const XID_AGE_MAX: u64 = 1_000_000_000;
+/// PostgreSQL gives out no further id.
+const XID_AGE_AT_STOP: u64 = (1 << 31) - 3_000_001;
+/// Each failover copies them.
+const MULTIXACT_BYTES_MAX: u64 = 500_000_000;
+const VACUUM: &str = "Vacuum is behind";
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Problem {
@@ -82,6 +89,11 @@ pub fn diagnose(survey: &Survey) -> Vec<Problem> {
         );
     }
     problems.extend(unfinished_split(survey));
+    // One that is catching up knows only of the past.
+    let statuses = survey.nodes.iter().map(|it| &it.status).filter(|it| it.xid_age.is_some());
+    let newest = statuses.max_by_key(|it| it.consumed);
+    problems.extend(newest.and_then(old_xids));
+    problems.extend(newest.and_then(many_multixacts));
     problems.extend(backlog("The log in the object store", survey.archived_lag));
     problems.extend(backlog("The newest cut of the columnar tables", survey.columnar_lag));
     problems.sort_by_key(|problem| problem.severity);
@@ -174,6 +186,29 @@ fn small_disk(node: &Sighting) -> Option<Problem> {
         ByteSize(node.status.overflow_bytes?).display().si()
     );
     Some(warning(what, "Give it a larger disk, or raise --pageserver-disk.", "A disk is filling"))
+}
+
+fn old_xids(status: &Status) -> Option<Problem> {
+    let age = status.xid_age.filter(|age| *age >= XID_AGE_MAX)?;
+    let (severity, outlook) = match XID_AGE_AT_STOP.saturating_sub(age) {
+        0 => (Severity::Outage, "Writes have stopped".to_owned()),
+        left => (Severity::Warning, format!("Writes stop after {} million more", left / 1_000_000)),
+    };
+    let what = format!("Vacuum is {} million transactions behind. {outlook}.", age / 1_000_000);
+    let remedy =
+        "End old and prepared transactions, then VACUUM (INDEX_CLEANUP OFF) the oldest tables.";
+    Some(Problem { severity, ..warning(what, remedy, VACUUM) })
+}
+
+fn many_multixacts(status: &Status) -> Option<Problem> {
+    let bytes = status.multixact_bytes.filter(|bytes| *bytes > MULTIXACT_BYTES_MAX)?;
+    let what = format!(
+        "Vacuum has {} of multixacts to freeze, which slow a failover.",
+        ByteSize(bytes).display().si()
+    );
+    let remedy =
+        "End old transactions, then VACUUM (FREEZE) the tables whose rows are locked together.";
+    Some(warning(what, remedy, VACUUM))
 }
 
 fn backlog(title: &str, lag: Option<Lag>) -> Option<Problem> {
@@ -280,6 +315,25 @@ mod tests {
         });
         assert_eq!(found[0].1, "pageserver-2 says: the object store is failing.");
         assert_eq!(found[1].1, "pageserver-2 has 1.0 GB of disk left.");
+    }
+
+    #[test]
+    fn the_foremost_pageserver_says_whether_vacuum_is_behind() {
+        let at = |age, multixact_bytes| {
+            problems(|name, it| {
+                (it.consumed, it.xid_age, it.multixact_bytes) = match name {
+                    "pageserver-1" => (Some(Lsn(1000)), Some(age), Some(multixact_bytes)),
+                    "pageserver-2" => (Some(Lsn(900)), Some(1_500_000_000), Some(1 << 30)),
+                    _ => return,
+                }
+            })
+        };
+        assert_eq!(at(200_000_000, 280_000_000), []);
+        let early =
+            "Vacuum is 1000 million transactions behind. Writes stop after 1144 million more.";
+        assert_eq!(at(1_000_000_000, 0), [(Severity::Warning, early.to_owned())]);
+        assert_eq!(at(2_145_000_000, 0)[0].0, Severity::Outage);
+        assert!(at(0, 600_000_000)[0].1.contains("600.0 MB of multixacts"));
     }
 
     #[test]

@@ -33,6 +33,7 @@ use crate::shard::Shard;
 use crate::{archive, remote};
 pub use writers::Writers;
 
+const FREEZING_INTERVAL: Duration = Duration::from_secs(1);
 const CHUNKS_QUEUED_MAX: usize = 4;
 const FOLD_BATCHES_QUEUED_MAX: usize = 4096;
 
@@ -184,6 +185,23 @@ impl Ingest {
         if self.shard.layers().position() < position {
             let _ = self.inputs.send(Input::Flush).await;
             self.shard.until_layers(|layers| layers.position() >= position).await;
+        }
+    }
+
+    /// Says in the status and the metrics how much vacuum has yet to freeze.
+    pub async fn watch_freezing(&self) {
+        loop {
+            let ledger = self.ledger.clone();
+            let unfrozen = move |_: &Shard| {
+                let state = &ledger.lock().state;
+                (state.xid_age(), state.multixact_bytes())
+            };
+            let (age, bytes) = self.shard.blocking(unfrozen).await;
+            METRICS.xid_age.set(age.cast_signed());
+            METRICS.multixact_bytes.set(bytes.cast_signed());
+            let health = &self.shard.health;
+            health.update(|it| (it.xid_age, it.multixact_bytes) = (Some(age), Some(bytes)));
+            sleep(FREEZING_INTERVAL).await;
         }
     }
 

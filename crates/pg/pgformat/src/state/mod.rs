@@ -178,6 +178,16 @@ impl ClusterState {
         self.transactions.next
     }
 
+    /// How many ids have been used since the oldest that may not be frozen yet.
+    pub fn xid_age(&self) -> u64 {
+        self.transactions.next.0.saturating_sub(self.transactions.oldest.0)
+    }
+
+    /// What the multixacts that are not frozen yet take in PostgreSQL's files.
+    pub fn multixact_bytes(&self) -> u64 {
+        self.multixacts.file_bytes()
+    }
+
     /// The transaction that an id on a page means at this position, or `None` for the special ids.
     pub fn widen(&self, xid: u32) -> Option<Xid> {
         self.transactions.widen(xid)

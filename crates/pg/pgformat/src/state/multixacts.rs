@@ -142,6 +142,11 @@ impl MultiXacts {
         self.offsets.memory_bytes() + self.members.memory_bytes()
     }
 
+    pub fn file_bytes(&self) -> u64 {
+        let members = self.next_offset.saturating_sub(self.oldest_offset);
+        self.next.saturating_sub(self.oldest) * 4 + members * (GROUP_BYTES / GROUP_MEMBERS) as u64
+    }
+
     pub fn files(&self) -> Vec<File> {
         let mut files = self.offsets.files(OFFSETS_DIRECTORY, self.oldest..=self.next);
         let last_offset = self.next_offset.max(self.oldest_offset);
