@@ -1,5 +1,6 @@
-//! Says how far a copy has come: in place on a terminal, and now and then in a log.
+//! Says how far a command has come: in place on a terminal, and now and then in a log.
 
+use std::fmt::Display;
 use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
@@ -17,11 +18,23 @@ impl Meter {
     }
 
     pub fn show(&mut self, done: usize, all: usize) {
+        self.say(format_args!("{done} of {all} objects"));
+    }
+
+    pub fn say(&mut self, how_far: impl Display) {
         if std::io::stderr().is_terminal() {
-            progress(format_args!("{done} of {all} objects\x1b[F"));
+            progress(format_args!("{how_far}\x1b[K\x1b[F"));
         } else if self.shown.elapsed() > LINE_INTERVAL {
-            progress(format_args!("{done} of {all} objects."));
+            progress(format_args!("{how_far}."));
             self.shown = Instant::now();
+        }
+    }
+}
+
+impl Drop for Meter {
+    fn drop(&mut self) {
+        if std::io::stderr().is_terminal() {
+            progress("\x1b[K\x1b[F");
         }
     }
 }

@@ -4,6 +4,7 @@ pub mod admin;
 pub mod bucket;
 pub mod clock;
 pub mod config;
+pub mod container;
 pub mod cores;
 pub mod deed;
 pub mod disk;

@@ -15,7 +15,7 @@ use types::{Error, Result, SqlState};
 
 use crate::reading::Reading;
 use crate::rights::Rights;
-use crate::scan::{Stripes, TableScan};
+use crate::scan::{Selection, Stripes, TableScan};
 
 /// Grouping by a primary key lets a query name the other columns too. Tables that inherit may repeat it.
 pub fn primary_key(table: &Table) -> Constraints {
@@ -62,7 +62,10 @@ impl Source {
 impl Storage for Source {
     fn rows(&self) -> usize {
         let Some(all) = self.loaded.get() else { return 0 };
-        let nodes = all.only.as_ref().map_or(1, |own| own.share.present.len());
+        let nodes = match &all.only {
+            Some(Selection::Stripes(own)) => own.share.present.len(),
+            _ => 1,
+        };
         self.estimates.rows(|| all.rows()) / nodes
     }
 
@@ -89,7 +92,8 @@ impl Storage for Source {
     }
 
     fn replicated(&self) -> Option<&dyn Replicated> {
-        Some(self)
+        // A share would take the place of the choice of blocks.
+        self.empty.only.is_none().then_some(self)
     }
 }
 
@@ -105,7 +109,7 @@ impl Replicated for Source {
     fn share(&self, share: &Share) -> Part {
         let mut source = self.clone();
         if let Some(all) = source.loaded.get_mut() {
-            all.only = Some(Stripes::new(share, self.member.id));
+            all.only = Some(Selection::Stripes(Stripes::new(share, self.member.id)));
         }
         let rows = Arc::new(source);
         Part { oid: self.member.id.oid, rows: rows.clone(), storage: Some(rows) }

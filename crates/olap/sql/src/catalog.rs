@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use datafusion::catalog::TableProvider;
@@ -20,6 +21,16 @@ pub type Definition = Arc<dyn Send + Sync + std::fmt::Debug>;
 pub trait Catalog: Send + Sync {
     /// Fails if the relation exists but cannot be read.
     fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>>;
+
+    /// The parts of a table without a policy, each with only its rows in these blocks. `None` if it has no blocks.
+    fn parts_in_blocks(
+        &self,
+        _schema: &str,
+        _name: &str,
+        _blocks: Range<u32>,
+    ) -> Result<Option<Vec<Part>>> {
+        Ok(None)
+    }
 
     fn definitions(&self) -> &Definitions;
 

@@ -1,5 +1,6 @@
 //! The row store at an old position: the same boot, as a standby that is sent no log.
 
+use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use node::postgres::Postgres;
 use node::{ClusterConfig, Secret};
 use pageclient::{Error, Hold, Holder, PageClient, ReadAt};
 use pgformat::boot::{BootState, Mode};
+use pgformat::relation::{BlockNumber, Fork, RelFile, RelFork};
 use shim::Channel;
 use shim::pooling::GATEWAY_KEY_PURPOSE;
 
@@ -28,6 +30,7 @@ const PRIVATE_CACHE_BYTES: u64 = 256 << 20;
 pub struct RowsAt {
     server: Server,
     url: String,
+    sizes: BTreeMap<RelFork, BlockNumber>,
     holder: Holder,
     _hold: Hold,
 }
@@ -56,7 +59,8 @@ pub async fn rows_at(cluster: &ClusterConfig, scratch_dir: &Path, position: Lsn)
         attempts_left -= 1;
         match server.ready().await {
             Ok(()) => {
-                return Ok(RowsAt { server, url: login.url(&address), holder, _hold });
+                let sizes = standby.state.relations.into_iter().collect();
+                return Ok(RowsAt { server, url: login.url(&address), sizes, holder, _hold });
             }
             Err(StartError::Refused) if attempts_left > 0 => {}
             Err(error) => return Err(error.into()),
@@ -67,6 +71,10 @@ pub async fn rows_at(cluster: &ClusterConfig, scratch_dir: &Path, position: Lsn)
 impl RowsAt {
     pub fn url(&self) -> &str {
         &self.url
+    }
+
+    pub fn blocks(&self, file: RelFile) -> BlockNumber {
+        self.sizes.get(&file.fork(Fork::Main)).copied().unwrap_or(0)
     }
 
     /// Returns only if PostgreSQL stops by itself, and then with the reason.

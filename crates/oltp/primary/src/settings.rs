@@ -146,7 +146,7 @@ const SHARED_BUFFERS_BYTES_MIN: u64 = 16 << 20;
 
 /// Unless they are set.
 pub fn shared_buffers_bytes_max() -> Result<u64> {
-    Ok(crate::container::memory()?.0 / 8)
+    Ok(node::container::memory()?.0 / 8)
 }
 
 #[derive(Clone)]
@@ -285,7 +285,7 @@ impl Settings {
     }
 
     fn fit_to_machine(&mut self, cache_bytes: u64) -> Result<()> {
-        let (memory_bytes, group) = crate::container::memory()?;
+        let (memory_bytes, group) = node::container::memory()?;
         if let Some(group) = group {
             self.set(MEMORY_GROUP, group.directory.display());
         }

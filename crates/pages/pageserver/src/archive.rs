@@ -175,15 +175,17 @@ pub(crate) async fn copy(
     to: Option<&dyn ObjectStore>,
     range: Range<Lsn>,
 ) -> Result<()> {
-    let (mut start, mut pieces) = (range.start, Box::pin(read(from, range).await?));
-    while let Some(log) = pieces.try_next().await? {
+    let mut start = range.start;
+    let put = |log: Vec<u8>| {
         let run = Run::new(Epoch::default(), start..start + log.len() as u64);
-        if let Some(to) = to {
-            node::bucket::put_and_check(to, &run.path, compress(&log)?.into()).await?;
-        }
         start = run.range.end;
-    }
-    Ok(())
+        async move {
+            let Some(to) = to else { return Ok(()) };
+            let object = tokio::task::spawn_blocking(move || compress(&log)).await??;
+            node::bucket::put_and_check(to, &run.path, object.into()).await
+        }
+    };
+    read(from, range).await?.try_for_each_concurrent(DOWNLOADS_MAX, put).await
 }
 
 /// `put` is given the run's room in memory too, and drops it when it no longer holds the bytes.
@@ -239,6 +241,12 @@ pub async fn list_unless_silent(store: &dyn ObjectStore, patience: Duration) -> 
     };
     let restores = async { timeout(patience, Restores::read(store)).await.with_context(silent)? };
     runs_among(objects, restores).await
+}
+
+/// `heard` is called for each object, as a sign that the store answers.
+pub(crate) async fn list_aloud(store: &dyn ObjectStore, heard: impl Fn()) -> Result<Vec<Run>> {
+    let listing = store.list(Some(&DIRECTORY.into())).inspect_ok(|_| heard());
+    runs_among(async { Ok(listing.try_collect().await?) }, Restores::read(store)).await
 }
 
 pub(crate) async fn list_by(

@@ -61,8 +61,9 @@ use pageclient::protocol::PROTOCOL;
 
 use health::{Concern, Health};
 use remote::Bucket;
+pub use repair::{BucketLoss, Headway, lost_object};
 use replica::{Serving, Source};
-pub use {read::Reader, repair::lost_object, replica::Replica, workers::jobs};
+pub use {read::Reader, replica::Replica, workers::jobs};
 
 /// Between two rebuilds, should the first not have helped.
 const REBUILD_PAUSE: Duration = Duration::from_millis(500);

@@ -20,7 +20,9 @@ use node::{ClusterConfig, Role, State};
 use object_store::PutMode;
 use object_store::path::Path;
 use pageclient::Holder;
-use pageserver::restore::{Content, Image, Lost, Receipts, Restores, Survey, TRANSFERS_MAX};
+use pageserver::restore::{
+    COPIES_MAX, Content, Image, Lost, Receipts, Restores, Survey, TRANSFERS_MAX, room_for,
+};
 
 use crate::cluster_dir::ClusterDir;
 use crate::meter::Meter;
@@ -110,8 +112,11 @@ pub async fn survey(place: &Place) -> Result<Survey> {
 pub async fn check(survey: &Survey) -> Result<()> {
     progress("Reading all of the backup.");
     let Image { contents, .. } = survey.image(std::iter::empty()).await?;
-    let read = async |(path, content): (&Path, &Content)| content.read(survey.store(), path).await;
-    let mut reads = stream::iter(&contents).map(read).buffer_unordered(TRANSFERS_MAX).enumerate();
+    let read = async |(path, content): (&Path, &Content)| {
+        let _room = room_for(content.bytes()).await;
+        content.read(survey.store(), path).await.map(drop)
+    };
+    let mut reads = stream::iter(&contents).map(read).buffer_unordered(COPIES_MAX).enumerate();
     let mut meter = Meter::start();
     while let Some((done, read)) = reads.next().await {
         read.context("not every position can be restored, until another backup mends this one")?;
@@ -242,6 +247,7 @@ async fn copy(
     let kept = image.contents.len() - absent;
     progress(format_args!("Copying {absent} objects. The backup has {kept} already."));
     let copy = async |(path, content): (&Path, &Content)| {
+        let _room = room_for(content.bytes()).await;
         if earlier.objects.contains_key(path) {
             match content.read(&*to.store, path).await {
                 Ok(bytes) => return Ok((path.to_string(), bytes.len() as u64)),
@@ -252,7 +258,7 @@ async fn copy(
         to.put(path, bytes.clone()).await.map(|()| (path.to_string(), bytes.len() as u64))
     };
     let (mut meter, count) = (Meter::start(), new.len());
-    let mut copies = stream::iter(new).map(copy).buffer_unordered(TRANSFERS_MAX).enumerate();
+    let mut copies = stream::iter(new).map(copy).buffer_unordered(COPIES_MAX).enumerate();
     while let Some((done, copied)) = copies.next().await {
         sizes.extend([copied?]);
         meter.show(done + 1, count);

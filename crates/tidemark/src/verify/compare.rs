@@ -4,7 +4,6 @@
 //! Only if the digests differ are both read again, keeping the lines of a few buckets that differ.
 
 use std::collections::BTreeMap;
-use std::fmt::Write;
 use std::hash::{BuildHasher, RandomState};
 use std::pin::pin;
 use std::sync::Arc;
@@ -23,9 +22,24 @@ pub struct Pair {
     pub columnar: Arc<Client>,
 }
 
-pub enum Verdict {
-    Same { rows: u64 },
-    Different(String),
+#[derive(Default)]
+pub struct Verdict {
+    pub rows: u64,
+    pub columnar_rows: u64,
+    pub differs: bool,
+    pub examples: Vec<String>,
+}
+
+impl Verdict {
+    /// Takes in that on other rows of the table.
+    pub fn add(&mut self, other: Verdict) {
+        self.rows += other.rows;
+        self.columnar_rows += other.columnar_rows;
+        self.differs |= other.differs;
+        if self.examples.len() < EXAMPLES_MAX {
+            self.examples.extend(other.examples);
+        }
+    }
 }
 
 struct Digest {
@@ -49,8 +63,11 @@ impl Pair {
         let (rows, columnar) = self.read_both(copy, &hasher, empty, digest).await?;
         let differs = |bucket: &usize| rows.sums[*bucket] != columnar.sums[*bucket];
         let suspects: Vec<_> = (0..BUCKETS).filter(differs).take(EXAMPLES_MAX).collect();
-        if suspects.is_empty() && rows.lines == columnar.lines {
-            return Ok(Verdict::Same { rows: rows.lines });
+        let differs = !suspects.is_empty() || rows.lines != columnar.lines;
+        let mut verdict =
+            Verdict { rows: rows.lines, columnar_rows: columnar.lines, differs, examples: vec![] };
+        if !differs {
+            return Ok(verdict);
         }
 
         let keep = move |lines: &mut Lines, hash: u64, line: &[u8]| {
@@ -60,24 +77,20 @@ impl Pair {
             }
         };
         let (in_rows, in_columnar) = self.read_both(copy, &hasher, Lines::new, keep).await?;
-        let mut how = format!(
-            "{} rows in the row store, {} in the columnar table",
-            rows.lines, columnar.lines
-        );
         for (side, own, other) in
             [("row store", &in_rows, &in_columnar), ("columnar table", &in_columnar, &in_rows)]
         {
             for (hash, (count, line)) in own {
-                match other.get(hash) {
-                    None => write!(how, "\n  only in the {side}: {line}")?,
+                verdict.examples.push(match other.get(hash) {
+                    None => format!("only in the {side}: {line}"),
                     Some((fewer, _)) if fewer < count => {
-                        write!(how, "\n  {count} times in the {side}, not {fewer}: {line}")?
+                        format!("{count} times in the {side}, not {fewer}: {line}")
                     }
-                    Some(_) => {}
-                }
+                    Some(_) => continue,
+                });
             }
         }
-        Ok(Verdict::Different(how))
+        Ok(verdict)
     }
 
     /// Folds each side's lines, on a task of its own.

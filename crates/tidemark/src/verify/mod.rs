@@ -5,29 +5,42 @@
 //! What the columnar view leaves out by design is listed. No table's trouble keeps another unchecked.
 
 mod compare;
+mod pieces;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::convert::Infallible;
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use base::Lsn;
+use bytesize::ByteSize;
 use feed::{FeedClient, ReadAt};
 use futures::future::join_all;
 use node::{ClusterConfig, Role};
+use pageserver::{BucketLoss, Headway};
+use pgformat::relation::RelFile;
 use pgformat::view::Unsupported;
+use primary::RowsAt;
 use rows::{Catalog, Database, TableKind};
-use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::{Client, Row};
 use types::PgType;
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir};
+use crate::meter::Meter;
 use crate::{interruption, operator, output, progress, start_logging};
 use compare::{Pair, Verdict};
+use pieces::Piece;
 
-const TABLES_AT_ONCE: usize = 4;
+const PIECES_AT_ONCE_MAX: usize = 16;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+/// For a query node to come back. Hours of work should outlast a restart.
+const RETURN_WAIT_MAX: Duration = Duration::from_secs(30);
+const RETURN_POLL: Duration = Duration::from_millis(500);
+const PIECE_ATTEMPTS: u32 = 3;
 const BUCKET_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// A query node must come to the position soon. A large table may then take far longer to get there.
@@ -53,7 +66,8 @@ const TABLES: &str = "
            CASE WHEN c.relkind = 'f' THEN 'it is a foreign table'
                 WHEN c.relpersistence = 'u' THEN 'it is unlogged'
                 WHEN NOT c.relispopulated THEN 'it has not been populated'
-                WHEN am.amname <> 'heap' THEN 'its access method is not heap' END
+                WHEN am.amname <> 'heap' THEN 'its access method is not heap' END,
+           c.relfilenode
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace LEFT JOIN pg_am am ON am.oid = c.relam
     WHERE c.relkind IN ('r', 'm', 'f') AND c.relpersistence <> 't' AND c.oid >= 16384
     ORDER BY c.relpages DESC, 2";
@@ -74,7 +88,7 @@ const LACKING: &str = "the columnar view lacks it";
 struct Verification<'a> {
     cluster: &'a ClusterConfig,
     position: Lsn,
-    rows_url: &'a str,
+    rows: &'a RowsAt,
     then: Arc<Catalog>,
     now: Arc<Catalog>,
     findings: &'a Mutex<Findings>,
@@ -85,10 +99,14 @@ struct Table {
     /// Quoted, with its schema.
     name: String,
     columns: Vec<String>,
+    file_number: u32,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Findings {
+    /// Of the tables in the databases that it has come to.
+    blocks: u64,
+    blocks_done: u64,
     tables: usize,
     rows: u64,
     different: Vec<String>,
@@ -109,30 +127,30 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
     let scratch = tempfile::tempdir_in(dir.scratch())?;
     // `import` asks about its own database alone, and a past position says nothing of the present.
     let asks_bucket = at.is_none() && only.is_none();
-    let (surveyed, has_read) = (cluster.clone(), Arc::new(Notify::new()));
+    let headway = Arc::<Headway>::default();
     let survey = asks_bucket.then(|| {
-        let has_read = has_read.clone();
-        let progress = move || has_read.notify_one();
-        tokio::spawn(async move { pageserver::lost_object(&surveyed, progress).await })
+        let (cluster, headway) = (cluster.clone(), headway.clone());
+        tokio::spawn(async move { pageserver::lost_object(&cluster, &headway).await })
     });
     let interruption = || anyhow!("interrupted before all tables were compared");
     let rows = tokio::select! {
         () = &mut interrupted => return Err(interruption()),
         rows = primary::rows_at(&cluster, scratch.path(), position) => rows?,
     };
-    let (rows_url, findings) = (rows.url(), Mutex::default());
+    let findings = Mutex::default();
     let verification = async {
         let (cluster, findings, feed) = (&cluster, &findings, FeedClient::new(&cluster));
         let (_, then) = feed.catalog(ReadAt::exactly(position)).await?;
         let (_, now) = feed.catalog(ReadAt::at_least(position)).await?;
-        Verification { cluster, position, rows_url, then, now, findings }.databases(only).await
+        Verification { cluster, position, rows: &rows, then, now, findings }.databases(only).await
     };
     let outcome = tokio::select! {
         () = &mut interrupted => Err(interruption()),
+        never = show_progress(&findings, &headway) => match never {},
         outcome = verification => outcome,
     };
-    let Findings { tables, rows: row_count, different, unchecked } =
-        findings.into_inner().expect("nothing has panicked");
+    let Findings { tables, rows: row_count, different, unchecked, .. } =
+        findings.lock().expect("nothing has panicked").clone();
     rows.stop().await;
 
     outcome?;
@@ -143,7 +161,7 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
     }
     if let Some(survey) = survey {
         let silence =
-            async { while timeout(BUCKET_WAIT_MAX, has_read.notified()).await.is_ok() {} };
+            async { while timeout(BUCKET_WAIT_MAX, headway.heard.notified()).await.is_ok() {} };
         tokio::select! {
             () = interrupted => return Err(interruption()),
             () = silence => bail!(
@@ -151,15 +169,39 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
                  pageservers' directories, and try again",
                 lake::stuck_request().as_deref().unwrap_or("the object store does not answer")
             ),
-            lost = survey => if let Some(problem) = lost?? {
-                bail!(
+            never = show_progress(&findings, &headway) => match never {},
+            lost = survey => match lost?? {
+                Some(BucketLoss::Pages(problem)) => bail!(
                     "the two views agree, but {problem}; keep the pageservers' directories, put it \
                      back from them with `tidemark checkpoint --compact`, and try again"
-                );
+                ),
+                Some(BucketLoss::DamagedLog(problem)) => bail!(
+                    "the two views agree, but {problem}, and backups need that WAL; put it back \
+                     from the bucket's versions, or delete it to do without"
+                ),
+                Some(BucketLoss::MissingLog(gap)) => progress(format_args!(
+                    "The bucket has lost the WAL from {} to {}. A restore may not reach there.",
+                    gap.start, gap.end
+                )),
+                None => {}
             },
         }
     }
     output(format_args!("The two views agree at {position}: {row_count} rows in {tables} tables."))
+}
+
+async fn show_progress(findings: &Mutex<Findings>, headway: &Headway) -> Infallible {
+    let size = |blocks| ByteSize(blocks * pgformat::PAGE_BYTES as u64).display().si();
+    let mut meter = Meter::start();
+    loop {
+        sleep(PROGRESS_INTERVAL).await;
+        let Findings { blocks, blocks_done, .. } = *findings.lock().expect("nothing has panicked");
+        let of_bucket = match (headway.objects_read.load(Relaxed), headway.objects.load(Relaxed)) {
+            (_, 0) => String::new(),
+            (read, all) => format!(", and read {read} of {all} objects"),
+        };
+        meter.say(format_args!("Compared {} of {}{of_bucket}", size(blocks_done), size(blocks)));
+    }
 }
 
 impl Verification<'_> {
@@ -183,7 +225,7 @@ impl Verification<'_> {
                 }
                 (_, Some(current)) => {
                     let known = then.databases.get(&oid).map(|it| &**it);
-                    let checked = self.database(name, &current.name, known).await;
+                    let checked = self.database(oid, name, &current.name, known).await;
                     checked.unwrap_or_else(|error| self.give_up_on(name, &error));
                 }
             }
@@ -191,7 +233,13 @@ impl Verification<'_> {
         Ok(())
     }
 
-    async fn database(&self, name: &str, name_now: &str, known: Option<&Database>) -> Result<()> {
+    async fn database(
+        &self,
+        database: u32,
+        name: &str,
+        name_now: &str,
+        known: Option<&Database>,
+    ) -> Result<()> {
         let mut queue = VecDeque::new();
         let client = self.row_store(name).await?;
         let all = known.into_iter().flat_map(|database| database.tables.values());
@@ -210,35 +258,37 @@ impl Verification<'_> {
         }
         for row in client.query(TABLES, &[]).await? {
             let table = Table::listed_in(&row)?;
+            let title = format!("{name}.{}", table.name);
             match row.try_get::<_, Option<_>>(3)?.or_else(|| table.excess(known)) {
-                Some(why) => leave_out(&format!("{name}.{}", table.name), why),
+                Some(why) => leave_out(&title, why),
                 None if misdescribed.contains(&table.oid) => {}
-                None => queue.push_back(table),
+                None => {
+                    let blocks = self.rows.blocks(RelFile { database, number: table.file_number });
+                    let select = table.query(known, &title);
+                    queue.extend(Piece::all(title, &select, blocks));
+                }
             }
         }
-        let (workers, queue) = (TABLES_AT_ONCE.min(queue.len()), Mutex::new(queue));
+        self.findings().blocks += queue.iter().map(|piece| u64::from(piece.blocks)).sum::<u64>();
+        // Each keeps a backend and a thread of this process busy.
+        let at_once =
+            (std::thread::available_parallelism()?.get() / 2).clamp(4, PIECES_AT_ONCE_MAX);
+        let (workers, queue) = (at_once.min(queue.len()), Mutex::new(queue));
         let next = || queue.lock().expect("nothing has panicked").pop_front();
 
-        let worker = async |_| {
-            let mut kept = None;
-            while let Some(table) = next() {
-                let pair = match kept.take() {
-                    Some(pair) => pair,
-                    None => self.pair(name, name_now).await?,
+        let worker = async |number| {
+            let mut kept = Some(self.pair(name, name_now, number).await?);
+            while let Some(piece) = next() {
+                let connect = async || self.pair(name, name_now, number).await;
+                let outcome = match piece.is_in_vain() {
+                    true => Ok(Verdict::default()),
+                    false => compare_piece(&piece.copy, &mut kept, connect).await,
                 };
-                let title = format!("{name}.{}", table.name);
-                let compared = async {
-                    let reached = pair.columnar.batch_execute(REACH_POSITION).await;
-                    reached.context("the analytic endpoint failed")?;
-                    pair.compare(&table.query(known, &title)).await
-                };
-                // After a failure, either connection may be gone or in the middle of its answer.
-                match compared.await {
-                    Ok(verdict) => {
-                        self.record(title, verdict)?;
-                        kept = Some(pair);
-                    }
-                    Err(error) => self.give_up_on(&title, &error),
+                self.findings().blocks_done += u64::from(piece.blocks);
+                match piece.end(outcome) {
+                    Some((title, Ok(verdict))) => self.record(title, verdict)?,
+                    Some((title, Err(error))) => self.give_up_on(&title, &error),
+                    None => {}
                 }
             }
             anyhow::Ok(())
@@ -247,14 +297,16 @@ impl Verification<'_> {
     }
 
     fn record(&self, title: String, verdict: Verdict) -> Result<()> {
+        let Verdict { rows, columnar_rows, differs, examples } = verdict;
         let mut findings = self.findings();
         findings.tables += 1;
-        match verdict {
-            Verdict::Same { rows } => findings.rows += rows,
-            Verdict::Different(how) => {
-                output(format_args!("{title} differs: {how}"))?;
-                findings.different.push(title);
-            }
+        findings.rows += rows;
+        if differs {
+            output(format_args!(
+                "{title} differs: {rows} rows in the row store, {columnar_rows} in the columnar table"
+            ))?;
+            examples.iter().try_for_each(|it| output(format_args!("  {it}")))?;
+            findings.different.push(title);
         }
         Ok(())
     }
@@ -268,21 +320,24 @@ impl Verification<'_> {
         self.findings.lock().expect("nothing has panicked")
     }
 
-    async fn pair(&self, name: &str, name_now: &str) -> Result<Pair> {
-        let (rows, columnar) = tokio::try_join!(self.row_store(name), self.analytic(name_now))?;
+    async fn pair(&self, name: &str, name_now: &str, worker: usize) -> Result<Pair> {
+        let (rows, columnar) =
+            tokio::try_join!(self.row_store(name), self.analytic(name_now, worker))?;
         Ok(Pair { rows: Arc::new(rows), columnar: Arc::new(columnar) })
     }
 
     async fn row_store(&self, database: &str) -> Result<Client> {
-        let options = format!("{SESSION} {}", operator::ROW_SESSION);
-        let mut config = operator::with_password_in(self.rows_url, &options)?;
+        // Without statistics, it might scan the whole table for each piece.
+        let options =
+            format!("{SESSION} -c enable_seqscan=off -c jit=off {}", operator::ROW_SESSION);
+        let mut config = operator::with_password_in(self.rows.url(), &options)?;
         config.user(operator::superuser(self.cluster, &self.then)?);
         let client = operator::connect(config.dbname(database), &self.cluster.tls).await;
         client.with_context(|| format!("cannot connect to {database} in the row store"))
     }
 
-    /// On the first query node that answers.
-    async fn analytic(&self, database: &str) -> Result<Client> {
+    /// On the first query node that answers. Each worker begins with another.
+    async fn analytic(&self, database: &str, worker: usize) -> Result<Client> {
         // A serializable session could not read at every position. A fallback would compare rows with rows.
         let level = r"-c default_transaction_isolation=read\ committed -c tidemark.fallback=off";
         let options = format!(
@@ -290,7 +345,8 @@ impl Verification<'_> {
             self.position
         );
         let mut failure = anyhow!("the cluster has no query node");
-        for node in self.cluster.with_role(Role::Query) {
+        let nodes = Vec::from_iter(self.cluster.with_role(Role::Query));
+        for node in nodes.iter().cycle().skip(worker).take(nodes.len()) {
             let url = self.cluster.postgres.url(&node.address);
             let mut config = operator::config(self.cluster, &url, &options)?;
             config.user(operator::superuser(self.cluster, &self.now)?);
@@ -301,6 +357,47 @@ impl Verification<'_> {
         }
         Err(failure)
     }
+}
+
+/// `kept` has the connections of the last piece. After a failure either may be in the middle of its answer.
+async fn compare_piece(
+    copy: &str,
+    kept: &mut Option<Pair>,
+    connect: impl AsyncFn() -> Result<Pair>,
+) -> Result<Verdict> {
+    let (mut attempts, mut deadline) = (1, Instant::now());
+    loop {
+        let pair = match kept.take() {
+            Some(pair) => pair,
+            None => match connect().await {
+                Err(_) if Instant::now() < deadline => {
+                    sleep(RETURN_POLL).await;
+                    continue;
+                }
+                pair => pair?,
+            },
+        };
+        let compared = async {
+            let reached = pair.columnar.batch_execute(REACH_POSITION).await;
+            reached.context("the analytic endpoint failed")?;
+            pair.compare(copy).await
+        };
+        match compared.await {
+            Ok(verdict) => {
+                *kept = Some(pair);
+                return Ok(verdict);
+            }
+            Err(error) if attempts < PIECE_ATTEMPTS && has_ended_session(&error) => {
+                (attempts, deadline) = (attempts + 1, Instant::now() + RETURN_WAIT_MAX);
+            }
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+fn has_ended_session(error: &anyhow::Error) -> bool {
+    let error = error.downcast_ref::<tokio_postgres::Error>();
+    error.is_some_and(|it| it.as_db_error().is_none_or(|it| it.severity() == "FATAL"))
 }
 
 /// Against a row of [`RELATIONS`]. Comparing rows would not find these differences.
@@ -321,7 +418,12 @@ fn leave_out(title: &str, why: &str) {
 
 impl Table {
     fn listed_in(row: &Row) -> Result<Table> {
-        Ok(Table { oid: row.try_get(0)?, name: row.try_get(1)?, columns: row.try_get(2)? })
+        Ok(Table {
+            oid: row.try_get(0)?,
+            name: row.try_get(1)?,
+            columns: row.try_get(2)?,
+            file_number: row.try_get(4)?,
+        })
     }
 
     /// The one reason to leave it out that PostgreSQL cannot give. Any other refusal is a defect.
@@ -346,6 +448,6 @@ impl Table {
         };
         let quoted = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
         let columns: Vec<_> = self.columns.iter().filter(has_text).map(quoted).collect();
-        format!("COPY (SELECT {} FROM ONLY {}) TO STDOUT", columns.join(", "), self.name)
+        format!("SELECT {} FROM ONLY {}", columns.join(", "), self.name)
     }
 }

@@ -60,6 +60,62 @@ async fn a_dropped_row_is_named() {
 }
 
 #[tokio::test]
+async fn a_table_of_several_stripes_is_compared_in_pieces() {
+    let cluster = Cluster::start_with(&["--replicas=1", "--query-nodes=2"]).await;
+    let table = "CREATE TABLE t WITH (fillfactor = 10) AS
+        SELECT n, repeat('x', 370) AS pad FROM generate_series(1, 17000) n";
+    cluster.psql(table).await;
+    cluster.checkpoint().await;
+    cluster.psql("UPDATE t SET n = -n WHERE n % 97 = 0").await;
+    cluster.checkpoint().await;
+    cluster
+        .psql("UPDATE t SET n = n + 100000 WHERE n % 89 = 0; DELETE FROM t WHERE n = 8193")
+        .await;
+    for blocks in [
+        "ctid < '(8192,0)'",
+        "ctid >= '(8192,0)'",
+        "ctid >= '(96,0)' AND ctid < '(97,0)'",
+        "ctid < '(9000,0)' AND ctid >= '(88,0)' AND ctid < '(4294967295,0)'",
+        "ctid >= '(500,0)' AND ctid < '(400,0)'",
+    ] {
+        for list in ["count(*)", "min(n), max(n), sum(n)"] {
+            let query = format!("SELECT {list} FROM t WHERE {blocks}");
+            let scattered = format!("SET tidemark.scatter = always; {query}");
+            assert_eq!(cluster.olap(&scattered).await, cluster.psql(&query).await, "{query}");
+        }
+    }
+    let renamed = "SELECT count(*) FROM t AS t (n, ctid) WHERE ctid < '(8,0)'";
+    assert_eq!(cluster.olap(renamed).await, cluster.psql(renamed).await);
+    assert!(cluster.tidemark(&["verify"]).await.ends_with("16999 rows in 1 tables."));
+
+    drop_a_row(&cluster, "postgres", "t").await;
+    let output = patiently("verify", cluster.command(&["verify"]).output()).await.unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(said.contains("16999 rows in the row store, 16998 in the columnar"), "{said}");
+    assert!(!output.status.success() && said.lines().count() == 2, "{said}");
+}
+
+#[tokio::test]
+async fn archived_log_that_is_damaged_is_a_failure() {
+    let cluster = Cluster::start_with(&["--replicas=1"]).await;
+    cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n").await;
+    cluster.checkpoint().await;
+    let runs = fs::read_dir(cluster.dir().join("bucket/log")).unwrap();
+    let run = runs.map(|it| it.unwrap().path()).max().unwrap();
+    // Before it tells them, a pageserver reads the log back, and would mend it.
+    let position = cluster.position().await;
+    cluster.checkpoint().await;
+    let is_told = async || cluster.status_of("safekeeper-1").await.archived >= Some(position);
+    wait_until("the safekeepers to be told", is_told).await;
+    let whole = fs::read(&run).unwrap();
+    fs::write(&run, &whole[..whole.len() - 1]).unwrap();
+    let said = cluster.try_tidemark(&["verify"]).await.unwrap_err();
+    assert!(said.contains(run.file_name().unwrap().to_str().unwrap()), "{said}");
+    fs::write(&run, whole).unwrap();
+    cluster.verify().await;
+}
+
+#[tokio::test]
 async fn the_views_agree_while_all_of_postgresql_runs() {
     let cluster = Cluster::start_with(&["--cut-interval", "300ms", "--tail-memory", "1MB"]).await;
     let (mut workload, mut positions) = (Workload::start(&cluster).await, Vec::new());

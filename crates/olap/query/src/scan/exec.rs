@@ -139,7 +139,7 @@ pub fn candidates(
     row_groups.iter().enumerate().filter_map(move |(number, statistics)| {
         let rows = end..end + statistics.rows as usize;
         end = rows.end;
-        let is_own = || table.only.iter().all(|own| own.are_among(addresses, &rows));
+        let is_own = || table.only.iter().all(|own| own.may_be_among(addresses, &rows));
         (statistics.may_meet(condition) && is_own()).then_some((number, rows))
     })
 }

@@ -12,6 +12,7 @@ mod filter;
 mod kept;
 mod leaf;
 mod packed;
+mod selection;
 mod stripes;
 mod totaller;
 mod totals;
@@ -43,6 +44,7 @@ use exec::{Piece, Scanning};
 use filter::RowFilter;
 use kept::Kept;
 pub use kept::fresh_id;
+pub use selection::Selection;
 pub use stripes::Stripes;
 use totals::TableTotals;
 
@@ -127,8 +129,7 @@ pub struct TableScan {
     pub tail: Vec<Part>,
     /// Each with the one column that it tests.
     pub sieves: Vec<(Arc<[Column]>, Arc<Sieve>)>,
-    /// If other nodes read the rest.
-    pub only: Option<Stripes>,
+    pub only: Option<Selection>,
 }
 
 impl TableScan {

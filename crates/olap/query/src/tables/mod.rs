@@ -5,6 +5,7 @@ mod policies;
 mod temporaries;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -18,7 +19,7 @@ use types::{Definitions, Error, Result, SqlState};
 use crate::choice::Choice;
 use crate::reading::Reading;
 use crate::rights::{Rights, denied};
-use crate::scan::{Files, TableScan, Tally, fresh_id};
+use crate::scan::{Files, Selection, TableScan, Tally, fresh_id};
 use crate::session::{SEARCH_PATH, Settings, Stored};
 use crate::sessions::{ACTIVITY, Neighbours};
 use crate::source::{Source, primary_key};
@@ -321,6 +322,22 @@ impl Tables {
         Ok(Relation::View { sql: view.sql.clone().map_err(refusal)?, is_barrier })
     }
 
+    fn parts(
+        &self,
+        table: &Arc<Table>,
+        rights: &Rights,
+        policys_columns: &[i16],
+        only: Option<Selection>,
+    ) -> Result<Vec<Part>> {
+        let mut parts = Vec::new();
+        for member in self.database.family(table) {
+            let rows = self.part(table, member, rights, policys_columns, only.clone())?;
+            let oid = member.id.oid;
+            parts.extend(rows.map(|rows| Part { oid, rows: rows.clone(), storage: Some(rows) }));
+        }
+        Ok(parts)
+    }
+
     /// The rows of one member of `head`'s family, in `head`'s columns.
     fn part(
         &self,
@@ -328,6 +345,7 @@ impl Tables {
         member: &Arc<Table>,
         rights: &Rights,
         policys_columns: &[i16],
+        only: Option<Selection>,
     ) -> Result<Option<Arc<Source>>> {
         let columns = if member.id == head.id {
             head.columns.clone()
@@ -350,7 +368,8 @@ impl Tables {
             _ => {}
         }
         let source = Arc::new(Source {
-            empty,
+            keeping_statement: self.keeping_statement.filter(|_| only.is_none()),
+            empty: TableScan { only, ..empty },
             loaded: Default::default(),
             estimates: Default::default(),
             key: primary_key(head),
@@ -359,7 +378,6 @@ impl Tables {
             rights: rights.clone(),
             reader: self.reader,
             policys_columns: policys_columns.to_vec(),
-            keeping_statement: self.keeping_statement,
         });
         if !source.load(&self.reading)? {
             self.missing.lock().push(source.clone());
@@ -412,20 +430,22 @@ impl sql::Catalog for Tables {
         let policys_columns = condition
             .flat_map(|it| policies::columns_in(it, rights.present(table).unwrap_or(table)));
         let policys_columns = Vec::from_iter(policys_columns.map(|column| column.number));
-        let mut parts = Vec::new();
-        for member in self.database.family(table) {
-            parts.extend(self.part(table, member, &rights, &policys_columns)?.map(|rows| Part {
-                oid: member.id.oid,
-                rows: rows.clone(),
-                storage: Some(rows),
-            }));
-        }
         Ok(Some(Relation::Table {
             columns: table.columns.iter().map(declared).collect(),
-            parts,
+            parts: self.parts(table, &rights, &policys_columns, None)?,
             is_partitioned: table.kind == TableKind::Partitioned,
             policy,
         }))
+    }
+
+    fn parts_in_blocks(
+        &self,
+        schema: &str,
+        name: &str,
+        blocks: Range<u32>,
+    ) -> Result<Option<Vec<Part>>> {
+        let Some(table) = self.database.table(schema, name) else { return Ok(None) };
+        self.parts(table, &self.rights_on(table)?, &[], Some(Selection::Blocks(blocks))).map(Some)
     }
 
     fn virtual_columns(&self, schema: &str, name: &str) -> Vec<sql::VirtualColumn> {

@@ -1,5 +1,7 @@
 //! The `FROM` clause: tables, views, subqueries and joins.
 
+use std::ops::Range;
+
 use datafusion::common::Constraint;
 use types::NamedType;
 use types::named::Kind;
@@ -97,10 +99,28 @@ pub fn rename(fields: &mut [Field], aliases: &[AstNode], table: &str) -> Result<
 }
 
 impl Binder<'_> {
-    pub(super) fn from(&mut self, nodes: &[AstNode]) -> Result<Joined> {
+    /// With the `WHERE`, unless the choice of a table's blocks has met it.
+    pub(super) fn rows_of<'s>(
+        &mut self,
+        select: &'s pb::SelectStmt,
+    ) -> Result<(Joined, Option<&'s AstNode>)> {
+        let (nodes, mut condition) = (&select.from_clause, select.where_clause.as_deref());
+        // A schema that is searched earlier may have operators of its own.
+        let is_plain = nodes.len() == 1 && self.schemas("").first() == Some(&"pg_catalog");
+        let mut blocks = condition.filter(|_| is_plain).and_then(blocks::chosen_by);
         let mut all: Option<Joined> = None;
         for node in nodes {
-            let Item { rel, sources, order } = self.item(node)?;
+            let Item { rel, sources, order } = match (ast(node)?, &blocks) {
+                // An alias may give a column that name.
+                (Ast::RangeVar(table), Some(_))
+                    if table.alias.iter().all(|it| it.colnames.is_empty()) =>
+                {
+                    let item = self.deeper(|binder| binder.table(table, &mut blocks))?;
+                    condition = condition.filter(|_| blocks.is_some());
+                    item
+                }
+                _ => self.item(node)?,
+            };
             self.enter(sources)?;
             self.scope().order = if nodes.len() == 1 { order } else { vec![] };
             all = Some(match all {
@@ -108,7 +128,7 @@ impl Binder<'_> {
                 None => rel,
             });
         }
-        Ok(all.unwrap_or_else(|| Joined::of(Rel::unit())))
+        Ok((all.unwrap_or_else(|| Joined::of(Rel::unit())), condition))
     }
 
     fn enter(&mut self, sources: Vec<Source>) -> Result<()> {
@@ -144,7 +164,7 @@ impl Binder<'_> {
 
     fn item(&mut self, node: &AstNode) -> Result<Item> {
         self.deeper(|binder| match ast(node)? {
-            Ast::RangeVar(table) => binder.table(table),
+            Ast::RangeVar(table) => binder.table(table, &mut None),
             Ast::JoinExpr(join) => binder.join(join),
             Ast::RangeFunction(function) => binder.table_function(function),
             Ast::RangeTableSample(sample) => binder.sample(sample),
@@ -165,7 +185,8 @@ impl Binder<'_> {
         })
     }
 
-    fn table(&mut self, table: &pb::RangeVar) -> Result<Item> {
+    /// It takes `blocks` if it gives only their rows.
+    fn table(&mut self, table: &pb::RangeVar, blocks: &mut Option<Range<u32>>) -> Result<Item> {
         let name = &table.relname;
         let mut source = Source { name: Some(name.clone()), ..Source::default() };
         let common = self.common_tables.iter().rev().find(|common| common.name == *name);
@@ -207,6 +228,14 @@ impl Binder<'_> {
                 return Err(Error::unsupported("ONLY, or COPY, of a partitioned table"));
             }
             Relation::Table { columns, mut parts, policy, .. } => {
+                // `ctid` takes the same privilege.
+                source.denies_table_oid = self.catalog.denies_table_oid(&schema, name);
+                if let Some(chosen) = blocks.clone().filter(|_| !source.denies_table_oid)
+                    && policy.is_none()
+                    && let Some(narrower) = self.catalog.parts_in_blocks(&schema, name, chosen)?
+                {
+                    (parts, *blocks) = (narrower, None);
+                }
                 if !table.inh {
                     parts.truncate(1);
                 }
@@ -222,7 +251,6 @@ impl Binder<'_> {
                     .next();
                 let mut bound;
                 (bound, source.table_oid) = scan(name, &columns, parts);
-                source.denies_table_oid = self.catalog.denies_table_oid(&schema, name);
                 for (field, column) in bound.fields.iter_mut().zip(&columns) {
                     field.value.domain = self.domain_of_column(&column.ty, column.domain);
                 }

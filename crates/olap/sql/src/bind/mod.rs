@@ -4,6 +4,7 @@
 //! means the same to DataFusion.
 
 mod assignment;
+mod blocks;
 mod call;
 mod coerce;
 mod domain;

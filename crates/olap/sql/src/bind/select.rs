@@ -10,7 +10,7 @@ use crate::plan::{Comparison, Direction, Named, Node, Over, Rel, SortKey};
 
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &pb::SelectStmt) -> Result<Bound> {
-        let from = self.from(&select.from_clause)?;
+        let (from, condition) = self.rows_of(select)?;
         if !self.scope().lent.is_empty() {
             return Err(SqlState::GROUPING_ERROR.error(
                 "aggregate functions are not allowed in FROM clause of their own query level",
@@ -34,7 +34,7 @@ impl Binder<'_> {
             fields.iter().try_for_each(|it| only_plain(it.value.clone(), "UPDATE").map(drop))?;
         }
         let known = self.scope().subqueries.take();
-        let mut rel = match &select.where_clause {
+        let mut rel = match condition {
             None => from.plan(&mut vec![])?,
             Some(condition) => {
                 let all = only_plain(self.condition(condition, "WHERE")?, "WHERE")?.conjuncts();

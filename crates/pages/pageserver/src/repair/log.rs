@@ -53,12 +53,19 @@ pub async fn look_for_gaps(shard: &Arc<Shard>) -> Result<usize> {
 async fn list(shard: &Shard) -> Result<(Vec<Run>, Vec<Range<Lsn>>)> {
     let published = shard.layers().catalog.manifest.position;
     let mut runs = archive::list(shard.bucket.store()).await?;
+    // Taken after the listing, and from the bucket, so that no run that has expired is missed.
+    let oldest = shard.bucket.manifest(shard.number).await?.manifest.oldest();
+    let gaps = gaps(&mut runs, oldest..published, shard.config.cluster.epoch);
+    Ok((runs, gaps))
+}
+
+/// What the runs lack of the `retained` log. It sorts them, and drops the empty ones.
+pub(super) fn gaps(runs: &mut Vec<Run>, retained: Range<Lsn>, epoch: Epoch) -> Vec<Range<Lsn>> {
+    let Range { start: mut reached, end: published } = retained;
     runs.retain(|run| !run.range.is_empty());
     runs.sort_by_key(|run| run.range.start);
-    // Taken after the listing, and from the bucket, so that no run that has expired is missed.
-    let mut reached = shard.bucket.manifest(shard.number).await?.manifest.oldest();
     // A copy that `restore --to` made has no log from before its layers end.
-    if shard.config.cluster.epoch > Epoch(0) {
+    if epoch > Epoch(0) {
         reached = reached.max(runs.first().map_or(published, |run| run.range.start));
     }
     let mut gaps = Vec::new();
@@ -66,7 +73,7 @@ async fn list(shard: &Shard) -> Result<(Vec<Run>, Vec<Range<Lsn>>)> {
         gaps.extend(Some(reached..run.start.min(published)).filter(|gap| !gap.is_empty()));
         reached = reached.max(run.end);
     }
-    Ok((runs, gaps))
+    gaps
 }
 
 async fn is_whole(shard: &Arc<Shard>, run: &Run) -> bool {

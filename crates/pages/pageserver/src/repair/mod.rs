@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 pub use audit::{look_for_losses, run};
 pub use log::confirm_log;
 pub use remake::{remake, remake_unchanged, stand_in};
-pub use survey::{lost_heirs, lost_object};
+pub use survey::{BucketLoss, Headway, lost_heirs, lost_object};
 
 use crate::cache;
 use crate::layer::{Layer, LayerId, LayerKind, packed};

@@ -51,6 +51,16 @@ pub fn of_layers(bucket: &Bucket, manifest: &Manifest) -> Contents {
 }
 
 impl Content {
+    /// About the object's size.
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Content::Layer(layer) => layer.bytes,
+            Content::Extents(extents) => extents.iter().map(|it| it.range().end).max().unwrap_or(0),
+            Content::Run(run) => run.range.end.bytes_since(run.range.start),
+            Content::Genesis => 0,
+        }
+    }
+
     fn is_in(&self, object: &[u8]) -> bool {
         let has = |extent: &Extent| {
             let range = extent.range();

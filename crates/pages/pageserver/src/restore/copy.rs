@@ -18,7 +18,7 @@ use pgformat::state::Timestamp;
 use pgformat::wal::Scanner;
 
 use super::contents::{self, Content, Contents, Lost};
-use super::{Survey, TRANSFERS_MAX};
+use super::{COPIES_MAX, Survey, room_for};
 use crate::hindsight::{Hindsight, Marking};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::ledger::{Mark, Until};
@@ -228,16 +228,15 @@ impl Survey {
         }
         let to = OptionFuture::from(cluster.map(empty_bucket)).await.transpose()?;
 
-        let copy = async |(path, content): (&Path, &Content)| match (
-            content.read(&*self.store, path).await,
-            &to,
-        ) {
-            (Ok(bytes), Some(to)) => node::bucket::put_and_check(&**to, path, bytes).await,
-            (Ok(_), None) => Ok(()),
-            (Err(error), _) => lost(error.downcast()?),
+        let copy = async |(path, content): (&Path, &Content)| {
+            let _room = room_for(content.bytes()).await;
+            match (content.read(&*self.store, path).await, &to) {
+                (Ok(bytes), Some(to)) => node::bucket::put_and_check(&**to, path, bytes).await,
+                (Ok(_), None) => Ok(()),
+                (Err(error), _) => lost(error.downcast()?),
+            }
         };
-        let mut copies =
-            stream::iter(&objects).map(copy).buffer_unordered(TRANSFERS_MAX).enumerate();
+        let mut copies = stream::iter(&objects).map(copy).buffer_unordered(COPIES_MAX).enumerate();
         while let Some((done, outcome)) = copies.next().await {
             outcome?;
             report(done + 1, objects.len());

@@ -11,6 +11,7 @@ mod copy;
 mod image;
 mod receipts;
 mod record;
+mod room;
 mod undelete;
 mod view;
 
@@ -27,6 +28,7 @@ use pgformat::genesis::Genesis;
 
 use crate::disk::{Disk, Owner};
 use crate::health::Health;
+use crate::layer::Layer;
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Generation, Manifest};
 use crate::read::{ReadError, Reader, View};
@@ -40,8 +42,9 @@ pub use image::{BACKUP_INDEX, Image};
 pub use receipts::Receipts;
 pub use record::{Restore, Restores, get as get_versioned, put as put_if, take_founders_ticket};
 pub(crate) use record::{expiries, note_expiry};
+pub use room::{COPIES_MAX, room_for};
 
-/// An object is held in memory on its way.
+/// Of objects whose sizes are not counted, though each is held in memory on its way.
 pub const TRANSFERS_MAX: usize = 16;
 
 /// What was in the bucket a moment ago. Taking it changes nothing.
@@ -233,7 +236,8 @@ impl Survey {
         let disk = Disk::open(scratch.path(), Owner { cluster, shard: shard as u32, shards }, 0)?;
         let layers = LayerMap::new(Catalog { manifest: manifest.clone().into(), own: Vec::new() });
         let view = View { applied: manifest.position, layers: layers.into(), ..View::default() };
-        let fetch = async |layer| {
+        let fetch = async |layer: Arc<Layer>| {
+            let _room = room_for(layer.bytes).await;
             let path =
                 bucket.layer_path(&view.layers.published(&layer).context("it is published")?);
             let bytes = bucket.get(&path).await.filter(|bytes| layer.is_intact(bytes));
@@ -243,10 +247,7 @@ impl Survey {
         loop {
             match read(&Reader::new(&view, &disk)) {
                 Err(ReadError::Absent(layers)) => {
-                    stream::iter(layers)
-                        .map(Ok)
-                        .try_for_each_concurrent(TRANSFERS_MAX, &fetch)
-                        .await?
+                    stream::iter(layers).map(Ok).try_for_each_concurrent(COPIES_MAX, &fetch).await?
                 }
                 outcome => return Ok(outcome?),
             }

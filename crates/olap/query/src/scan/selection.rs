@@ -1,0 +1,63 @@
+//! Some of a table's rows, chosen by their addresses.
+
+use std::ops::Range;
+
+use datafusion::arrow::buffer::BooleanBuffer;
+use lake::{AddressMap, DataFile};
+use rows::HeapAddress;
+
+use super::Stripes;
+use crate::tail::Part;
+
+#[derive(Clone)]
+pub enum Selection {
+    /// Other nodes read the rest.
+    Stripes(Stripes),
+    /// The query asks for no others.
+    Blocks(Range<u32>),
+}
+
+impl Selection {
+    pub fn may_be_in(&self, file: &DataFile) -> bool {
+        match self {
+            Selection::Stripes(own) => own.may_be_in(file),
+            Selection::Blocks(blocks) => {
+                file.first_address.block < blocks.end && blocks.start <= file.last_address.block
+            }
+        }
+    }
+
+    /// A file's addresses ascend.
+    pub fn may_be_among(&self, addresses: &AddressMap, rows: &Range<usize>) -> bool {
+        let block_of = |row| addresses.spans(row..row + 1, 1).map(|(block, _)| block);
+        match self {
+            Selection::Stripes(own) => own.are_among(addresses, rows),
+            Selection::Blocks(blocks) => {
+                !rows.is_empty()
+                    && block_of(rows.start).all(|first| first < blocks.end)
+                    && block_of(rows.end - 1).all(|last| blocks.start <= last)
+            }
+        }
+    }
+
+    /// A bit for each of these rows of a file.
+    pub fn among(&self, addresses: &AddressMap, rows: Range<usize>) -> BooleanBuffer {
+        match self {
+            Selection::Stripes(own) => own.among(addresses, rows),
+            Selection::Blocks(blocks) => {
+                let bits = |(block, count)| std::iter::repeat_n(blocks.contains(&block), count);
+                addresses.spans(rows, 1).flat_map(bits).collect()
+            }
+        }
+    }
+
+    pub fn in_tail(&self, part: &Part) -> BooleanBuffer {
+        match self {
+            Selection::Stripes(own) => own.in_tail(part),
+            Selection::Blocks(blocks) => {
+                let is_chosen = |bits: &u64| blocks.contains(&HeapAddress::from_bits(*bits).block);
+                part.addresses().iter().map(is_chosen).collect()
+            }
+        }
+    }
+}
