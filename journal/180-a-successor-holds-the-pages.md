@@ -39,6 +39,7 @@ The boot took 290 ms either way. Catching up and listing 67,000 pages took 5 ms 
 
 `restart` hands over just after it has restarted the waiting primary. So it and `handover` now wait until that holds nine tenths of the list, or has got no further for 5 s.
 
-## What is left
+## A wrong guess
 
-A test with over 64 MB that fails over to read the pageservers' pages may now read held ones, and so checks less. `images/rebuilding.rs` has one. The test kit's `failover` should restart a successor that holds pages.
+That the 64 MB would keep held pages out of the tests that fail over for a cold cache. Some are larger. One in `bucket/cache.rs` failed, since the pageserver rebuilt nothing, and others checked less without failing.
+The test kit's `failover` now restarts a successor that holds pages.

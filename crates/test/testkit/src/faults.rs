@@ -1,6 +1,8 @@
 //! What can be done to a node. Each method returns once its effect is complete.
 
+use futures::future::join_all;
 use nix::sys::signal::Signal;
+use node::State;
 use node::processes::{self, Process, Processes};
 
 use crate::{Cluster, NodeStatus, wait_for, wait_until};
@@ -47,9 +49,23 @@ impl Cluster {
 
     /// Kills the leading primary, deletes its directory, waits for another to lead and for the
     /// gateway to follow, and starts the first again as a waiting one. Gives the new leader.
+    /// That has none of the old one's pages, so all that it reads is from the pageservers.
     pub async fn failover(&self) -> NodeStatus {
+        let mut warm = Vec::new();
+        for node in self.status().await.nodes.into_iter().filter(|it| it.state == State::Waiting) {
+            if self.reported_metric(&node.name, "tidemark_primary_hot_pages").await > Some(0.0) {
+                warm.push(node.name);
+            }
+        }
+        self.failover_restarting(&warm).await
+    }
+
+    /// Likewise, but only the `restarted` primaries lose the pages that they hold.
+    pub async fn failover_restarting(&self, restarted: &[String]) -> NodeStatus {
         let old = self.leader().await;
+        join_all(restarted.iter().map(|name| self.kill(name))).await;
         self.kill(&old.name).await;
+        join_all(restarted.iter().map(|name| self.start_node(name))).await;
         self.wipe(&old.name).await;
         let new = self.leader_after(&old).await;
         self.start_node(&old.name).await;
