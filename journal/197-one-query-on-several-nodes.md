@@ -44,6 +44,16 @@ Nodes read the list of query nodes from their configuration file again. Letting 
 `make bench-scatter` adds nodes to a running cluster, each on four cores of its own, and checks every answer. A first run of a development build, on TPC-H at scale 2 and at a load of 150 on 32 cores, gave these gains from one node to four:
 query 1, 2.4; 6, 3.3; 12, 3.1; 14, 2.6; 19, 2.2; 3, 1.6; 5, 1.2. On such a machine that shows only that the work is divided.
 
+A release build on a quiet machine of 32 cores, at scale 3. One run, with the median of three repeats:
+
+| Query | 1 | 14 | 6 | 12 | 7 | 5 | 19 | 15 | 3 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| One node, ms | 256 | 38 | 25 | 33 | 37 | 30 | 24 | 38 | 39 |
+| Four nodes, ms | 93 | 20 | 16 | 29 | 35 | 29 | 30 | 52 | 56 |
+
+**The goal is missed: 2.76 for the one long scan. And three queries of under 40 ms got slower.** The threshold in `choice.rs` supposed that a value takes nanoseconds, but scans that filter or sift most rows away take a fraction of one.
+It should count the rows that are expected to leave the scan. Query 1 is 29 ms over a quarter of its time; how much of that is uneven shares and how much is asking was not traced. A larger table could not be loaded in the time that there was.
+
 ## What went wrong
 
 - **A short query was scattered for ever.** A node that had no stripe of a file never read that file's index, and so took a scan of one row group for a scan of four million rows. The test of real stripes found it.

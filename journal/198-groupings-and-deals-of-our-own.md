@@ -3,7 +3,7 @@
 **Problem.** The suites took a third of DuckDB's CPU but two thirds of its time (journal 140), so too much ran on one thread. And DataFusion's grouping and repartitioning had
 [failed](bug-B108-a-grouping-fails-where-it-should-spill.md) and [hung](bug-B117-a-query-hangs-when-a-spill-fails.md) where they should spill.
 
-Figures are CPU ms of single runs of release builds, at a load of 130 to 180 on 32 cores. The same query varied by up to half between two runs. **No quiet machine was to be had, so what only shortens the wall time is not measured.**
+Figures are CPU ms of single runs of release builds, at a load of 130 to 180 on 32 cores. The same query varied by up to half between two runs. **What only shortens the wall time is not measured by itself.**
 
 | Change | Where | Before, after |
 |---|---|---|
@@ -15,11 +15,16 @@ Figures are CPU ms of single runs of release builds, at a load of 130 to 180 on 
 | A partition that has read its own row groups takes the others' | `scan/leaf.rs` | Not measured |
 | An aggregate above a large window without partitions gets all threads | `physical/spread.rs` | Not measured. `share_of_total` spends nearly all its time there |
 
+**All together**, with [199](199-decoded-columns-as-codes.md), in one run on ten cores of a quiet machine, after a restart that may have put the changed rows in files. TPC-H at scale 3 took **0.46** of DuckDB's time on Parquet when repeated,
+0.63 at first, and 0.92 of that on its own tables. No repeated query was over 1.0 on Parquet. Journal 140's figures are of scale 1, so they are no baseline.
+TPC-DS at scale 3 ran out of time while the row store checked an answer. Until then only 39 (2.2), 1 (1.4) and 23 (1.3) were over 1.1.
+With `--query-memory 1GB` every query of both suites was answered, and all but TPC-DS 49, which journal 140 explains, as DuckDB does.
+
 **Not chosen.** Keeping all dealt states until the end, as a radix partition does, needs memory for every row when groups are many but repeat. Merging each batch at once misses the cache for each row.
 So a bucket merges when twice as many states wait as it has groups.
 
 **Next.**
-1. Run `make bench-suites` and `make bench-scatter` on a quiet machine, also with `--query-memory 1GB`. TPC-H at scale 10 has still never run.
+1. Time all of TPC-DS. TPC-H at scale 10 has still never run.
 2. The three medians take about three times DuckDB's CPU. Their merge and window run on one thread.
 3. Planning takes 5 to 9 ms with a flat profile, and a star join builds its held sides one after another.
 4. An aggregate computes an expression again for each argument that has it (TPC-H 1, TPC-DS 62 and 99). TPC-DS 39 was not looked at.
