@@ -39,3 +39,5 @@ Each came from taking a statement for the query that resembles it, and each is n
 
 A query node that wrote to the primary would need its credentials and its transactions. `postgres_fdw` needs a foreign table for each query, and pushes down only some of it. `dblink` sends the whole
 query as it is, so the manual shows that, and a test runs the manual's text. dbt still builds on the transaction endpoint, with such a `SELECT` as a model.
+
+A second round of independent testing found that `WITH ... INSERT ... VALUES` of several rows rounded them to one type (W92). It is refused, and so is `tableoid` in the row store while a session has temporary tables.

@@ -32,6 +32,12 @@ impl Request {
 
     /// As a type or a `regclass`, the name of a temporary table would mean a lasting one there.
     pub(super) fn check_nothing_hidden(&self) -> Result<()> {
+        // One that is enclosed has none, so in a subquery the name would mean the outer table's.
+        if self.tables.temporaries.count() > 0
+            && self.query.text().unwrap_or_default().to_lowercase().contains("tableoid")
+        {
+            return Err(Error::unsupported("tableoid in this query, beside temporary tables,"));
+        }
         let is_in_word = |it: char| it.is_alphanumeric() || it == '_';
         for table in self.tables.hidden_by_temporaries() {
             let text = self.query.text().unwrap_or_default().to_lowercase();

@@ -122,6 +122,11 @@ impl Insertion {
         };
         let mut select = select_statement(source)?.clone();
         refuse_if(select.with_clause.is_some() && insert.with_clause.is_some(), "a second WITH")?;
+        // Moved there, it would have the rows converted to one type first.
+        refuse_if(
+            insert.with_clause.is_some() && select.values_lists.len() > 1,
+            "WITH before INSERT of several rows",
+        )?;
         select.with_clause = select.with_clause.or(insert.with_clause.clone());
         Ok(Insertion { columns, source: Query::new(select) })
     }
