@@ -141,6 +141,8 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [181](181-a-gateway-hands-over-its-sessions.md) A gateway hands its sessions to its new process
 - [182](182-the-peak-through-faults.md) The peak through each fault
 - [183](183-a-rush-of-logins.md) A rush of logins leaves warm backends warm
+- [190](190-a-replica-warms-from-its-peer.md) A replica warms from its peer
+- [191](191-twelve-sparse-terabytes-on-eight-shards.md) Twelve sparse terabytes on eight shards
 - [197](197-one-query-on-several-nodes.md) one query on several nodes
 - [198](198-groupings-and-deals-of-our-own.md) groupings and deals of our own, and less work on one thread
 - [199](199-decoded-columns-as-codes.md) decoded columns as short codes
@@ -148,3 +150,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [206](206-inlining-sql-functions.md) Inlining SQL functions
 - [207](207-row-security-in-the-engine.md) Row security in the engine
 - [208](208-temporary-tables.md) Temporary tables, and keeping a result
+- [213](213-vacuum-reads-ahead-by-the-map.md) Vacuum reads ahead by the visibility map
+- [214](214-an-age-of-a-billion.md) An age of a billion
+- [215](215-verify-and-restore-in-pieces.md) `verify` in pieces, and copies bounded by bytes
+- [216](216-sizing-for-12-tb.md) How the sizes for 12 TB were derived
