@@ -220,10 +220,11 @@ test-huge:
 	TIDEMARK_TRANSACTION_MB=3000 cargo test --locked -p tidemark --test large_log a_huge_transaction
 
 # The dashboard in a real browser. Debian has the package; elsewhere, put a `chromium` on the PATH.
+# It gets a session of its own, for the reason in scripts/time-test.
 .PHONY: test-browser
 test-browser: test-programs
 	@scripts/install-dependencies --browser
-	cargo test --locked --workspace --test browser
+	setsid --wait cargo test --locked --workspace --test browser
 
 # deploy/alerts.yml against made-up outages. It needs Prometheus's promtool.
 .PHONY: test-alerts
