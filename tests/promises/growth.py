@@ -19,6 +19,7 @@ from harsher import insist
 GROWTH = []
 PARTS = [*BASE, "shape", "shape_text", "bulk"]
 DURING_A_SPLIT = ["lose_shard", "kill_everything", "cold_start", "split", "stalled_store", "failing_store", "compact"]
+HELD_PAGES = "tidemark_primary_held_pages"
 STATE = "SELECT v, current_setting('search_path'), currval('number') FROM rate"
 
 
@@ -126,11 +127,11 @@ def abandoned_reshard(run, rng):
     run.history.probe(103, "after a split was given up", trouble(run), [])
 
 
-def held_pages(run, name):
+def metric(run, name, series):
     with contextlib.suppress(requests.RequestException):
         url, authority = run.cluster.nodes[name]["metrics_url"], run.cluster.last["authority_file"]
         text = requests.get(url, timeout=5, verify=authority).text
-        return sum(map(int, re.findall(r"(?m)^tidemark_primary_held_pages\S* (\d+)", text)))
+        return sum(map(int, re.findall(rf"(?m)^{re.escape(series)}\S* (\d+)", text)))
     return 0
 
 
@@ -143,11 +144,11 @@ def warm_failover(run, rng):
     insist(run, f"SELECT count(pg_prewarm(oid)) {ours} AND relkind IN ('r', 'i')")
     leader, deadline = cluster.status() and cluster.leader(), now() + 30
     (heir,) = set(cluster.named("primary")) - {leader}
-    while held_pages(run, heir) < 8000 and now() < deadline:
+    while metric(run, heir, HELD_PAGES) < 8000 and now() < deadline:
         time.sleep(0.5)
     insist(run, "VACUUM lane, entry, slot, queue, shape")
     time.sleep(rng.uniform(0, 5))
-    pages = held_pages(run, heir)
+    pages = metric(run, heir, HELD_PAGES)
     yield from rng.choice([stopped(run, [leader]), FAULTS["handover"][0](run, rng)])
     if pages:  # With `--small-cache` it holds none.
         read(run, "gateway", held_pages=pages)

@@ -378,15 +378,30 @@ def listed_pids(run, rng):
     yield ""
 
 
+@contextlib.contextmanager
+def stock_postgres(run, *options):
+    """Gives the address of a new one."""
+    folder, url = Path(tempfile.mkdtemp(dir=run.folder)), f"postgresql://postgres@127.0.0.1:{run.cluster.port - 1}/postgres"
+    shutil.chown(folder, "postgres")
+    subprocess.run([POSTGRES / "initdb", "-N", "-A", "trust", "-E", "UTF8", "--locale", "C", folder], user="postgres", cwd="/", stdout=subprocess.DEVNULL, check=True)
+    source = subprocess.Popen([POSTGRES / "postgres", "-D", folder, "-p", str(run.cluster.port - 1), "-k", "", "-F", *options], user="postgres", cwd="/", stderr=subprocess.DEVNULL)
+    run.servers.append(source)
+    subprocess.run(f"for _ in $(seq 600); do {POSTGRES}/pg_isready -qd {url} && exit; sleep 0.1; done; exit 1", shell=True, check=True)
+    yield url
+    source.send_signal(SIGINT)
+    source.wait()
+    shutil.rmtree(folder)
+
+
 @harsher()
 def interrupted_import(run, rng):
     """The command or the leader dies during an import. The database is whole or absent, and whole once the command is run again."""
-    cluster, folder, url = run.cluster, Path(tempfile.mkdtemp(dir=run.folder)), f"postgresql://postgres@127.0.0.1:{run.cluster.port - 1}/postgres"
-    shutil.chown(folder, "postgres")
-    subprocess.run([POSTGRES / "initdb", "-N", "-A", "trust", "-E", "UTF8", "--locale", "C", folder], user="postgres", cwd="/", stdout=subprocess.DEVNULL, check=True)
-    source = subprocess.Popen([POSTGRES / "postgres", "-D", folder, "-p", str(cluster.port - 1), "-k", "", "-F"], user="postgres", cwd="/", stderr=subprocess.DEVNULL)
-    run.servers.append(source)
-    subprocess.run(f"for _ in $(seq 600); do {POSTGRES}/pg_isready -qd {url} && exit; sleep 0.1; done; exit 1", shell=True, check=True)
+    with stock_postgres(run) as url:
+        yield from import_twice(run, rng, url)
+
+
+def import_twice(run, rng, url):
+    cluster = run.cluster
     sums = " UNION ALL ".join(f"SELECT {i}, count(*), sum(id * length(note))::bigint FROM part_{i}" for i in range(4)) + " ORDER BY 1"
     with psycopg.connect(url, autocommit=True) as db:
         for i in range(4):
@@ -413,6 +428,3 @@ def interrupted_import(run, rng):
             except psycopg.Error as error:
                 got = str(error)
             run.history.probe(97, f"the imported rows on {via}, after a {how}", got, want)
-    source.send_signal(SIGINT)
-    source.wait()
-    shutil.rmtree(folder)
