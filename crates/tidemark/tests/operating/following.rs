@@ -169,6 +169,32 @@ async fn a_change_of_the_schema_stops_it_and_loses_nothing() {
 }
 
 #[tokio::test]
+async fn a_change_is_indexed_under_the_databases_settings_and_a_cutover_reports_any_other() {
+    let mut it = Move::prepare().await;
+    let schema = "ALTER DATABASE shop SET TimeZone = 'Asia/Tokyo'; ALTER DATABASE shop SET IntervalStyle = sql_standard;
+        SET ROLE app; CREATE TABLE sale (at timestamptz, place float8, span interval); ALTER TABLE sale REPLICA IDENTITY FULL;
+        CREATE FUNCTION day(timestamptz) RETURNS date IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::date; END';
+        CREATE INDEX by_day ON sale (day(at)); RESET ROLE; CHECKPOINT";
+    psql(&it.shop, schema).await;
+    it.crash_source().await;
+    let _follower = it.follow();
+    let is_copied = "SELECT count(*) FROM pg_database WHERE datname = 'shop'";
+    wait_until("the first copy", async || it.cluster.psql(is_copied).await == "1").await;
+
+    // The database's own settings print the two numbers alike.
+    let sell = "INSERT INTO sale SELECT '2020-01-02 03:00+09', unnest('{0.3,0.30000000000000004}'::float8[]), '-1 day +2 hours'";
+    psql(&it.shop, &format!("{sell}; DELETE FROM sale WHERE place > 0.3")).await;
+    it.write_and_wait().await;
+    let by_index =
+        "SET enable_seqscan = off; SELECT place = 0.3, span FROM sale WHERE day(at) = '2020-01-02'";
+    assert_eq!(psql(&it.copy, by_index).await, "t|+0-0 -1 +2:00:00");
+
+    psql(&it.shop, &format!("SET TimeZone = UTC; {sell}")).await;
+    let said = it.refusal(&["cutover"]).await;
+    assert!(said.contains("in these indexes: public.by_day;"), "{said}");
+}
+
+#[tokio::test]
 async fn a_cutover_reports_a_row_that_differs() {
     let (it, _follower) = Move::followed().await;
     it.write_and_wait().await;
@@ -198,11 +224,15 @@ async fn a_cutover_reports_a_writer_that_was_left_at_the_source() {
 #[tokio::test]
 async fn all_that_cannot_be_followed_is_named_before_the_source_is_touched() {
     let it = Move::prepare().await;
-    psql(&it.shop, "CREATE TABLE theirs (); SET ROLE app; CREATE TABLE keyless (); CREATE UNLOGGED TABLE cache ()").await;
+    psql(&it.shop, "CREATE TABLE theirs (); SET ROLE app; CREATE TABLE keyless (); CREATE UNLOGGED TABLE cache (pages xml[])").await;
     let said = it.refusal(&["import", "--follow"]).await;
-    for obstacle in
-        ["theirs belongs to", "keyless needs a primary key", "cache is unlogged", "wal_level"]
-    {
+    for obstacle in [
+        "theirs belongs to",
+        "keyless needs a primary key",
+        "cache is unlogged",
+        "cache.pages holds the type xml",
+        "wal_level",
+    ] {
         assert!(said.contains(obstacle), "{said}");
     }
     assert_eq!(psql(&it.shop, KEPT).await, "0");

@@ -14,6 +14,7 @@ mod rows;
 mod sequences;
 mod server;
 mod snapshot;
+mod values;
 
 use std::path::Path;
 
@@ -129,6 +130,7 @@ impl Import<'_> {
         draft.adopt_conventions([Some(&properties), replaced.as_ref()]).await?;
         let target = cluster.database(&draft.name).with_encoding_of(&source.server);
 
+        values::require_exact(&source, self.jobs).await?;
         indexes::compare(&source, &target, self.jobs, self.tell).await?;
 
         (self.tell)("Copying the roles and the schema.");
@@ -142,6 +144,7 @@ impl Import<'_> {
             finish(restore.spawn()?).await.context("cannot restore the schema")
         };
         restore(&["--section=pre-data"]).await?;
+        values::compare_heirs(&source, &target, self.tell).await?;
         roles::refuse_unsafe_negators(&target).await?;
         let precautions = precautions.hide_rows(&source.with_row_security).await?;
         let precautions = precautions.suspend_lookups().await?;
@@ -152,7 +155,7 @@ impl Import<'_> {
         let tables = source.tables.len();
         (self.tell)(&format!("Copying the rows of {tables} tables."));
         for table in &source.tables {
-            if !table.is_safe_to_plan && table.columns != table.all_columns {
+            if !table.is_safe_to_plan && table.values != table.all_values {
                 (self.tell)(&format!(
                     "The generated columns of {} are computed anew, and cannot be compared with the source's.",
                     table.name

@@ -9,16 +9,13 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tokio::io::{AsyncBufReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::process::Child;
 
-use crate::server::{Server, finish, literal};
+use crate::server::{AS_STORED, Server, finish, literal};
 use crate::snapshot::{BEGIN, Snapshot, Table};
 
 /// Each piece is a transaction. A large one would pin the primary's cache, and hold up `latest`.
 const PIECE_BYTES: u64 = 128 << 20;
 const BUFFER_BYTES: usize = 256 << 10;
 const ALL_ROWS: &str = "true";
-/// A view may have its indexes already, and they are filled under the database's settings, like any other.
-const AS_STORED: &str = "RESET TimeZone; RESET DateStyle; RESET IntervalStyle; \
-    RESET extra_float_digits; RESET bytea_output";
 const BAR: &str = "{wide_bar} {percent:>3}%  {bytes} of {total_bytes}, {eta} left";
 
 /// What was read from the source.
@@ -52,10 +49,7 @@ pub async fn copy(
     let (hasher, bar, encoding) = (RandomState::new(), bar(&tables), source.encoding.clone());
     let pieces = pieces(&tables, |table| source.scans_page_ranges && table.is_safe_to_plan);
     let copy_piece = async |(index, table, condition, bytes): Piece<'_>| {
-        let reader = match table.is_view || condition != ALL_ROWS {
-            true => source.select(table, &select(table, &table.columns, &condition))?,
-            false => source.read(table)?,
-        };
+        let reader = open(source, table, &table.values, &condition)?;
         let destination = table.with_columns(table.destination());
         let write = format!("COPY {destination} FROM STDIN ENCODING '{encoding}'");
         let mut writer = if table.is_view {
@@ -66,6 +60,7 @@ pub async fn copy(
                     "UPDATE pg_class SET relkind = '{kind}', relispopulated = true WHERE oid = {name}::regclass"
                 )
             };
+            // It may have its indexes already.
             target.psql(&[AS_STORED, "BEGIN", &make('r'), &write, &make('m'), "COMMIT"])?
         } else {
             target.psql(&[&write])?
@@ -75,8 +70,8 @@ pub async fn copy(
         // When the writer refuses a row, all that the reader knows is that a pipe broke.
         let digest = finish(writer).await.and(passed);
         let mut digest = digest.with_context(|| format!("cannot copy {}", table.name))?;
-        if checked_columns(table) != table.columns {
-            let reader = source.select(table, &select(table, &table.all_columns, &condition))?;
+        if checked_columns(table) != table.values {
+            let reader = open(source, table, &table.all_values, &condition)?;
             let read = pass(reader, tokio::io::sink(), hasher.clone(), bar.clone(), 0);
             digest =
                 tokio::spawn(read).await?.with_context(|| format!("cannot read {}", table.name))?;
@@ -92,10 +87,7 @@ pub async fn read(source: &Snapshot, tables: Vec<Table>, jobs: usize) -> Result<
     let (hasher, bar, encoding) = (RandomState::new(), bar(&tables), source.encoding.clone());
     let pieces = pieces(&tables, |table| source.scans_page_ranges && table.is_safe_to_plan);
     let read = async |(index, table, condition, bytes): Piece<'_>| {
-        let reader = match checked_columns(table) {
-            columns if columns == table.columns && condition == ALL_ROWS => source.read(table)?,
-            columns => source.select(table, &select(table, columns, &condition))?,
-        };
+        let reader = open(source, table, checked_columns(table), &condition)?;
         let read = pass(reader, tokio::io::sink(), hasher.clone(), bar.clone(), bytes);
         let digest = tokio::spawn(read).await?;
         Ok((index, digest.with_context(|| format!("cannot read {}", table.name))?))
@@ -186,7 +178,15 @@ fn conditions(table: &Table, scans_page_ranges: bool) -> Vec<String> {
 
 /// Generated columns are computed anew, and so may differ. Only a query can read them.
 fn checked_columns(table: &Table) -> &str {
-    if table.is_safe_to_plan { &table.all_columns } else { &table.columns }
+    if table.is_safe_to_plan { &table.all_values } else { &table.values }
+}
+
+/// Takes a query only where a plain `COPY` would not do.
+fn open(source: &Snapshot, table: &Table, values: &str, condition: &str) -> Result<Child> {
+    match !table.is_view && values == table.columns && condition == ALL_ROWS {
+        true => source.read(table),
+        false => source.select(table, &select(table, values, condition)),
+    }
 }
 
 fn select(table: &Table, columns: &str, condition: &str) -> String {

@@ -29,6 +29,10 @@ const PRINTING: [(&str, &str); 8] = [
     ("quote_all_identifiers", "off"),
 ];
 
+/// Indexes are filled under the database's own settings. What [`PRINTING`] gives is read alike under any.
+pub const AS_STORED: &str = "RESET TimeZone; RESET DateStyle; RESET IntervalStyle; \
+    RESET extra_float_digits; RESET bytea_output;";
+
 const SESSION: &str = "SET xmloption = content; SET row_security = off; \
     SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; \
     SET default_transaction_read_only = off; SET client_min_messages = warning; \
@@ -145,8 +149,7 @@ impl Server {
     pub fn psql(&self, statements: &[&str]) -> Result<Child> {
         let mut psql = self.command("psql");
         psql.args(["--no-psqlrc", "--quiet", "--no-align", "--tuples-only"]);
-        let printing = PRINTING.map(|(name, value)| format!("SET {name} = '{value}'; ")).concat();
-        psql.args(["--set=ON_ERROR_STOP=1", "--command", &(printing + SESSION)]);
+        psql.args(["--set=ON_ERROR_STOP=1", "--command", &(printing() + SESSION)]);
         psql.args(statements.iter().flat_map(|statement| ["--command", statement]));
         psql.args(statements.is_empty().then_some("--file=-")).spawn().context("cannot run psql")
     }
@@ -173,6 +176,11 @@ impl Server {
     pub async fn query<Row: DeserializeOwned>(&self, query: &str) -> Result<Vec<Row>> {
         Ok(serde_json::from_slice(&self.execute(&as_json(query)).await?)?)
     }
+}
+
+/// Statements that set [`PRINTING`].
+pub fn printing() -> String {
+    PRINTING.map(|(name, value)| format!("SET {name} = '{value}'; ")).concat()
 }
 
 fn decoded(text: &str) -> String {

@@ -11,8 +11,12 @@ use crate::extensions::{self, ExtensionTable};
 use crate::indexes::{self, Index};
 use crate::sequences::{self, Sequence};
 use crate::server::{Server, as_json, ask, finish, literal};
+use crate::values::{self, EXACT_CAST, Heir, Part};
 
 pub const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+
+pub const HOW_TO_PLAN: &str = "import as its owner, or as a superuser from a primary, and drop for now \
+    its indexes and statistics that name another role's function";
 
 /// Whether the relation `c` and its schema `n` can be changed only by roles that have the reader's rights anyway.
 pub const IS_READERS: &str = "pg_has_role(relowner, session_user, 'MEMBER') AND pg_has_role(
@@ -87,14 +91,18 @@ fn tables_query(version: u32) -> String {
         trees += " UNION ALL SELECT stxrelid, concat(stxexprs) FROM pg_statistic_ext";
     }
     let unsafe_to_plan = unsafe_to_plan(&trees);
+    let list = |cast, condition| {
+        format!(
+            "array_to_string(array(
+                 SELECT quote_ident(attname) || {cast} FROM pg_attribute
+                 WHERE attrelid = coalesce(router_oid, c.oid) AND attnum > 0 AND NOT attisdropped AND {condition} ORDER BY attnum), ', ')"
+        )
+    };
+    let (columns, values) = (list("''", is_given), list(EXACT_CAST, is_given));
+    let all_values = list(EXACT_CAST, is_stored);
     format!(
         "SELECT c.oid::bigint, format('%I.%I', nspname, relname) AS name, router,
-           array_to_string(array(
-               SELECT quote_ident(attname) FROM pg_attribute
-               WHERE attrelid = coalesce(router_oid, c.oid) AND attnum > 0 AND NOT attisdropped AND {is_given} ORDER BY attnum), ', ') AS columns,
-           array_to_string(array(
-               SELECT quote_ident(attname) FROM pg_attribute
-               WHERE attrelid = coalesce(router_oid, c.oid) AND attnum > 0 AND NOT attisdropped AND {is_stored} ORDER BY attnum), ', ') AS all_columns,
+           {columns} AS columns, {values} AS values, {all_values} AS all_values,
            relkind = 'm' AS is_view,
            c.oid NOT IN ({unsafe_to_plan}) AND ({IS_READERS} OR {CAN_ACT_AS_OWNER}) AS is_safe_to_plan,
            CASE WHEN NOT ({IS_READERS}) THEN quote_ident(pg_get_userbyid(relowner)) END AS planner,
@@ -145,8 +153,10 @@ pub struct Table {
     router: Option<String>,
     /// Those that are stored as given, separated by commas.
     pub columns: String,
+    /// The same, as a query must read them.
+    pub values: String,
     /// With the generated ones that are stored.
-    pub all_columns: String,
+    pub all_values: String,
     /// A materialized one, whose rows need not be those that its query would give now.
     pub is_view: bool,
     /// The planner may call what an index or a statistics object names, as whoever runs the query.
@@ -194,6 +204,8 @@ pub struct Snapshot {
     pub tables: Vec<Table>,
     pub sequences: Vec<Sequence>,
     pub indexes: Vec<Index>,
+    pub parts: Vec<Part>,
+    pub heirs: Vec<Heir>,
     pub with_row_security: Vec<Name>,
     pub scans_page_ranges: bool,
     /// Rows stay in it, since a conversion may merge characters.
@@ -227,6 +239,8 @@ impl Snapshot {
         let (holder, tables) = ask::<Table>(holder, &as_json(&listing)).await?;
         let (holder, sequences) = ask(holder, &as_json(sequences::LISTING)).await?;
         let (holder, indexes) = ask(holder, &as_json(indexes::LISTING)).await?;
+        let (holder, parts) = ask(holder, &as_json(&values::listing(version))).await?;
+        let (holder, heirs) = ask(holder, &as_json(values::HEIRS)).await?;
         let (holder, of_extensions) = ask(holder, &as_json(&extensions::listing())).await?;
         let (holder, not_dumped) = ask(holder, &as_json(NOT_DUMPED)).await?;
         let (holder, with_row_security) = ask(holder, &as_json(WITH_ROW_SECURITY)).await?;
@@ -241,9 +255,7 @@ impl Snapshot {
         }
         if let Some(view) = tables.iter().find(|table| table.is_view && !table.is_safe_to_plan) {
             anyhow::bail!(
-                "reading {} could run a user's function with another's rights; import as its owner, or \
-                 as a superuser from a primary, and drop for now its indexes and statistics that name \
-                 another role's function",
+                "reading {} could run a user's function with another's rights; {HOW_TO_PLAN}",
                 view.name
             );
         }
@@ -257,6 +269,8 @@ impl Snapshot {
             tables,
             sequences,
             indexes,
+            parts,
+            heirs,
             with_row_security,
             scans_page_ranges: version >= 140000,
             encoding,

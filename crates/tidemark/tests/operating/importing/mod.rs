@@ -5,6 +5,7 @@ mod indexes;
 mod races;
 mod rights;
 mod sources;
+mod values;
 
 use node::genesis::{self, InitOptions};
 use testkit::stock::StockServer;

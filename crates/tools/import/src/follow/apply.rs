@@ -18,7 +18,7 @@ use super::progress::{AS_REPLICA, Origin, Progress};
 use super::statements::Script;
 use super::{Sides, tables};
 use crate::Name;
-use crate::server::{as_json, ask, finish, send};
+use crate::server::{AS_STORED, as_json, ask, finish, send};
 
 const BATCH_MIN: Duration = Duration::from_millis(100);
 const BATCH_MAX: Duration = Duration::from_secs(1);
@@ -55,7 +55,8 @@ impl Follower<'_> {
         let describe = as_json(&tables::descriptions(&slot.name));
         let (mut source, tables) = ask(slot.source.psql(&[])?, &describe).await?;
         let (mut script, ask_shape) = (Script::new(tables), as_json(&tables::shape(&slot.name)));
-        let mut session = send(copy.psql(&[])?, &format!("{AS_REPLICA} {BY_INDEX}\n")).await?;
+        let mut session =
+            send(copy.psql(&[])?, &format!("{AS_REPLICA} {AS_STORED} {BY_INDEX}\n")).await?;
         let mut messages = pin!(messages(reader));
         let mut length = BATCH_MIN;
         loop {

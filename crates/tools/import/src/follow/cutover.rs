@@ -9,7 +9,7 @@ use super::progress::{Origin, Progress};
 use super::{Sides, tables};
 use crate::server::{as_json, ask};
 use crate::snapshot::{self, Snapshot};
-use crate::{Import, Imported, Name, roles, rows, sequences};
+use crate::{Import, Imported, Name, indexes, roles, rows, sequences, values};
 
 const POLL_EVERY: Duration = Duration::from_millis(50);
 /// The source's writers are waiting.
@@ -94,6 +94,9 @@ impl Import<'_> {
         let compare = async {
             let read = rows::read(&source, followed, self.jobs).await?;
             let rows = read.check(copy, Some(exported), self.jobs).await?;
+            // The first copy has vouched only for the rows that there were then.
+            values::require_exact(&source, self.jobs).await?;
+            indexes::compare(&source, copy, self.jobs, self.tell).await?;
             // A command that follows may have the slot for a moment yet.
             let is_written = || slot.has_changes_after(progress.applied);
             ensure!(

@@ -28,6 +28,7 @@ use progress::{Origin, Progress};
 use schema::Schema;
 use slot::{Slot, Taken};
 
+const VERSION_MIN: u32 = 150000;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const LEADER_CHECK_EVERY: Duration = Duration::from_secs(10);
 /// Long enough for either side to restart or fail over.
@@ -77,7 +78,7 @@ impl Sides {
 impl Import<'_> {
     async fn sides(&self) -> Result<Sides> {
         let (source, version) = self.source()?.fitted(self.version).await?;
-        ensure!(version >= 150000, "only PostgreSQL 15 and later can be followed");
+        ensure!(version >= VERSION_MIN, "only PostgreSQL 15 and later can be followed");
         let own_name = source.text("SELECT current_database() AS name").await?;
         let (cluster, database) = (self.cluster()?, self.database.map_or(own_name, str::to_owned));
         let slot = Slot::named(source, &cluster, &database).await?;

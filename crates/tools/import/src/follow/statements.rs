@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 
 use super::messages::{Change, Value, Verb};
 use super::tables::{Column, Key, Table};
-use crate::server::literal;
+use crate::server::{AS_STORED, literal, printing};
 
 /// Text that only a type's input function converts. A user may have made any cast from `text` itself.
 const RAW_TYPE: &str = "
@@ -147,12 +147,15 @@ fn body(table: &Table, change: &Change, arguments: &mut Arguments) -> String {
             format!("INSERT INTO {name} ({columns}) OVERRIDING SYSTEM VALUE SELECT {values}")
         }
     };
-    let mut row = || one_row(table, change.old.as_ref().unwrap_or(&change.new), arguments);
+    let (find, row) = match change.verb {
+        Verb::Insert => Default::default(),
+        _ => one_row(table, change.old.as_ref().unwrap_or(&change.new), arguments),
+    };
     let attempts = match change.verb {
         Verb::Insert => vec![insert],
-        Verb::Delete => vec![format!("DELETE FROM ONLY {name} WHERE {}", row())],
+        Verb::Delete => vec![format!("DELETE FROM ONLY {name} WHERE {row}")],
         Verb::Update => {
-            let (row, settings) = (row(), settings.join(", "));
+            let settings = settings.join(", ");
             let update = format!("UPDATE ONLY {name} SET {settings} WHERE {row}{same_identities}");
             let replace = format!(
                 "WITH tidemark_old AS (DELETE FROM ONLY {name} WHERE {row} RETURNING *) {insert} FROM tidemark_old"
@@ -163,14 +166,17 @@ fn body(table: &Table, change: &Change, arguments: &mut Arguments) -> String {
     let attempt = |it| format!("{it}; IF FOUND THEN RETURN false; END IF;\n");
     format!(
         "#variable_conflict use_column
-         BEGIN {} RAISE 'the copy of % lacks a row that the source has changed', {}; END",
+         <<tidemark_change>> DECLARE place tid;
+         BEGIN {find} {} RAISE 'the copy of % lacks a row that the source has changed', {}; END",
         String::from_iter(attempts.iter().map(attempt)),
         literal(name)
     )
 }
 
+/// Gives the statements that find it, and a condition that then holds for it alone.
+///
 /// With no key, a row is compared by its text: some types have no `=`, and some take other values for equal.
-fn one_row(table: &Table, old: &[Value], arguments: &mut Arguments) -> String {
+fn one_row(table: &Table, old: &[Value], arguments: &mut Arguments) -> (String, String) {
     let has_key = table.columns.iter().any(|column| column.key.is_some());
     let mut conditions = "true".to_owned();
     for (column, value) in table.columns.iter().zip(old) {
@@ -186,9 +192,11 @@ fn one_row(table: &Table, old: &[Value], arguments: &mut Arguments) -> String {
         }
     }
     match has_key {
-        true => conditions,
+        true => (String::new(), conditions),
         false => {
-            format!("ctid = (SELECT ctid FROM ONLY {} WHERE {conditions} LIMIT 1)", table.name)
+            let find = format!("SELECT ctid FROM ONLY {} WHERE {conditions} LIMIT 1", table.name);
+            let find = format!("{} place := ({find}); {AS_STORED}", printing());
+            (find, "ctid = tidemark_change.place".to_owned())
         }
     }
 }

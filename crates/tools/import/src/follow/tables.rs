@@ -3,9 +3,11 @@
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
+use super::VERSION_MIN;
 use crate::Name;
 use crate::server::Server;
 use crate::snapshot::ROUTER;
+use crate::values::{IS_LOSSY, parts};
 
 const USERS_TABLES: &str = "
     pg_class c WHERE relkind = 'r' AND relpersistence <> 't' AND c.oid >= 16384
@@ -44,10 +46,13 @@ pub async fn require_followable(source: &Server) -> Result<()> {
                    FROM pg_event_trigger WHERE evtenabled IN ('A', 'R')
          UNION ALL SELECT format('the domain %s has a check that is not validated', contypid::regtype)
                    FROM pg_constraint WHERE contypid > 0 AND NOT convalidated
+         UNION ALL SELECT DISTINCT format('%s.%I holds the type %s, which replication sends with a loss', relation::regclass, name, typname)
+                   FROM {} WHERE {IS_LOSSY} AND relation IN (SELECT c.oid FROM {USERS_TABLES})
          UNION ALL SELECT 'it has large objects' WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
          UNION ALL SELECT 'it is a standby' WHERE pg_is_in_recovery()
          UNION ALL SELECT 'its wal_level must be logical' WHERE current_setting('wal_level') <> 'logical'",
-        obstacle()
+        obstacle(),
+        parts(VERSION_MIN)
     );
     let obstacles = source.query::<Name>(&obstacles).await?;
     let listed = String::from_iter(obstacles.iter().map(|it| format!("\n  {}", it.name)));

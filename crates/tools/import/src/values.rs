@@ -1,0 +1,158 @@
+//! Finds the values that their text would not bring back.
+//!
+//! Rows travel as text, and are read back as text, which cannot show what the printing has dropped. So the
+//! source itself prints each doubtful value, reads it again, and compares the two.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+
+use crate::server::Server;
+use crate::snapshot::{HOW_TO_PLAN, Snapshot, Table};
+
+/// The cast, if any, that gives an attribute's `xml` as it is stored. Printing it drops a declaration and a newline.
+///
+/// No user can define these two casts, nor any from a domain.
+pub const EXACT_CAST: &str = "coalesce((
+    WITH RECURSIVE casts (type, suffix) AS (
+        VALUES ('xml'::regtype::oid, '::text'), ('xml[]'::regtype::oid, '::text[]')
+        UNION ALL SELECT t.oid, suffix FROM casts JOIN pg_type t ON typbasetype = type)
+    SELECT jsonb_object_agg(type::text, suffix) FROM casts) ->> atttypid::text, '')";
+
+/// Whether the type `t` is known to print less than it holds. A `seg` is rounded, and a `tsquery` loses parentheses.
+pub const IS_LOSSY: &str = "typtype = 'b' AND typname IN ('xml', 'seg', 'tsquery')";
+
+/// Common types of extensions that print all that they hold, and so are spared the scan.
+const EXACT_TYPES: &str = "'citext', 'hstore', 'ltree', 'geometry', 'geography', 'vector'";
+
+/// A dump gives an heir its parents' columns first, whenever they were added.
+pub const HEIRS: &str = "
+    SELECT c.oid::regclass::text AS name, array(
+        SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS columns
+    FROM pg_class c WHERE relkind IN ('r', 'p', 'f') AND c.oid IN (SELECT inhrelid FROM pg_inherits)";
+
+/// For `FROM`: each type `t` within each column `name` of each `relation`, and the `expression` that gives its values.
+pub fn parts(version: u32) -> String {
+    let multirange = if version >= 140000 { "rngmultitypid" } else { "0::oid" };
+    format!(
+        "(WITH RECURSIVE parts (relation, name, is_cast, type, expression) AS (
+            SELECT attrelid, attname, {EXACT_CAST} <> '', atttypid, quote_ident(attname) COLLATE \"C\"
+            FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_type t ON t.oid = atttypid
+            WHERE relkind IN ('r', 'm') AND c.oid >= 16384 AND attnum > 0
+              AND (typtype <> 'b' OR t.oid >= 16384 OR typelem <> 0 OR {IS_LOSSY})
+            UNION ALL SELECT relation, name, is_cast, inner_type, inner_expression FROM parts JOIN pg_type t ON t.oid = type, LATERAL (
+                SELECT typbasetype, expression WHERE typtype = 'd'
+                UNION ALL SELECT typelem, format('unnest(%s)', expression) WHERE typtype = 'b' AND typelem <> 0 AND typlen = -1
+                UNION ALL SELECT atttypid, format('(%s).%I', expression, attname)
+                          FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+                UNION ALL SELECT rngtypid, format('unnest(%s)', expression) FROM pg_range WHERE {multirange} = type
+                UNION ALL SELECT rngsubtype, format('%s(%s)', bound, expression)
+                          FROM pg_range, (VALUES ('lower'), ('upper')) bounds (bound) WHERE rngtypid = type
+            ) within (inner_type, inner_expression))
+         TABLE parts) parts JOIN pg_type t ON t.oid = type"
+    )
+}
+
+/// A query for each [`Part`].
+pub fn listing(version: u32) -> String {
+    format!(
+        "SELECT relation::bigint AS table, format('%s.%I', relation::regclass, name) AS column, expression, is_cast,
+                {IS_LOSSY} AS is_lossy, typname = 'xml' AS is_xml, nullif(typrelid, 0)::regclass::text AS heir
+         FROM {}
+         WHERE typrelid IN (SELECT inhrelid FROM pg_inherits) OR {IS_LOSSY}
+            OR typtype = 'b' AND t.oid >= 16384 AND typname NOT IN ({EXACT_TYPES}) AND t.oid IN (
+                SELECT opcintype FROM pg_opclass JOIN pg_am method ON method.oid = opcmethod WHERE opcdefault AND amname = 'btree')
+         ORDER BY 2",
+        parts(version)
+    )
+}
+
+/// Values of one doubtful type, within one column.
+#[derive(Deserialize)]
+pub struct Part {
+    table: u32,
+    /// With its table.
+    column: String,
+    expression: String,
+    /// See [`EXACT_CAST`].
+    is_cast: bool,
+    is_lossy: bool,
+    /// It has no `=`, so its bytes are compared.
+    is_xml: bool,
+    /// The table whose rows they are.
+    heir: Option<String>,
+}
+
+#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Heir {
+    name: String,
+    columns: Vec<String>,
+}
+
+/// Fails if the source has a value that would be another in the copy.
+pub async fn require_exact(source: &Snapshot, jobs: usize) -> Result<()> {
+    let table_of = |part: &Part| source.tables.iter().find(|table| table.oid == part.table);
+    let parts = source.parts.iter().filter(|part| part.heir.is_none());
+    let parts = parts.filter_map(|part| Some((part, table_of(part)?)));
+    let parts = parts
+        .filter(|(part, table)| if table.is_safe_to_plan { !part.is_cast } else { part.is_lossy });
+    let check = async |(part, table): (&Part, &Table)| {
+        let column = &part.column;
+        ensure!(
+            table.is_safe_to_plan,
+            "the values of {column} may change unless a query reads them, which could run a user's function \
+             with another's rights; {HOW_TO_PLAN}"
+        );
+        let changes = source.decide(table, "", &part.query(table)).await;
+        let changes = changes.with_context(|| format!("cannot check the values of {column}"))?;
+        Ok((changes != Some(false)).then(|| column.clone()))
+    };
+    let changing: Vec<_> = stream::iter(parts).map(check).buffered(jobs).try_collect().await?;
+    let changing = Vec::from_iter(BTreeSet::from_iter(changing.into_iter().flatten()));
+    ensure!(
+        changing.is_empty(),
+        "the copy would have other values than the source in these columns: {}; PostgreSQL prints \
+         them with a loss, so set them at the source to what it prints, or give them another type",
+        changing.join(", ")
+    );
+    Ok(())
+}
+
+/// Tells of each table that has its columns in another order in `target`. A row's text goes by that order.
+pub async fn compare_heirs(source: &Snapshot, target: &Server, tell: &dyn Fn(&str)) -> Result<()> {
+    let sources = BTreeSet::from_iter(&source.heirs);
+    let copies = target.query::<Heir>(HEIRS).await?;
+    for Heir { name, columns } in copies.iter().filter(|copy| !sources.contains(copy)) {
+        if let Some(part) = source.parts.iter().find(|part| part.heir.as_ref() == Some(name)) {
+            bail!(
+                "{} holds rows of {name}, whose fields would change places in the copy; \
+                 give that column another type at the source",
+                part.column
+            );
+        }
+        tell(&format!(
+            "The columns of {name} come in another order, with the inherited ones first: {}. \
+             Check the statements that use it without naming them.",
+            columns.join(", ")
+        ));
+    }
+    Ok(())
+}
+
+impl Part {
+    /// Gives whether any would change.
+    ///
+    /// It names no type, since a user could put a domain under that name. `coalesce` takes a value out of its
+    /// domain, whose check would run, and `jsonb_populate_record` calls the input function.
+    fn query(&self, table: &Table) -> String {
+        let equals = if self.is_xml { "record_image_eq" } else { "record_eq" };
+        let row = "ROW(coalesce(part, NULL))";
+        format!(
+            "SELECT EXISTS (SELECT FROM (SELECT {} FROM ONLY {}) parts (part) WHERE CASE WHEN part IS NOT NULL
+                 THEN NOT {equals}({row}, jsonb_populate_record({row}, jsonb_build_object('f1', concat(part)))) END)",
+            self.expression, table.name
+        )
+    }
+}
