@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use base::Lsn;
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use node::ClusterConfig;
 use pageclient::protocol::{
     Answer, HEARTBEAT_INTERVAL, PAGES_PER_REQUEST_MAX, Question, Refusal, Reply, Request,
@@ -83,6 +83,7 @@ async fn reply(
     }
 }
 
+/// The future is as large as its largest arm, and is copied for every page. So the rare arms are boxed.
 async fn answer(
     replica: &Arc<Replica>,
     question: Question,
@@ -105,15 +106,15 @@ async fn answer(
         Question::Applied => Ok(Answer::Position(replica.shard.applied())),
         Question::PositionAt { time, applied } => {
             replica.reach(applied).await?;
-            position_at(&replica.shard, time).await.map(Answer::Position)
+            position_at(&replica.shard, time).boxed().await.map(Answer::Position)
         }
         Question::FirstSafe { from } => {
             replica.reach(from).await?;
-            safe::first_from(&replica.shard, from).await.map(Answer::Safe)
+            safe::first_from(&replica.shard, from).boxed().await.map(Answer::Safe)
         }
-        Question::Upload { at } => upload(replica, at).await.map(|()| Answer::Checkpointed),
+        Question::Upload { at } => upload(replica, at).boxed().await.map(|()| Answer::Checkpointed),
         Question::Checkpoint { at, compact } => {
-            let checkpoint = checkpoint(replica, at, compact);
+            let checkpoint = checkpoint(replica, at, compact).boxed();
             if compact { compacting(replica, checkpoint).await } else { checkpoint.await }?;
             Ok(Answer::Checkpointed)
         }
@@ -122,22 +123,22 @@ async fn answer(
             Ok(Answer::Held { oldest, is_uploader: replica.remote.is_uploader() })
         }
         Question::Expire { at } => {
-            compacting(replica, reclaim::expire(replica, at)).await.map(Answer::Expired)
+            compacting(replica, reclaim::expire(replica, at).boxed()).await.map(Answer::Expired)
         }
         Question::Split(shards) => {
-            split::plan(replica, shards).await.map(|()| Answer::Checkpointed)
+            split::plan(replica, shards).boxed().await.map(|()| Answer::Checkpointed)
         }
         Question::Sweep => {
-            compacting(replica, reclaim::sweep(replica)).await.map(|()| Answer::Swept)
+            compacting(replica, reclaim::sweep(replica).boxed()).await.map(|()| Answer::Swept)
         }
         Question::Image { at } => {
-            compacting(replica, image(replica, at)).await.map(|()| Answer::Checkpointed)
+            compacting(replica, image(replica, at).boxed()).await.map(|()| Answer::Checkpointed)
         }
         Question::EnterImages => {
-            compacting(replica, enter_images(replica)).await.map(|()| Answer::Checkpointed)
+            compacting(replica, enter_images(replica).boxed()).await.map(|()| Answer::Checkpointed)
         }
         Question::ImageToast => {
-            compacting(replica, image_toast(replica)).await.map(|()| Answer::Checkpointed)
+            compacting(replica, image_toast(replica).boxed()).await.map(|()| Answer::Checkpointed)
         }
     }
 }
@@ -225,7 +226,7 @@ async fn compacting<T>(
             && let Some(extent) = lake.refused_since(began)
             && replica.remote.is_uploader()
         {
-            drop(lake.fetch_uncached(&extent).await);
+            drop(lake.fetch_uncached(&extent).boxed().await);
         }
         outcome
     };
@@ -299,4 +300,15 @@ async fn checkpoint(replica: &Replica, at: Lsn, compact: bool) -> Result<(), Ref
     }
     replica.transcoder.enter_images().await?;
     replica.remote.checkpoint(replica.shard.layers().position(), true).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_in_flight_is_smaller_than_its_page() {
+        let reply = reply(None, Request { id: 0, question: Question::Applied }, true);
+        assert!(size_of_val(&reply) < PAGE_BYTES, "{} bytes", size_of_val(&reply));
+    }
 }

@@ -33,8 +33,10 @@ pub mod stock;
 mod transcoder;
 pub mod workload;
 
+use std::fs::File;
+use std::io::Write;
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::process::Command;
 
@@ -65,9 +67,19 @@ pub async fn wait_for<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>
     patiently(what, keep_trying).await
 }
 
-/// Turns a hang into a failure.
+/// Turns a hang into a failure. A wait that takes much of the patience is noted in the file `$TIDEMARK_LONG_WAITS`.
 pub async fn patiently<T>(what: &str, future: impl Future<Output = T>) -> T {
+    let began = Instant::now();
     let outcome = tokio::time::timeout(PATIENCE, future).await;
+    if began.elapsed() > PATIENCE / 3
+        && let Ok(path) = std::env::var("TIDEMARK_LONG_WAITS")
+    {
+        let test = std::env::var("NEXTEST_TEST_NAME").unwrap_or_default();
+        let what = what.lines().next().unwrap_or_default();
+        let line = format!("{}\t{test}\t{what:.100}\n", began.elapsed().as_secs());
+        let file = File::options().append(true).open(path);
+        file.and_then(|mut it| it.write_all(line.as_bytes())).expect("scripts/test made the file");
+    }
     outcome.unwrap_or_else(|_| panic!("gave up after {PATIENCE:?} waiting for: {what}"))
 }
 
