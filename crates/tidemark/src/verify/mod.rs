@@ -327,9 +327,9 @@ impl Verification<'_> {
     }
 
     async fn row_store(&self, database: &str) -> Result<Client> {
-        // Without statistics, it might scan the whole table for each piece.
-        let options =
-            format!("{SESSION} -c enable_seqscan=off -c jit=off {}", operator::ROW_SESSION);
+        // Without statistics, it might scan the whole table for each piece. An index must not stand in for the table.
+        let plans = "-c enable_seqscan=off -c enable_indexonlyscan=off -c jit=off";
+        let options = format!("{SESSION} {plans} {}", operator::ROW_SESSION);
         let mut config = operator::with_password_in(self.rows.url(), &options)?;
         config.user(operator::superuser(self.cluster, &self.then)?);
         let client = operator::connect(config.dbname(database), &self.cluster.tls).await;
