@@ -541,6 +541,23 @@ or exercised P74, P79 or P97. DuckDB aborted in three runs while it could not re
 On 21f1ecf, at a load of 128 to 258, `chaos run --jobs --minutes 6` found no violation in seeds 330211 and 330212, with 19 faults and 94,366 acknowledged transactions. At 193 to 258, `storage/stress.py` was clean for three minutes
 on seed 330221, with 648 statements and five compactions.
 
+### With shares, a followed import and a crowd
+
+The check gained verdicts on eleven of P106 to P125, and 2,000 more connections. Its self-test caught all 135 corruptions. These runs are of 5f178e56, at loads of 100 to 220 on 32 cores.
+
+| Seed | Shape | Minutes | Acknowledged | Verdict |
+|--:|---|--:|--:|---|
+| 410001 | `--shares --follow --crowd 200` | 2.3 | 170,380 | held |
+| 410002 | `--crowd 2000 --shares`, two each of shards, gateways and query nodes | 2.3 | 133,060 | **P7**, before any fault: most clients never got in. It has no final state, and so no verdict on P1 |
+| 410003 | `--postgres 18 --shares --follow --gateways 2` | 6.0 | 76,220 | held |
+| 410004 | `--growth --reboots --shares --query-nodes 3` | 7.4 | 103,485 | held, with two splits, two that were given up, and two backups |
+| 410005 | `--harsh --harsher --further --wide --shares` | 10.0 | 187,665 | held. DuckDB aborted once while it could not reach the store |
+| 410006 | The cluster and faults of 410002, with `--crowd-logins 64` and no `--shares` | 7.2 | 1,187,649 | held, with eleven old or empty safekeepers in a bare majority. Of 20,000 commits a second it got 2,697, and 10,346 at best |
+
+**The logins of 410002 are a defect of the gateway, and 410006 avoids it and does not clear it.** With two gateways on two busy cores, 643 of 2,000 clients got in, and then none for 110 s.
+At 64 at a time all were in after 27 s, and at the primary's own port after 36 s. By reading, the gateway ends a login after 5 s though it only waits in the postmaster's queue,
+and the postmaster still forks for each such connection, 17,454 times here. So every connection is dead before its turn, and the retries keep it so. One gateway got through on two cores, and not on one.
+
 ## Other checks of the last fixes
 
 These ran on 21f1ecf beside the promise check, at loads of 110 to 330 on 32 cores. `scripts/try-upgrade` took a cluster of a6a0212 to it in every way, with all its rows.
