@@ -51,7 +51,7 @@ By the recorded times that is about 4% more CPU. Running everything twice would 
 
 ## What is left
 
-1. The rest of the 30 minutes of faults, and Kestrel's job on both versions in turn. No figure of speed is of 18.
+1. The rest of the 30 minutes of faults. [239](239-the-job-and-faults-on-18.md) has twelve more, and Kestrel's job on both versions.
 2. Any build but conda-forge's 18.6, and a source of 16 or 17 for `import`. None was at hand.
 3. SQL/JSON's syntax, `array_sort`, `casefold`, `min` of rows and the like are refused. The analytic endpoint still answers `SHOW lc_collate`, which 16 removed.
 4. Four scripts under `tests/bugs` pin 15, for its stock server, headers or `rum`. The others have not all been run on 18.
