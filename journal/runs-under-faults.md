@@ -553,6 +553,7 @@ The check gained verdicts on eleven of P106 to P125, and 2,000 more connections.
 | 410004 | `--growth --reboots --shares --query-nodes 3` | 7.4 | 103,485 | held, with two splits, two that were given up, and two backups |
 | 410005 | `--harsh --harsher --further --wide --shares` | 10.0 | 187,665 | held. DuckDB aborted once while it could not reach the store |
 | 410006 | The cluster and faults of 410002, with `--crowd-logins 64` and no `--shares` | 7.2 | 1,187,649 | held, with eleven old or empty safekeepers in a bare majority. Of 20,000 commits a second it got 2,697, and 10,346 at best |
+| 410008 | `--only interrupted_import warm_failover`, at a load under 100 | 1.9 | 22,018 | **P97**, 1 of 18: the database was absent 0.17 s after `import` was killed, and a second one found it there. Probably the first one's last transaction was still running. Its rows were not compared, and it was not repeated |
 
 **The logins of 410002 are a defect of the gateway, and 410006 avoids it and does not clear it.** With two gateways on two busy cores, 643 of 2,000 clients got in, and then none for 110 s.
 At 64 at a time all were in after 27 s, and at the primary's own port after 36 s. By reading, the gateway ends a login after 5 s though it only waits in the postmaster's queue,
