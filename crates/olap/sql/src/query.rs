@@ -139,7 +139,7 @@ impl Query {
     ) -> Result<Vec<crate::TableColumn>> {
         let mut binder = Binder::new(catalog, session, parameters, None);
         let bound = bounds::enforced(|| self.bind(&mut binder))?;
-        bound.fields.iter().map(|field| binder.column_for(field)).collect()
+        bound.fields.iter().map(|field| binder.column_for(field, &bound.rel)).collect()
     }
 
     pub(crate) fn with_declared(self, types: &[pg_query::Node]) -> Query {

@@ -4,7 +4,7 @@ use super::scope::Field;
 use super::*;
 use crate::TableColumn;
 use crate::functions::{cast, kernel};
-use crate::plan::Collated;
+use crate::plan::{Collated, Id, Node, Rel};
 
 #[derive(Debug)]
 pub struct Assignment {
@@ -74,7 +74,7 @@ impl Binder<'_> {
     }
 
     /// That of a table which is made of a query.
-    pub fn column_for(&self, Field { name, value }: &Field) -> Result<TableColumn> {
+    pub fn column_for(&self, Field { name, value }: &Field, from: &Rel) -> Result<TableColumn> {
         let refusal = || Error::unsupported(format!("keeping the type or collation of \"{name}\""));
         let collation = match Collated::of(std::slice::from_ref(value)) {
             Collated::Default => None,
@@ -82,13 +82,45 @@ impl Binder<'_> {
             _ => return Err(refusal()),
         };
         let domain = value.domain.or_else(|| self.domain_of_elements(&value.ty));
-        if domain == Some(domain::UNKNOWN_DOMAIN) {
+        let may_gain_modifier = value.ty.modifier() < 0 && may_fold_to_modifier(value, from, false);
+        if domain == Some(domain::UNKNOWN_DOMAIN) || may_gain_modifier {
             return Err(refusal());
         }
         // A shape that was only inferred does not hold for the rows that come later.
         let ty = value.ty.with_modifier(value.ty.modifier());
         Ok(TableColumn { name: name.clone(), ty, domain, collation })
     }
+}
+
+/// PostgreSQL takes a new table's modifiers from the plan, where functions are inlined and constant conditions decided.
+fn may_fold_to_modifier(value: &Scalar, from: &Rel, has_folded: bool) -> bool {
+    let beneath = |inner: &Scalar, has_folded| {
+        cast::same_type(&inner.ty, &value.ty) && may_fold_to_modifier(inner, from, has_folded)
+    };
+    quota::checkpoint();
+    match (&value.op, &value.args[..]) {
+        _ if value.ty.modifier() >= 0 => has_folded,
+        (Op::Column(id), _) => definition(from, *id).is_some_and(|it| beneath(it, has_folded)),
+        (Op::Inlined(function), arguments) => beneath(&function.expanded(arguments.to_vec()), true),
+        (Op::Case, parts) if parts[0].columns().is_empty() => {
+            parts.iter().any(|it| beneath(it, true))
+        }
+        (Op::Relabel | Op::Collate { .. }, [inner]) => beneath(inner, has_folded),
+        (Op::Call(callee), [inner]) if ["cast", "reform", cast::WIDEN].contains(&callee.name) => {
+            beneath(inner, has_folded)
+        }
+        _ => false,
+    }
+}
+
+fn definition(rel: &Rel, column: Id) -> Option<&Scalar> {
+    if let Node::Project(all) = &rel.node
+        && let Some(own) =
+            all.iter().find(|it| it.column.id == column && it.value.op != Op::Column(column))
+    {
+        return Some(&own.value);
+    }
+    rel.inputs.iter().find_map(|input| definition(input, column))
 }
 
 /// Each of its values is converted to its column's type, and not first to the type that its rows share.

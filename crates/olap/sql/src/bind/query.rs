@@ -245,7 +245,11 @@ impl Binder<'_> {
             fetch = None;
         }
         if skip > 0 || fetch.is_some() {
-            bound.rel = Node::Limit { skip, fetch }.over([bound.rel.sort(bound.order.clone())]);
+            let sorted = bound.rel.sort(bound.order.clone());
+            if fetch == Some(1) {
+                set_operation::check_first_row(&sorted)?;
+            }
+            bound.rel = Node::Limit { skip, fetch }.over([sorted]);
         }
         Ok(bound)
     }

@@ -7,7 +7,7 @@ use super::scope::Field;
 use super::*;
 use crate::functions::aggregate::Input;
 use crate::functions::compare;
-use crate::plan::{Collated, Column, Comparison, Named, Over, Rel, SortKey};
+use crate::plan::{Collated, Column, Comparison, Named, Node, Over, Rel, SortKey};
 
 /// Both sides of a set operation with the same types, and the fields that read the result.
 pub struct Aligned {
@@ -124,4 +124,23 @@ impl Binder<'_> {
             order: vec![],
         })
     }
+}
+
+/// `lookup UNION ALL default LIMIT 1` relies on PostgreSQL's running the branches in turn. Ours run side by side.
+pub fn check_first_row(rel: &Rel) -> Result<()> {
+    match &rel.node {
+        Node::Project(_) | Node::Filter(_) | Node::Barrier | Node::Shared(_) => {
+            check_first_row(&rel.inputs[0])
+        }
+        Node::Union(_) if !is_whole_tables(rel) => {
+            Err(Error::unsupported("the first row of UNION ALL without ORDER BY"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// As the partitions of one table are.
+fn is_whole_tables(rel: &Rel) -> bool {
+    matches!(rel.node, Node::Scan(_) | Node::Project(_) | Node::Union(_))
+        && rel.inputs.iter().all(is_whole_tables)
 }

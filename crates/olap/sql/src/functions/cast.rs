@@ -15,7 +15,7 @@ use super::{Call, Kernel, decimal, decimals, kernel, named_cast};
 use crate::plan::{Op, Scalar, fold::fold};
 
 /// The name of every conversion that keeps order and equality, and that a comparison may undo.
-const WIDEN: &str = "widen";
+pub const WIDEN: &str = "widen";
 
 pub fn same_type(a: &PgType, b: &PgType) -> bool {
     a.oid() == b.oid() && std::mem::discriminant(a) == std::mem::discriminant(b)
