@@ -21,3 +21,6 @@ A node that is not beside the store waits for one read, or 10 s, until it has on
 
 **Checked independently.** The script passes with a build of 47bbd8f, and reading found no hole. `a_later_format_is_refused_by_name` asserts all that it did, but for the node's
 staying up. Its refusal of the head now comes from the look at the start, by the same decoder, so no test changes the head's format under a running node.
+
+**A backup of such a cluster (B152).** Independent testing found that `backup` and `restore` both succeeded on it, since a backup has no head, and that its tables then could not be read. `backup` now refuses it too.
+That format 1 does not open remains a broken promise. A reader needs the catalog as it was before aff40692, and skeletons as they were before 13d17794.

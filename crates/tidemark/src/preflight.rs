@@ -37,6 +37,11 @@ pub async fn check(dir: &ClusterDir, cluster: &mut ClusterConfig) -> Result<()> 
     Ok(())
 }
 
+/// Fails if the bucket is known to be of a format that is not read.
+pub async fn check_readable(cluster: &ClusterConfig) -> Result<()> {
+    read_head(cluster).await.ok().flatten().map_or(Ok(()), |head| check_format(&head))
+}
+
 async fn check_outside(config: &StoreConfig) -> Result<()> {
     if config.local.is_some() {
         return Ok(());

@@ -27,7 +27,7 @@ use pageserver::restore::{
 use crate::cluster_dir::ClusterDir;
 use crate::meter::Meter;
 use crate::restore::clean_stop;
-use crate::{nodes, output, positions, progress, restore, start_logging, status};
+use crate::{nodes, output, positions, preflight, progress, restore, start_logging, status};
 use index::Index;
 use place::Destination;
 pub use place::Place;
@@ -59,6 +59,8 @@ pub async fn backup(dir: &ClusterDir, options: BackupOptions) -> Result<()> {
         let mut own = dir.homes().into_iter().chain([dir.bucket()]);
         ensure!(!own.any(|it| path.root().starts_with(it)), "{place} is the cluster's own");
     }
+    // Such a backup would seem whole, and its tables could not be read.
+    preflight::check_readable(&cluster).await?;
     let destination = Destination::open(&place)?;
     let earlier =
         claim(&destination, &cluster).await.with_context(|| format!("cannot use {place}"))?;

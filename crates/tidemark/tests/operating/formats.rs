@@ -71,7 +71,10 @@ async fn an_upgrade_that_could_not_read_the_lake_replaces_no_node() {
     let head = cluster.dir().join("bucket/lake/head");
     fs::write(&head, of_later_format(&fs::read(&head).unwrap())).unwrap();
     cluster.start_node("store-1").await;
-    for command in [&["restart"][..], &["up", "--detach"]] {
+    let backup = tempfile::tempdir().unwrap();
+    for command in
+        [&["restart"][..], &["up", "--detach"], &["backup", backup.path().to_str().unwrap()]]
+    {
         let refusal = cluster.try_tidemark(command).await.unwrap_err();
         assert!(names_it(&refusal, "lake/head") && !refusal.contains("Stopped"), "{refusal}");
     }
