@@ -175,3 +175,37 @@ async fn it_keeps_to_its_bounds() {
     }
     assert_eq!(answer(&reader, "SELECT same(4)").await, "4");
 }
+
+#[tokio::test]
+async fn a_lookup_goes_before_its_default() {
+    let cluster = cluster().await;
+    let twins = Twins::of(&cluster, "postgres").await;
+    let setup = "!CREATE TABLE fx AS SELECT 'EUR' AS code, 2.5 AS rate
+!CREATE FUNCTION rate_of(c text) RETURNS numeric LANGUAGE sql STABLE
+    AS 'SELECT rate FROM fx WHERE code = c UNION ALL SELECT 1'";
+    let lookups = "SELECT rate FROM fx WHERE code = 'EUR' UNION ALL SELECT 1 LIMIT 1
+SELECT * FROM (SELECT rate FROM fx UNION ALL SELECT 1) either LIMIT 1
+SELECT rate_of(code), rate_of('USD') FROM fx
+";
+    twins.play(&format!("{setup}\n{}", lookups.repeat(3))).await;
+}
+
+#[tokio::test]
+async fn a_setting_that_is_stored_after_the_login_does_not_apply() {
+    let cluster = cluster().await;
+    let script = "!CREATE FUNCTION setting(name text) RETURNS text LANGUAGE plpgsql
+    AS 'BEGIN RETURN current_setting(name, true); END'
+SET app.region = 'north'
+RESET app.region
+!ALTER ROLE ann SET app.region = 'south'
+SELECT setting('app.region')
+!ALTER DATABASE postgres SET app.tenant = 1
+SELECT setting('app.tenant') -- 55000
+SET app.tenant = 2
+SELECT setting('app.tenant')";
+    Twins::of(&cluster, "ann").await.play(script).await;
+    Twins::of(&cluster, "ann")
+        .await
+        .play("SELECT setting('app.tenant'), setting('app.region')")
+        .await;
+}

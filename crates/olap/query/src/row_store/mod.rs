@@ -279,14 +279,25 @@ impl Request {
         })?;
 
         let is_made_up = |name: &str| name.contains('.') && !name.starts_with("tidemark.");
+        // The login has applied those that were stored at the position, and none can be taken away again.
+        let stored = self.tables.settings_at_position()?;
+        let is_foreign =
+            |name: &&String| is_made_up(name) && !self.session.settings.contains_key(*name);
+        if let Some(name) = stored.iter().find(is_foreign).filter(|_| self.reach != Reach::Catalogs)
+        {
+            return Err(SqlState::NOT_IN_PREREQUISITE_STATE.error(format!(
+                "\"{name}\" is stored for this role or database at {position}, and the session began without it: set it, or connect again"
+            )));
+        }
         for (name, value) in
             settings().filter(|it| is_made_up(it.0) || SET_AFTER_LOGIN.contains(&it.0))
         {
-            let value = if self.defaulted.contains(name) {
-                "DEFAULT".into()
-            } else {
-                escape_literal(value)
-            };
+            let value =
+                if self.defaulted.contains(name) && !(is_made_up(name) && stored.contains(name)) {
+                    "DEFAULT".into()
+                } else {
+                    escape_literal(value)
+                };
             let name = name.split('.').map(escape_identifier).join(".");
             let set = connection.command(&format!("SET {name} = {value}")).await?;
             // A preloaded library's may be the server's, and not for a session to set.
