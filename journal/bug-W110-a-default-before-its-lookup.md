@@ -14,4 +14,4 @@ But PostgreSQL runs the branches in turn, and people rely on it.
 That applies to `LIMIT 1` and to an SQL function's first row, unless the branches are whole tables, as partitions are. Other limits, `ARRAY()` and a temporary table's serial still see the branches in any order.
 
 **W111.** `CREATE TEMP TABLE AS` gave `CASE WHEN true THEN amount ELSE 0 END` no scale. PostgreSQL takes the column from the plan, where only `amount` is left, so later values were rounded there and not here.
-Such a column is refused. A strict function that only returns its argument is not caught.
+Such a column is refused, with 42P18. The first try used 0A000, and the row store then gave the same wrong column. A strict function that only returns its argument is not caught.

@@ -101,9 +101,9 @@ async fn a_scale_that_postgresql_takes_from_its_plan_is_not_dropped() {
     let script = "!CREATE TABLE sale AS SELECT 100.00::numeric(10, 2) AS amount
 !CREATE FUNCTION itself(x numeric) RETURNS numeric LANGUAGE sql AS 'SELECT x'
 !CREATE FUNCTION doubled(x numeric) RETURNS numeric LANGUAGE sql AS 'SELECT 2 * x'
-CREATE TEMP TABLE a AS SELECT itself(amount) FROM sale -- 0A000
-CREATE TEMP TABLE b AS SELECT CASE WHEN true THEN amount ELSE 0 END FROM sale -- 0A000
-CREATE TEMP TABLE c AS SELECT coalesce(NULL, amount) FROM sale -- 0A000
+CREATE TEMP TABLE a AS SELECT itself(amount) FROM sale -- 42P18
+CREATE TEMP TABLE b AS SELECT CASE WHEN true THEN amount ELSE 0 END FROM sale -- 42P18
+CREATE TEMP TABLE c AS SELECT coalesce(NULL, amount) FROM sale -- 42P18
 CREATE TEMP TABLE d AS SELECT doubled(amount) AS p, amount::numeric AS q, coalesce(amount, 0) AS r,
     itself(amount)::numeric(12, 3) AS s FROM sale
 UPDATE d SET p = p / 3, q = q / 3, r = r / 3, s = s / 3

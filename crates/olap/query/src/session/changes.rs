@@ -145,6 +145,8 @@ impl Session {
                 .await
             {
                 Ok(columns) => columns,
+                // The row store would describe the query, and not the table that is made of it.
+                Err(error) if error.code == SqlState::INDETERMINATE_DATATYPE => return Err(error),
                 Err(refusal) => {
                     self.columns_by_row_store(&creation.query, parameters, refusal, &context)
                         .await?

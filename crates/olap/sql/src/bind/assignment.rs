@@ -82,8 +82,10 @@ impl Binder<'_> {
             _ => return Err(refusal()),
         };
         let domain = value.domain.or_else(|| self.domain_of_elements(&value.ty));
-        let may_gain_modifier = value.ty.modifier() < 0 && may_fold_to_modifier(value, from, false);
-        if domain == Some(domain::UNKNOWN_DOMAIN) || may_gain_modifier {
+        if value.ty.modifier() < 0 && may_fold_to_modifier(value, from, false) {
+            return Err(SqlState::INDETERMINATE_DATATYPE.error(format!("could not determine the length or scale of \"{name}\": cast it to a type that has one")));
+        }
+        if domain == Some(domain::UNKNOWN_DOMAIN) {
             return Err(refusal());
         }
         // A shape that was only inferred does not hold for the rows that come later.
