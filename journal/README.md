@@ -154,3 +154,16 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [214](214-an-age-of-a-billion.md) An age of a billion
 - [215](215-verify-and-restore-in-pieces.md) `verify` in pieces, and copies bounded by bytes
 - [216](216-sizing-for-12-tb.md) How the sizes for 12 TB were derived
+- [220](220-the-peak-on-a-host-that-steals.md) The peak on a host that steals
+- [221](221-asking-the-other-replica.md) Asking the other replica stays as it is
+- [222](222-replies-still-wait-for-all-commits.md) Replies still wait for all earlier commits
+- [223](223-three-runs-of-ten-minutes.md) Three runs of ten minutes
+- [226](226-the-suites-at-full-scale.md) the suites at the scale of their goals
+- [227](227-the-order-of-union-all.md) the order of UNION ALL
+- [232](232-real-rows-at-three-sizes.md) Real rows at three sizes
+- [233](233-kept-totals-end-near-20-gb.md) Kept totals end near 20 GB
+- [234](234-a-thin-terabyte-and-4000-sparse-rounds.md) A thin terabyte, and 4,000 sparse rounds
+- [235](235-sizing-after-the-runs.md) Sizing, after the runs
+- [238](238-moving-ten-gigabytes.md) Moving ten gigabytes
+- [239](239-the-job-and-faults-on-18.md) Kestrel's job, and faults, on 18
+- [248](248-a-page-request-and-two-tests-that-starve.md) A page request's size, and two tests that starve

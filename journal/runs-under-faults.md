@@ -607,3 +607,28 @@ ones that were missed at first.
 
 The fork was missed at first, since the transactions that were sent again came first in the second history too
 ([journal 81](81-checks-that-could-not-fail.md)).
+
+## The independent check of 6fddb6f9
+Release build (planted bugs: development build). All are first tries, side by side, mostly at loads of 130 to 280 on 32 cores. No later code was checked.
+
+| What | Outcome |
+|---|---|
+| Promise check 510001, `--growth --reboots --shares --query-nodes 2`, 5.1 min | held; 102,952 commits |
+| 510002, `--postgres 18 --harsh --harsher --further --wide --shares --follow --gateways 2`, 5.6 min | held; 94,965 commits |
+| 510003, `--crowd 2000 --crowd-logins 64`, two each of shards, gateways and query nodes, 5.0 min | held; 24,011 commits, and 1,418,478 of the crowd: 4,696 a second of 20,000 offered, 14,401 at best. Bounded logins avoid B151 |
+| The 22 fault scripts of log, store, engines and sql | 22 pass |
+| `tests/bugs/run`, L and W | 103 of 103 pass |
+| The other cases | 159 of 174 pass. 12 of `open` fail, as expected; U13's `prepared_clients_collapse` was not set up. Two that are not in `open` fail: `sql/another_bad_value_is_met_first`, `sql/slice_lacks_its_flag_for_nulls` |
+| `chaos run --jobs`, seeds 510100 to 510102, 10 min | no violation |
+| Upgrades from a6a0212 and 7f11d97, rolling and by backup | 4 of 4 pass |
+| From 47bbd8f | both fail, as was known: `restart` refuses format 1, and a restored backup has unreadable tables |
+| Planted bugs, three at a time | 16 of 18 caught as named. `no-majority-and-resend` gave LostCommit and six other kinds, but no ForkedHistory. `one-step` gave 4 FailedInspection, but no TroubleSpread |
+
+Not run: `scripts/demo`, the six fault scripts of scale, `scripts/try-upgrade`, the crowd on a quiet machine, a second try of the two misses.
+
+### The failures
+- The two outside `open` are the product's documented differences B45 and B63, whose scripts tests/bugs/README.md says fail. In two of B45's cases the analytic endpoint answers NULL where PostgreSQL raises an error, as for `sum(1 / 0) FILTER (WHERE false)`.
+- U13's script ended after 79 s with an empty log. The cause is unknown.
+- `no-majority-and-resend` was awake: two aborted transactions were in the final state. No read saw another order, probably for timing at a load over 200. That is not shown.
+- With `one-step` awake, the query node fell behind in episode 9 (HostileValue) and did not answer again in three waits of 120 s, though the machine grew calm. The plan was not replayed with the bug asleep, so that the planted bug alone causes the stall is likely, and not shown.
+- The three promise checks have 25, 27 and 41 lines of "not exercised". None drew `interrupted_import`, so P97's failure in 410008 is not cleared. W93's fix is not in this commit.
