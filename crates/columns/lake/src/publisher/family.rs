@@ -67,7 +67,15 @@ impl Families<'_> {
         }
         let then = self.earlier[&position].as_ref()?;
         let (parent, ids) = members(&then.catalog, parent)?;
-        let is_as_then = |id| self.tables.get(id).is_some_and(|it| it.stamp() <= then.stamp);
+        // A member that was held back may have leapt over the position, and over rows that came and went.
+        let has_stopped_there = |id: TableId, table: &Table| {
+            [&then.cursor, self.cursor].iter().any(|it| it.position_of(id) == Some(position))
+                || table.stamp() == then.stamp
+        };
+        let is_as_then = |id: &TableId| {
+            let table = self.tables.get(id);
+            table.is_some_and(|it| it.stamp() <= then.stamp && has_stopped_there(*id, it))
+        };
         let oldest = ids.iter().map(|id| self.cursor.position_of(*id)).min().flatten();
         let is_whole = oldest == Some(position) && ids.iter().all(is_as_then);
         is_whole.then(|| (parent.clone(), ids))
