@@ -275,6 +275,7 @@ def main():
     sys.exit("\n".join(problems) or None)
 
 
-if queries := sys.argv[3:]:
-    sys.exit("\n".join(wrong_answers(queries)) or None)
-main()
+if __name__ == "__main__":
+    if queries := sys.argv[3:]:
+        sys.exit("\n".join(wrong_answers(queries)) or None)
+    main()

@@ -8,6 +8,7 @@ use testkit::{Cluster, run, wait_until};
 use tokio::process::Command;
 
 use crate::churn::{self, Churn};
+use crate::published::Published;
 use crate::scale;
 
 pub const OFTEN: [&str; 2] = ["--cut-interval", "200ms"];
@@ -27,9 +28,19 @@ pub async fn check_compacted(cluster: &Cluster) {
 /// The transcoder is held meanwhile, so that both engines find the same snapshots, and the row store
 /// has moved on from them.
 async fn read(cluster: &Cluster) {
-    cluster.hold_transcoder();
-    cluster.psql("CREATE TABLE too_late (); DROP TABLE too_late").await;
-    cluster.held_transcoder().await;
+    let published = Published::open(cluster);
+    // A checkpoint waits for its own position. A slow table may then be past that, and still behind the cut.
+    let is_level = async || published.newest().await.cursor.behind().is_empty();
+    loop {
+        wait_until("a cut that holds no table back", is_level).await;
+        cluster.hold_transcoder();
+        cluster.psql("CREATE TABLE too_late (); DROP TABLE too_late").await;
+        cluster.held_transcoder().await;
+        if is_level().await {
+            break;
+        }
+        cluster.release_transcoder();
+    }
     read_current(cluster).await;
     cluster.release_transcoder();
 }
@@ -40,14 +51,24 @@ async fn read_current(cluster: &Cluster) {
 
 /// See `outside.py`.
 pub async fn ask(cluster: &Cluster, queries: &[&str]) {
+    run_script(cluster, "outside.py", queries).await;
+}
+
+async fn run_script(cluster: &Cluster, name: &str, arguments: &[&str]) {
     let package = Path::new(env!("CARGO_MANIFEST_DIR"));
     let mut python = Command::new(package.join("../../scripts/python"));
     python
-        .arg(package.join("tests/exactness/outside.py"))
+        .arg("-B")
+        .arg(package.join("tests/exactness").join(name))
         .arg(Cluster::binary())
         .arg(cluster.dir())
-        .args(queries);
+        .args(arguments);
     run(&mut python).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_of_duckdbs_reads_one_cut() {
+    run_script(&Cluster::start().await, "one_cut.py", &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,6 +3,7 @@
 //!
 //! A snapshot's id and sequence number are both the stamp of the cut that made it.
 
+mod history;
 mod manifests;
 pub mod puffin;
 mod schema;
@@ -10,6 +11,7 @@ mod snapshot;
 
 use node::config::StoreConfig;
 
+pub use history::History;
 pub use manifests::{Content, Manifest, ManifestWriter};
 pub use schema::{ColumnFields, Field, Schema, Type};
 pub use snapshot::{Snapshot, SnapshotFiles};

@@ -1,0 +1,119 @@
+//! The cuts that this node has served lately, and since when.
+//!
+//! A request does not say which statement it is for. But DuckDB reads each table as of the time at which
+//! its transaction began, so it gets one cut if every answer names the same cut for that time.
+//!
+//! A cut's stamp will not do as its time, since its predecessor is served until it is published. So a cut
+//! counts from after the last request that got an earlier one. That request came before the cut was
+//! published, so a transaction that begins after a checkpoint still gets the checkpoint's cut.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::sync::Mutex;
+
+use crate::cut::{Cut, Stamp};
+use crate::reader::Lake;
+
+/// A transaction can begin to read a table for so long after its cut was replaced, and for so many cuts.
+const KEPT_FOR: Duration = Duration::from_secs(600);
+const KEPT_MAX: usize = 64;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone)]
+pub struct Served {
+    pub newest: Arc<Cut>,
+    /// That one, or the one that it names since it lacks some of Iceberg's files.
+    pub cut: Arc<Cut>,
+    pub since: Stamp,
+    /// If this is before the next one's `since`, the node has missed cuts between them.
+    pub until: Option<Stamp>,
+}
+
+pub struct ServedCuts {
+    lake: Arc<Lake>,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// Newest first.
+    cuts: VecDeque<Served>,
+    /// When the last request came. An earlier process may have answered until this one started.
+    asked: Stamp,
+}
+
+impl Served {
+    async fn new(lake: &Lake, newest: Arc<Cut>, since: Stamp) -> Result<Served> {
+        let cut = match &newest.export_lag {
+            Some(lag) => lake.cut(&lag.served).await?,
+            None => newest.clone(),
+        };
+        Ok(Served { newest, cut, since, until: None })
+    }
+}
+
+impl ServedCuts {
+    pub fn start(lake: Arc<Lake>) -> Arc<ServedCuts> {
+        let state = Mutex::new(State { cuts: VecDeque::new(), asked: Stamp::ago(Duration::ZERO) });
+        let cuts = Arc::new(ServedCuts { lake, state });
+        tokio::spawn(follow(Arc::downgrade(&cuts)));
+        cuts
+    }
+
+    /// Newest first, and never empty. Asks the store, so that whoever has waited for a checkpoint
+    /// finds its cut here.
+    pub async fn for_request(&self) -> Result<Vec<Served>> {
+        let came = Stamp::ago(Duration::ZERO);
+        self.lake.refresh().await?;
+        let mut state = self.state.lock().await;
+        state.advance(&self.lake).await?;
+        state.asked = state.asked.max(came);
+        Ok(state.cuts.iter().cloned().collect())
+    }
+}
+
+/// A transaction may begin long before its first request, so cuts are noted while the catalog is in use.
+async fn follow(cuts: Weak<ServedCuts>) {
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let Some(cuts) = cuts.upgrade() else { return };
+        let mut state = cuts.state.lock().await;
+        let is_in_use = !state.cuts.is_empty() && state.asked >= Stamp::ago(KEPT_FOR);
+        // After an error the next request tries again, and reports it.
+        if !is_in_use || state.advance(&cuts.lake).await.is_err() {
+            state.cuts.clear();
+        }
+    }
+}
+
+impl State {
+    /// To the head that was last read.
+    async fn advance(&mut self, lake: &Lake) -> Result<()> {
+        let entry = lake.find(|_| true).await?;
+        let stamp = entry.as_ref().map_or(Stamp::default(), |entry| entry.stamp);
+        if self.cuts.front().is_some_and(|last| last.newest.stamp == stamp) {
+            return Ok(());
+        }
+        let newest = match entry {
+            Some(entry) => lake.cut(&entry.extent).await?,
+            None => Arc::default(),
+        };
+        let taken = self.cuts.front().map_or(self.asked, |last| last.since.max(self.asked));
+        let free = Stamp(taken.0 + 1);
+        // The stamp is of the publisher's clock.
+        let since = stamp.min(Stamp::ago(Duration::ZERO)).max(free);
+        let served = Served::new(lake, newest, since).await?;
+        if let Some(last) = self.cuts.front_mut() {
+            let before = lake.find(|entry| entry.stamp < stamp).await.ok().flatten();
+            let is_next = before.is_some_and(|before| before.stamp == last.newest.stamp);
+            last.until = Some(if is_next { since } else { free });
+        }
+        self.cuts.retain(|earlier| earlier.until >= Some(Stamp::ago(KEPT_FOR)));
+        self.cuts.push_front(served);
+        self.cuts.truncate(KEPT_MAX);
+        Ok(())
+    }
+}

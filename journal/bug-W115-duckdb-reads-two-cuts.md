@@ -1,0 +1,37 @@
+# W115: one statement of DuckDB's read two cuts
+
+**Found by** independent testing of the admitted wrong answers, and of what Tidemark assumes of other programs.
+
+**How it showed.** Each transaction wrote two tables, and one statement summed both: 1101 and 1757. Or a read failed with `no-time-travel-here`, though it asked for no past.
+
+**Cause.** DuckDB 1.5.5 loads each table by itself, and reads the snapshot that the table's log has for the start of its transaction. The log had one snapshot, dated by when its cut *began*.
+A statement that started while a cut was being written got the old cut for one table, and accepted the new one for the next. If the cut began after the statement, DuckDB found only the snapshot that stands for the past.
+
+**Fix.** Each query node remembers the cuts that it has served, and the catalog gives DuckDB the table's snapshot in each (`lake/src/rest/served.rs`, `iceberg/history.rs`).
+A cut counts from 1 ms after the last request that got an earlier one, and not from before its stamp. So all answers agree on the cut of any time that a transaction can have begun at.
+
+The list is made by looking the *name* up in each cut, and ends where the table or its schema differs. DuckDB reads an old snapshot by the newest schema, and a swap of two names changes no snapshot at all.
+Both now give the error.
+
+**Weighed, and not built.**
+
+- Dating a cut by when the node first serves it, as the report suggested. A statement that begins after `tidemark checkpoint` is itself that first request, so it would get the cut before.
+- One cut for each HTTP connection, which would need no clock. DuckDB keeps its connection across statements, as a proxy showed.
+- A margin for a client's clock that is ahead. Reads would then miss a checkpoint for as long.
+
+**Not mended.** A DuckDB whose clock is ahead of the node's can still take the new cut for its second table, if the cut is published within that lead of the transaction's first request.
+Spark and pyiceberg ask for no time, and a request does not name its statement. Spark also keeps tables in a cache of its own, which the catalog cannot see.
+The only default that would be right for them is one cut for the whole session, which would never show a new row.
+
+**Cost.** While the catalog is in use, a query node keeps up to 64 cuts of the last ten minutes in memory. They share the tables that have not changed. DuckDB's load of a table goes through all of them.
+A transaction older than that can no longer begin to read a table that has not changed. Neither was measured.
+
+**Test.** `exactness outside::a_transaction_of_duckdbs_reads_one_cut`. Its script failed on 2422e60, with a credit that had no debit.
+
+## The test that failed once had another cause
+
+`outside::a_long_rows_other_values` found its two tables at different positions after a checkpoint, on a busy machine. That looked like this bug, but the transcoder was held, so both came from one cut.
+
+A checkpoint waits until every table has reached *its* position. A table that takes over 10 s gets there while later cuts have moved the others on, and is served as held back, as the manual says.
+With one table held for 25 s on 2422e60, `checkpoint` returned 0/200C060 with `wide` at that position and `narrow` at 0/200C458.
+So the test's set-up assumed more than is promised. It now holds the transcoder at a cut that holds no table back. Its checks are unchanged.
