@@ -14,6 +14,8 @@ pub struct Assignment {
     /// Otherwise the query may have fewer.
     pub are_all_given: bool,
     pub defaults: Vec<AstNode>,
+    /// A serial column numbers the rows as they come.
+    pub is_numbered: bool,
 }
 
 impl Binder<'_> {
@@ -23,6 +25,9 @@ impl Binder<'_> {
             true => self.values(&select.values_lists, &filled)?,
             false => self.query(select)?,
         };
+        if to.is_numbered {
+            branch_order::check_known(&bound.order)?;
+        }
         let given = std::mem::take(&mut bound.fields);
         if given.len() > filled.len() || given.len() < filled.len() && to.are_all_given {
             let message =

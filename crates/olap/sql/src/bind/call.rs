@@ -186,8 +186,7 @@ impl Binder<'_> {
             self.check_equality(pair.first().filter(|_| name == "dense_rank"))?;
             for (place, side) in places.iter_mut().zip(&pair) {
                 let side = repeatable(only_plain(side.clone(), "WITHIN GROUP")?, "WITHIN GROUP")?;
-                place
-                    .push(SortKey { key: compare::order_key(side.collated_as(&pair))?, direction });
+                place.push(SortKey::new(compare::order_key(side.collated_as(&pair))?, direction));
             }
         }
         let [row, hypothetical] = places.map(|keys| compare::combined_key(&keys));
@@ -255,7 +254,7 @@ impl Binder<'_> {
             input = input.narrowed(Scalar::new(Op::FirstOccurrence, keys, PgType::Bool));
         }
         for (key, direction) in order {
-            input.order.push(SortKey { key: compare::order_key(key)?, direction });
+            input.order.push(SortKey::new(compare::order_key(key)?, direction));
         }
         let Some(window) = call.over.as_deref() else {
             let scope = match owner {
@@ -263,7 +262,11 @@ impl Binder<'_> {
                 None => self.scope(),
             };
             input.order.extend(scope.order.clone());
-            return Ok(self.lend(definition(&input, &result)?, owner));
+            let value = definition(&input, &result)?;
+            if input.order.first().is_some_and(|first| value.reads_any(&first.key.columns())) {
+                branch_order::check_known(&input.order)?;
+            }
+            return Ok(self.lend(value, owner));
         };
         if !input.order.is_empty() {
             return Err(Error::unsupported("an aggregate's ORDER BY in a window function"));

@@ -176,7 +176,7 @@ fn measurable(key: Scalar) -> Result<Scalar> {
 /// Bytes that say where a row with these keys comes in the window's order.
 fn place(order: &[(Scalar, Direction)]) -> Result<Scalar> {
     let key = |(key, direction): &(Scalar, Direction)| {
-        Ok(SortKey { key: compare::order_key(key.clone())?, direction: *direction })
+        Ok(SortKey::new(compare::order_key(key.clone())?, *direction))
     };
     Ok(compare::combined_key(&order.iter().map(key).collect::<Result<Vec<_>>>()?))
 }

@@ -122,7 +122,9 @@ impl Binder<'_> {
                 _ => self.item(node)?,
             };
             self.enter(sources)?;
-            self.scope().order = if nodes.len() == 1 { order } else { vec![] };
+            let earlier = std::mem::take(&mut self.scope().order);
+            self.scope().order =
+                if all.is_none() { order } else { branch_order::of_join([earlier, order]) };
             all = Some(match all {
                 Some(left) => left.join(pb::JoinType::JoinInner, rel, Scalar::and(vec![])),
                 None => rel,
@@ -392,7 +394,8 @@ impl Binder<'_> {
         };
         sources.extend(join.join_using_alias.as_ref().map(named));
         let fields = [merged, left_fields, right_fields].concat();
-        let bound = Bound { rel: Rel::unit(), fields, order: vec![] };
+        let order = branch_order::of_join([left.order, right.order]);
+        let bound = Bound { rel: Rel::unit(), fields, order };
         let mut item = Item { rel, ..Item::new(bound, Source::default(), join.alias.as_ref())? };
         if join.alias.is_none() {
             item.sources.splice(0..0, sources);

@@ -5,6 +5,7 @@
 
 mod assignment;
 mod blocks;
+mod branch_order;
 mod call;
 mod coerce;
 mod domain;

@@ -5,7 +5,7 @@ use super::*;
 use crate::functions::{Kernel, kernel};
 use crate::plan::subquery::has_subquery;
 use crate::plan::{
-    Comparison, Direction, JoinKind, Named, Node, Over, Rel, SortKey, WindowFunction,
+    Comparison, Direction, JoinKind, Named, Node, Origin, Over, Rel, SortKey, WindowFunction,
 };
 
 /// A query's plan and its result columns, which are expressions over the plan.
@@ -97,7 +97,7 @@ impl Binder<'_> {
     }
 
     fn body(&mut self, select: &pb::SelectStmt) -> Result<Bound> {
-        let Bound { rel, mut fields, .. } = match (&select.larg, &select.rarg) {
+        let Bound { rel, mut fields, order: of_branches } = match (&select.larg, &select.rarg) {
             (Some(left), Some(right)) => {
                 let (left, right) = (self.query(left)?, self.query(right)?);
                 self.set_operation(select.op(), select.all, left, right)?
@@ -119,9 +119,10 @@ impl Binder<'_> {
                 (select.limit_option() == pb::LimitOption::WithTies).then_some(&key),
             )?;
             let key = crate::functions::compare::order_key(only_plain(key, "this ORDER BY")?)?;
-            order.push(SortKey { key, direction });
+            order.push(SortKey::new(key, direction));
         }
         let rel = rel.subqueries(order.iter_mut().map(|sort| &mut sort.key))?;
+        order.extend(of_branches);
         Ok(Bound { rel, fields, order }.projected())
     }
 
@@ -173,10 +174,11 @@ impl Binder<'_> {
         let rel = match constants.collect() {
             Some(rows) => Node::Values { columns: outputs, rows }.over([]),
             None => {
-                // A serial column numbers the rows as they come.
-                if !stored_in.is_empty() {
+                // Each row is a branch, unless it only lacks its parameters' values to be constant.
+                if rows.len() > 1 && self.parameter_values.is_some() {
                     let number = outputs.push_mut(crate::plan::Column::fresh(PgType::Int8));
-                    order.push(SortKey::ascending(number.scalar()));
+                    let origin = Origin::Branches(rows.len() as i64);
+                    order.push(SortKey { origin, ..SortKey::ascending(number.scalar()) });
                     rows.iter_mut()
                         .zip(0..)
                         .for_each(|(row, at)| row.push(Named::fresh(Scalar::int8(at))));
@@ -210,6 +212,7 @@ impl Binder<'_> {
                     "a computed LIMIT or OFFSET of an endless recursion",
                 ));
             }
+            branch_order::check_known(&bound.order)?;
             // The counts are checked even if there is no row to count.
             let (once, mut checked) = (Rel::unit().subqueries(&mut counts)?, vec![]);
             let [skip, fetch] = counts.map(|count| Named::intern(&mut checked, &count));
@@ -245,11 +248,10 @@ impl Binder<'_> {
             fetch = None;
         }
         if skip > 0 || fetch.is_some() {
-            let sorted = bound.rel.sort(bound.order.clone());
-            if fetch == Some(1) {
-                set_operation::check_first_row(&sorted)?;
+            if fetch != Some(0) {
+                branch_order::check_known(&bound.order)?;
             }
-            bound.rel = Node::Limit { skip, fetch }.over([sorted]);
+            bound.rel = Node::Limit { skip, fetch }.over([bound.rel.sort(bound.order.clone())]);
         }
         Ok(bound)
     }

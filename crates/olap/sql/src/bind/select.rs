@@ -94,6 +94,8 @@ impl Binder<'_> {
         if is_grouped {
             rel = grouping.apply(rel, values(&mut outputs).chain(&mut having).collect())?;
             rel = rel.restrict(having.unwrap_or(Scalar::bool(true)))?;
+        } else {
+            inherited = branch_order::after_windows(inherited, &outputs)?;
         }
         rel = rel.subqueries(values(&mut outputs))?.windows(values(&mut outputs));
         if is_grouped || is_distinct {
@@ -134,10 +136,13 @@ impl Binder<'_> {
                 &[],
             )?;
         }
-        let key = |(key, direction)| Ok(SortKey { key: compare::order_key(key)?, direction });
+        let key = |(key, direction)| Ok(SortKey::new(compare::order_key(key)?, direction));
         let mut order = sorted.into_iter().zip(directions).map(key).collect::<Result<Vec<_>>>()?;
         let keys = distinct_on.into_iter().map(compare::order_key).collect::<Result<Vec<_>>>()?;
         if !keys.is_empty() {
+            if order.len() <= keys.len() {
+                branch_order::check_known(&inherited)?;
+            }
             let number = Over::row_number(keys.clone(), [&order[..], &inherited].concat());
             rel = rel.qualify(number.compare(Comparison::Equal, Scalar::int8(1)));
         }

@@ -7,7 +7,7 @@ use super::scope::Field;
 use super::*;
 use crate::functions::aggregate::Input;
 use crate::functions::compare;
-use crate::plan::{Collated, Column, Comparison, Named, Node, Over, Rel, SortKey};
+use crate::plan::{Collated, Column, Comparison, Named, Over, Rel, SortKey};
 
 /// Both sides of a set operation with the same types, and the fields that read the result.
 pub struct Aligned {
@@ -26,7 +26,13 @@ pub fn check_can_be_typed(column: &Scalar) -> Result<()> {
 }
 
 impl Binder<'_> {
-    pub(super) fn align(&mut self, left: Bound, right: Bound, construct: &str) -> Result<Aligned> {
+    /// `hidden` are further columns, with their values on either side.
+    fn align(
+        &mut self,
+        [left, right]: [Bound; 2],
+        hidden: Vec<(Column, [Scalar; 2])>,
+        construct: &str,
+    ) -> Result<Aligned> {
         if left.fields.len() != right.fields.len() {
             return Err(SqlState::SYNTAX_ERROR
                 .error(format!("each {construct} query must have the same number of columns")));
@@ -48,6 +54,10 @@ impl Binder<'_> {
             columns.push(column);
             outputs.iter_mut().zip(pair).for_each(|(side, value)| side.push(Named::fresh(value)));
         }
+        for (column, pair) in hidden {
+            columns.push(column);
+            outputs.iter_mut().zip(pair).for_each(|(side, value)| side.push(Named::fresh(value)));
+        }
         let [left_outputs, right_outputs] = outputs;
         Ok(Aligned {
             sides: [left.rel.project(left_outputs), right.rel.project(right_outputs)],
@@ -64,17 +74,18 @@ impl Binder<'_> {
         right: Bound,
     ) -> Result<Bound> {
         let construct = operation.as_str_name().trim_start_matches("SETOP_");
+        let is_union_all = operation == SetOperation::SetopUnion && all;
+        let (order, hidden) = match is_union_all {
+            true => branch_order::of_union(&left.order, &right.order),
+            false => Default::default(),
+        };
         let Aligned { sides: [left, right], mut columns, mut fields } =
-            self.align(left, right, construct)?;
+            self.align([left, right], hidden, construct)?;
         if fields.is_empty() {
             return Err(Error::unsupported(format!("{construct} of no columns")));
         }
-        if operation == SetOperation::SetopUnion && all {
-            return Ok(Bound {
-                rel: Rel::union(columns, vec![left, right]),
-                fields,
-                order: vec![],
-            });
+        if is_union_all {
+            return Ok(Bound { rel: Rel::union(columns, vec![left, right]), fields, order });
         }
 
         self.check_equality(fields.iter().map(|field| &field.value))?;
@@ -124,23 +135,4 @@ impl Binder<'_> {
             order: vec![],
         })
     }
-}
-
-/// `lookup UNION ALL default LIMIT 1` relies on PostgreSQL's running the branches in turn. Ours run side by side.
-pub fn check_first_row(rel: &Rel) -> Result<()> {
-    match &rel.node {
-        Node::Project(_) | Node::Filter(_) | Node::Barrier | Node::Shared(_) => {
-            check_first_row(&rel.inputs[0])
-        }
-        Node::Union(_) if !is_whole_tables(rel) => {
-            Err(Error::unsupported("the first row of UNION ALL without ORDER BY"))
-        }
-        _ => Ok(()),
-    }
-}
-
-/// As the partitions of one table are.
-fn is_whole_tables(rel: &Rel) -> bool {
-    matches!(rel.node, Node::Scan(_) | Node::Project(_) | Node::Union(_))
-        && rel.inputs.iter().all(is_whole_tables)
 }

@@ -157,8 +157,8 @@ impl<'a> Binder<'a> {
             };
             inside.check_constants(function, &rel)?;
             if !sublink::is_one_row(&rel) {
+                branch_order::check_known(&order)?;
                 rel = rel.sort(order);
-                set_operation::check_first_row(&rel)?;
                 rel.cut_short();
                 rel = Node::Limit { skip: 0, fetch: Some(1) }.over([rel]);
             }

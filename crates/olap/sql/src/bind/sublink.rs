@@ -122,6 +122,7 @@ impl Binder<'_> {
         if link.sub_link_type() == Kind::ArraySublink {
             let ty = domain.map(|_| self.array_type(&value.ty, domain)).transpose()?;
             let modifier = value.ty.modifier();
+            branch_order::check_known(&inner.order)?;
             let array = array_agg(&Input { order: inner.order, ..Input::of(value) })?;
             let modified = array.ty.with_modifier(modifier);
             let array = match ty {

@@ -195,7 +195,7 @@ impl Binder<'_> {
         let (frame, frame_keys) = self.frame(window, &order)?;
         let order = order
             .into_iter()
-            .map(|(key, direction)| Ok(SortKey { key: compare::order_key(key)?, direction }));
+            .map(|(key, direction)| Ok(SortKey::new(compare::order_key(key)?, direction)));
         let (order, inherited) = (order.collect::<Result<_>>()?, self.scope().order.clone());
         Ok(Over { partition, order, inherited, frame, frame_keys })
     }

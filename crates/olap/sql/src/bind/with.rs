@@ -9,7 +9,7 @@ use super::scope::Field;
 use super::*;
 use crate::functions::aggregate::Input;
 use crate::functions::{cast, compare};
-use crate::plan::{Collated, Column, Id, JoinKind, Named, Node, Rel};
+use crate::plan::{Collated, Column, Id, JoinKind, Named, Node, Origin, Rel, SortKey};
 
 pub struct CommonTable {
     pub name: String,
@@ -176,7 +176,10 @@ impl Binder<'_> {
                 let value = self.coerce(field.value, &column.ty, "a recursive query's column")?;
                 outputs.push(Named::fresh(cast::reform(value, &column.ty)));
             }
-            sides.push(side.rel.project(outputs));
+            let is_union =
+                matches!(side.order[..], [SortKey { origin: Origin::Branches(_), .. }, ..]);
+            let rel = if is_union { side.rel.sort(side.order) } else { side.rel };
+            sides.push(rel.project(outputs));
         }
         let (distinct, may_be_cut_short) = (!select.all, Default::default());
         Ok(Some(Bound {

@@ -257,7 +257,7 @@ fn extreme(input: &Input, ty: &PgType, greatest: bool) -> Result<Scalar> {
         }
         _ => {
             let direction = Direction { descending: greatest, nulls_first: false };
-            let key = compare::combined_key(&[SortKey { key, direction }]);
+            let key = compare::combined_key(&[SortKey::new(key, direction)]);
             input.skipping_nulls(&value)?.fold::<folds::Least>(vec![key, value], held)
         }
     };

@@ -240,7 +240,7 @@ pub fn extreme(mut values: Vec<Scalar>, greatest: bool) -> Result<Scalar> {
 /// One key of bytes, never null, that sorts as all of these do together.
 pub fn combined_key(keys: &[SortKey]) -> Scalar {
     let with_direction =
-        |SortKey { key, direction: Direction { descending, nulls_first } }: &SortKey| {
+        |SortKey { key, direction: Direction { descending, nulls_first }, .. }: &SortKey| {
             [key.clone(), Scalar::bool(*descending), Scalar::bool(*nulls_first)]
         };
     Scalar::total(

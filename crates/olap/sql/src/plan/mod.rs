@@ -352,7 +352,8 @@ impl Rel {
     pub fn cut_short(&self) {
         quota::checkpoint();
         match &self.node {
-            Node::Sort(_) | Node::Aggregate { .. } => return,
+            Node::Sort(keys) if keys[0].origin == Origin::Sort => return,
+            Node::Aggregate { .. } => return,
             Node::Recursive { may_be_cut_short, .. } => {
                 may_be_cut_short.store(true, Ordering::Relaxed)
             }

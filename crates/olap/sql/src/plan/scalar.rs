@@ -154,11 +154,26 @@ pub struct SortKey {
     /// In a form that Arrow sorts as PostgreSQL does.
     pub key: Scalar,
     pub direction: Direction,
+    pub origin: Origin,
+}
+
+/// Why PostgreSQL's rows are in the order of a key.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Origin {
+    Sort,
+    /// It numbers so many branches of `UNION ALL`, from 0.
+    Branches(i64),
+    /// They were so beneath a join or a window, which may have mixed them.
+    Mixed,
 }
 
 impl SortKey {
+    pub fn new(key: Scalar, direction: Direction) -> SortKey {
+        SortKey { key, direction, origin: Origin::Sort }
+    }
+
     pub fn ascending(key: Scalar) -> SortKey {
-        SortKey { key, direction: Direction::default() }
+        SortKey::new(key, Direction::default())
     }
 }
 

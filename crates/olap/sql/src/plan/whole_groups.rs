@@ -97,7 +97,7 @@ fn by_sorting(input: Rel, mut keys: Vec<Named>, mut aggregates: Vec<Named>) -> R
 
 fn over_marked_rows(aggregate: &mut Scalar, group: &[Scalar]) {
     let Scalar { op: Op::Aggregate(aggregator), args, .. } = &*aggregate else { return };
-    let order = |direction| vec![SortKey { key: args[1].clone(), direction }];
+    let order = |direction| vec![SortKey::new(args[1].clone(), direction)];
     let count = |direction, frame| {
         let over = Over { frame, ..Over::whole(group.to_vec(), order(direction)) };
         over.apply(WindowFunction::Aggregate(Aggregator::Count), args[..1].to_vec(), PgType::Int8)
@@ -121,7 +121,7 @@ fn over_marked_rows(aggregate: &mut Scalar, group: &[Scalar]) {
             let [rank, number] = [WindowFunction::Rank, WindowFunction::RowNumber]
                 .map(|function| over.apply(function, vec![], PgType::Int8));
             let most = Direction { descending: true, nulls_first: false };
-            let longest = SortKey { key: count(direction, peers), direction: most };
+            let longest = SortKey::new(count(direction, peers), most);
             let order = vec![longest, SortKey::ascending(number.clone())];
             let filter = Some(rank.compare(Comparison::Equal, number));
             Input { filter, order, arguments: vec![] }.first(args[0].clone())

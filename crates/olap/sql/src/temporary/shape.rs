@@ -186,6 +186,7 @@ impl Insertion {
             places,
             are_all_given,
             defaults,
+            is_numbered: !self.counted(shape)?.is_empty(),
         }))
     }
 }
@@ -240,7 +241,13 @@ impl Edit {
             ..Default::default()
         });
         let places = (0..columns.len()).collect();
-        Ok(query.stored_as(Assignment { columns, places, are_all_given: true, defaults: vec![] }))
+        Ok(query.stored_as(Assignment {
+            columns,
+            places,
+            are_all_given: true,
+            defaults: vec![],
+            is_numbered: false,
+        }))
     }
 }
 
