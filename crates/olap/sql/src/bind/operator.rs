@@ -159,7 +159,9 @@ impl Binder<'_> {
         let value = if is_kept { original } else { converted };
         // Only the operator for rows takes a domain's value as it is.
         let domain = value.domain.filter(|_| is_row(&value.ty));
-        Ok(equality.call()?.choose(Scalar::null(value.ty.clone()), value).of_domain(domain))
+        let operands = equality.arguments.clone();
+        let result = equality.call()?.choose(Scalar::null(value.ty.clone()), value);
+        Ok(result.collated_as_call_of(&operands).of_domain(domain))
     }
 
     fn between(&mut self, kind: Kind, subject: &AstNode, bounds: &[AstNode]) -> Result<Scalar> {

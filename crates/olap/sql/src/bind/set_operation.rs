@@ -92,13 +92,14 @@ impl Binder<'_> {
 
         // With ALL, the nth copy of a row on one side is matched with the nth on the other.
         let tag = |side: Rel, is_left: bool| -> Result<Rel> {
-            let keys = side
-                .columns()
-                .iter()
-                .map(|column| compare::equality_key(column.scalar()))
-                .collect::<Result<_>>()?;
-            let mut copy = if all { Over::row_number(keys, vec![]) } else { Scalar::int8(1) };
             let own = side.columns();
+            let key = |(column, field): (&Column, &Field)| {
+                compare::equality_key(
+                    column.scalar().collated_as(std::slice::from_ref(&field.value)),
+                )
+            };
+            let keys = own.iter().zip(&fields).map(key).collect::<Result<_>>()?;
+            let mut copy = if all { Over::row_number(keys, vec![]) } else { Scalar::int8(1) };
             let side = side.windows([&mut copy]);
             Ok(side.project(
                 own.iter()

@@ -110,6 +110,15 @@ impl Scalar {
         Scalar::new(Op::Collate { collated, explicit }, vec![self], ty).of_domain(domain)
     }
 
+    /// Gives it the collation that a function of these operands would have, explicit if one of theirs is.
+    pub fn collated_as_call_of(self, operands: &[Scalar]) -> Scalar {
+        let is_row = matches!(self.ty.element().unwrap_or(&self.ty), PgType::Record(_));
+        match derive(operands) {
+            wanted if !self.is_collatable() || is_row || wanted == derive_one(&self) => self,
+            (collated, explicit) => self.collate(collated, explicit),
+        }
+    }
+
     /// Gives it the collation of the expression that it stands for.
     pub fn collated_as(self, original: &[Scalar]) -> Scalar {
         match Collated::of(original) {
