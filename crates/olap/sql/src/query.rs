@@ -1,6 +1,6 @@
 //! A query from its parse tree to something that DataFusion can run.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
@@ -30,6 +30,8 @@ struct Written {
     tree: SelectStmt,
     /// `None` for a tree that was made here.
     text: Option<String>,
+    /// Why it could not be described here when it was prepared.
+    refusal: OnceLock<Error>,
 }
 
 /// What a query's meaning depends on, apart from its text and its session.
@@ -108,7 +110,20 @@ impl Query {
     }
 
     pub(crate) fn written(tree: SelectStmt, text: Option<&str>) -> Query {
-        Query(Written { tree, text: text.map(str::to_owned) }.into(), Purpose::Plain, None)
+        let written = Written { tree, text: text.map(str::to_owned), refusal: OnceLock::new() };
+        Query(written.into(), Purpose::Plain, None)
+    }
+
+    /// From now on, it and all its copies are refused. Some doubts show only while its parameters have
+    /// no values or no types, so a later reading would miss them.
+    pub fn keep_refusal(&self, refusal: Error) {
+        self.0.refusal.get_or_init(|| refusal);
+    }
+
+    /// Another tree for the same statement.
+    pub(crate) fn rewritten(&self, tree: SelectStmt) -> Query {
+        let written = Written { tree, text: None, refusal: self.0.refusal.clone() };
+        Query(written.into(), Purpose::Plain, None)
     }
 
     /// One that remembers how its literals were read, from when it is first described.
@@ -214,6 +229,9 @@ impl Query {
     }
 
     fn bind(&self, binder: &mut Binder) -> Result<Bound> {
+        if let Some(refusal) = self.0.refusal.get() {
+            return Err(refusal.clone());
+        }
         let Some(last) = &self.2 else { return self.bind_once(binder) };
         let (catalog, session, fresh) = (binder.catalog, binder.session, binder.restarted());
         binder.read_literals_in(&last.zone(session));

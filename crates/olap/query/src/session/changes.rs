@@ -33,7 +33,8 @@ impl Session {
                 let (_, table) = self.targets(change).await?.remove(0);
                 match self.describe_query(&insertion.query(&table.shape)?, types).await {
                     Err(error) if may_fall_back(&error) && insertion.can_be_staged() => {
-                        self.describe_query(&insertion.source, types).await
+                        let description = self.describe_query(&insertion.source, types).await;
+                        description.inspect(|_| insertion.source.keep_refusal(error))
                     }
                     outcome => outcome,
                 }

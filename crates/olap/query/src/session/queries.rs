@@ -65,7 +65,9 @@ impl Session {
             Ok(description) => return Ok(description),
             Err(refusal) => refusal,
         };
-        Ok(self.refer(query, types, refusal, &context).await?.description)
+        let referral = self.refer(query, types, refusal.clone(), &context).await?;
+        query.keep_refusal(refusal);
+        Ok(referral.description)
     }
 
     pub(super) async fn context_to_describe(&mut self) -> Result<Context> {

@@ -181,7 +181,7 @@ impl Insertion {
             .map(|place| shape.or_default(places.contains(&place).then_some(&default), place))
             .collect();
         let are_all_given = !self.columns.is_empty();
-        Ok(Query::new(select).stored_as(Assignment {
+        Ok(self.source.rewritten(select).stored_as(Assignment {
             columns: shape.columns.clone(),
             places,
             are_all_given,
