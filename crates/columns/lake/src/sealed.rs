@@ -10,13 +10,14 @@ use serde::de::DeserializeOwned;
 /// Of pages of history, listings and file indexes, with the catalog inside them. In format 2 each
 /// use of a type has it in full. Format 3 lacks the fields that are marked [`types::added::since`] 4,
 /// format 4 those marked 6, and so on. There was no format 5 of these.
-const FORMAT: u16 = 10;
+/// Format 11 has the fields of 10, in whose catalog an implicit cast to a length reads as an explicit one.
+const FORMAT: u16 = 11;
 const OLDEST_FORMAT: u16 = 2;
 
 /// Of the head and of a cut's root. In format 2 they have no [`Origin`], and in format 3 its
 /// fingerprint has no tail. In format 4 a root does not say what it has [shown](crate::Shown).
 /// Formats 5 to 9 lack the fields that are marked with a later one.
-const ROOT_FORMAT: u16 = 10;
+const ROOT_FORMAT: u16 = 11;
 
 /// Those that this version reads.
 pub const HEAD_FORMATS: std::ops::RangeInclusive<u16> = OLDEST_FORMAT..=ROOT_FORMAT;

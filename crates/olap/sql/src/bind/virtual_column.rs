@@ -2,7 +2,6 @@
 
 use super::scope::{Field, Source};
 use super::*;
-use crate::functions::cast;
 use crate::plan::{Collated, Named};
 use crate::{Query, VirtualColumn};
 
@@ -37,6 +36,7 @@ impl Binder<'_> {
         let query = Query::parse(&sql)?;
         let mut inside = self.for_stored_sql(self.catalog);
         inside.scope().sources.push(Source { fields: stored.to_vec(), ..Source::default() });
-        cast::convert(inside.expr(child(&query.tree().where_clause)?)?, &column.ty)
+        let value = inside.expr(child(&query.tree().where_clause)?)?;
+        inside.stored(value, column)
     }
 }

@@ -8,6 +8,8 @@ use crate::toast::Datum;
 
 const BOOL: Oid = 16;
 const INT4: Oid = 23;
+const BPCHAR: Oid = 1042;
+const VARCHAR: Oid = 1043;
 
 // How a function was called.
 const EXPLICIT_CAST: u8 = 1;
@@ -45,6 +47,9 @@ impl Scope<'_> {
         let arguments = || self.expressions(node.list("args"));
         let between = |word: &str| joined(node.list("args"), word, |it| self.expression(it));
         self.check_operators(node)?;
+        if checks_length(node) {
+            return Err(unsupported("an implicit cast to a declared length"));
+        }
         Ok(match node.kind.as_str() {
             "VAR" => self.variable(node)?,
             "CONST" => self.constant(node)?,
@@ -304,6 +309,26 @@ impl Scope<'_> {
         let subscripts = joined(node.list("refupperindexpr").iter().enumerate(), "", subscript)?;
         Ok(format!("({}){subscripts}", self.expression(node.get("refexpr"))?))
     }
+}
+
+/// Whether it is a cast that fails for a value that is too long. A cast in SQL cuts that short.
+fn checks_length(node: &Node) -> bool {
+    if let Ok(of_element) = node.get("elemexpr").node() {
+        return std::iter::successors(Some(of_element), |it| it.get("arg").node().ok())
+            .any(checks_length);
+    }
+    let is_cast = matches!(node.number("funcformat"), Ok(EXPLICIT_CAST | IMPLICIT_CAST));
+    let (true, [_, _, is_explicit]) = (is_cast, node.list("args")) else { return false };
+    !is_explicit.node().is_ok_and(|it| {
+        matches!(it.values("constvalue"), [_, Tree::Bytes(bytes)] if bytes.first() == Some(&1))
+    })
+}
+
+/// Without the check of a text's length that PostgreSQL has put on top, for a column to take it.
+pub(super) fn before_assignment(tree: &Tree) -> &Tree {
+    let is_text = |it: &Node| matches!(it.number("funcresulttype"), Ok(BPCHAR | VARCHAR));
+    let check = tree.node().ok().filter(|it| is_text(it) && checks_length(it));
+    check.and_then(|it| it.list("args").first()).unwrap_or(tree)
 }
 
 /// The elements of a plain `ARRAY[…]` that has some.

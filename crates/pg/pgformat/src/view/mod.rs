@@ -90,14 +90,24 @@ pub fn defaults_to_sql(list: &str, names: &dyn Names, bytes_max: usize) -> Resul
 
 /// A generated column's `adbin` or a policy's `polqual`, as an expression of its table's columns.
 /// Its subqueries call that table [`OWN_TABLE`].
+///
+/// A generated column's value must still be assigned to the column, which checks a text's length.
+/// An error has the tree's checksum, so that a change shows even where there is no SQL to compare.
 pub fn row_expression_to_sql(
-    tree: &str,
+    text: &str,
     table: Oid,
     names: &dyn Names,
     bytes_max: usize,
 ) -> Result {
-    let (tree, effort) = (Tree::parse(tree)?, Effort::new(bytes_max));
-    Scope { table: Some(table), ..Scope::outermost(names, tree.node()?, &effort) }.expression(&tree)
+    let write = || {
+        let (tree, effort) = (Tree::parse(text)?, Effort::new(bytes_max));
+        let scope = Scope { table: Some(table), ..Scope::outermost(names, tree.node()?, &effort) };
+        scope.expression(expression::before_assignment(&tree))
+    };
+    write().map_err(|why| match why == Unsupported::too_large() {
+        true => why,
+        false => Unsupported(format!("{why} (expression {:08x})", crc32c::crc32c(text.as_bytes()))),
+    })
 }
 
 pub fn quote_name(name: &str) -> String {
