@@ -66,6 +66,12 @@ impl Binder<'_> {
         {
             return Err(Error::unsupported("selecting a key of grouping sets twice"));
         }
+        // An argument's value has taken its place, and may make two expressions look alike.
+        let is_computed =
+            |key: &Scalar| key.has(|op| !matches!(op, Op::Column(_) | Op::Collate { .. }));
+        if sets.len() > 1 && !self.callers.is_empty() && sets.iter().flatten().any(is_computed) {
+            return Err(Error::unsupported("a computed key of grouping sets in a function"));
+        }
         if select.group_distinct {
             let within = |a: &[Scalar], b: &[Scalar]| a.iter().all(|key| b.contains(key));
             for set in std::mem::take(&mut sets) {
@@ -288,6 +294,12 @@ fn check_keys_are_distinct(keys: &[Named], scalars: &[&mut Scalar]) -> Result<()
         !matches!(scalar.op, Op::Aggregate(_) | Op::Grouping)
             && scalar.args.iter().any(|arg| arg == key || has_inside(arg, key))
     }
+    fn has_outside_aggregates(scalar: &Scalar, test: &impl Fn(&Scalar) -> bool) -> bool {
+        test(scalar)
+            || !matches!(scalar.op, Op::Aggregate(_))
+                && scalar.args.iter().any(|arg| has_outside_aggregates(arg, test))
+    }
+    let has_parameter = |it: &Scalar| it.has(|op| matches!(op, Op::Parameter(_)));
     // A parameter is a constant by the time that the query runs, and may then equal another.
     let shape = |key: &Scalar| {
         let mut shape = key.clone();
@@ -298,7 +310,7 @@ fn check_keys_are_distinct(keys: &[Named], scalars: &[&mut Scalar]) -> Result<()
         shape
     };
     for key in keys.iter().map(|key| &key.value) {
-        let mut others = keys.iter().map(|other| &other.value).filter(|other| *other != key);
+        let others = keys.iter().map(|other| &other.value).filter(|other| *other != key);
         let is_cast =
             |from: &Scalar| cast::convert(from.clone(), &key.ty).is_ok_and(|it| it == *key);
         let may_be_implied =
@@ -311,11 +323,18 @@ fn check_keys_are_distinct(keys: &[Named], scalars: &[&mut Scalar]) -> Result<()
                 "an expression of a key of grouping sets that casts or tests another key",
             ));
         }
-        if key.has(|op| matches!(op, Op::Parameter(_)))
-            && others.any(|other| shape(other) == shape(key))
+        let may_become_key = |part: &Scalar| {
+            part.op == key.op
+                && part != key
+                && (has_parameter(key) || has_parameter(part))
+                && shape(part) == shape(key)
+        };
+        if others
+            .chain(scalars.iter().map(|it| &**it))
+            .any(|it| has_outside_aggregates(it, &may_become_key))
         {
             return Err(Error::unsupported(
-                "keys of grouping sets that differ only in a parameter",
+                "an expression that differs only in a parameter from a key of grouping sets",
             ));
         }
     }
