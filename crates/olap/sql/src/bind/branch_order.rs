@@ -54,7 +54,7 @@ pub fn after_windows(inherited: Vec<SortKey>, outputs: &[Named]) -> Result<Vec<S
     if !is_of_branches(&inherited) {
         return Ok(inherited);
     }
-    if has_window(|call| call.order.len() == call.inherited_keys && reads_order(call)) {
+    if has_window(relies_on_inherited) {
         check_known(&inherited)?;
     }
     Ok(match has_window(|call| call.keys() > call.inherited_keys) {
@@ -63,12 +63,15 @@ pub fn after_windows(inherited: Vec<SortKey>, outputs: &[Named]) -> Result<Vec<S
     })
 }
 
-fn reads_order(WindowCall { function, frame, .. }: &WindowCall) -> bool {
+fn relies_on_inherited(
+    WindowCall { function, frame, order, inherited_keys, .. }: &WindowCall,
+) -> bool {
     match function {
+        _ if *inherited_keys == 0 || order.len() > *inherited_keys => false,
         WindowFunction::Aggregate(it) => {
             it.depends_on_order() || frame.counts_rows && frame.edges != [Edge::Unbounded; 2]
         }
-        other => !other.counts_peers(),
+        _ => true,
     }
 }
 
