@@ -31,13 +31,22 @@ impl Rights {
         now.filter(|now| now.access.created_by == then.access.created_by)
     }
 
-    /// Whether the table's name, and those of its columns, have not passed to others since.
+    /// Whether the table's name, and those of its columns, mean today what they meant then.
     pub fn has_kept_its_names(&self, then: &Table) -> bool {
         self.present(then).is_some_and(|now| {
             let is_kept = |it: &Column| now.column(&it.name).is_none_or(|c| c.number == it.number);
             (&now.schema, &now.name) == (&then.schema, &then.name)
                 && then.all_columns().all(is_kept)
+                && then.virtual_columns.iter().all(|old| {
+                    let mut all = now.virtual_columns.iter();
+                    all.all(|it| it.column.number != old.column.number || it.sql == old.sql)
+                })
         })
+    }
+
+    /// Whether no other schema has taken this name since.
+    pub fn has_same_schema(&self, then: &Database, name: &str) -> bool {
+        self.database.schema(name).map(|it| it.oid) == then.schema(name).map(|it| it.oid)
     }
 
     pub fn may_use(&self, schema: &Schema) -> bool {
@@ -169,9 +178,10 @@ impl Rights {
     }
 
     /// For putting a user's function's body in the place of its call.
-    pub fn check_function(&self, then: &Routine) -> Result<()> {
+    pub fn check_function(&self, then: &Routine, database_then: &Database) -> Result<()> {
         let is_same = |now: &&Arc<Routine>| {
             (&now.schema, &now.name, &now.body) == (&then.schema, &then.name, &then.body)
+                && self.has_same_schema(database_then, &then.schema)
         };
         let Some(now) = self.database.definitions.functions.get(&then.oid).filter(is_same) else {
             return Err(Error::unsupported(format!(

@@ -57,10 +57,11 @@ static const char *const SELF_DESCRIBING[] = {
 
 static bool is_confined;
 static object_access_hook_type next_access_hook;
+static fmgr_hook_type next_call_hook;
 static post_parse_analyze_hook_type next_analysis_hook;
 static ProcessUtility_hook_type next_utility_hook;
 
-static bool is_open, lacks_temporary_tables;
+static bool is_open, is_in_the_past, lacks_temporary_tables;
 static TimestampTz statement_start;
 /* In order: the relations and functions to which the role may have fewer rights today. */
 static Oid *withdrawn;
@@ -94,6 +95,13 @@ static void check_not_withdrawn(Oid object, char *(*name_of)(Oid))
                        name_of(object)));
 }
 
+static void check_relation(Oid relation)
+{
+    check_not_withdrawn(relation, get_rel_name);
+    if (is_in_the_past)
+        loans_check(relation);
+}
+
 /* Whatever reads a file, runs a query of the caller's or has an effect is volatile. */
 static void check_builtin(Oid function)
 {
@@ -117,15 +125,40 @@ static bool is_safe(HeapTuple row)
     Form_pg_proc function = (Form_pg_proc) GETSTRUCT(row);
     bool is_null;
 
-    if (function->prolang == INTERNALlanguageId) {
-        check_builtin(fmgr_internal_function(TextDatumGetCString(SysCacheGetAttr(PROCOID, row, Anum_pg_proc_prosrc, &is_null))));
+    /* It has no code of its own, and each of its functions is checked. */
+    if (function->prokind == PROKIND_AGGREGATE)
         return true;
+    if (function->prolang == INTERNALlanguageId) {
+        Oid builtin = fmgr_internal_function(TextDatumGetCString(SysCacheGetAttr(PROCOID, row, Anum_pg_proc_prosrc, &is_null)));
+
+        if (OidIsValid(builtin))
+            check_builtin(builtin);
+        return OidIsValid(builtin);
     }
     if (function->prolang == ClanguageId)
         return function->provolatile != PROVOLATILE_VOLATILE || takes_internal(function);
     return function->prolang == SQLlanguageId || strcmp(get_language_name(function->prolang, false), "plpgsql") == 0;
 }
 
+/*
+ * No one hook hears of every call of a user's function, so all three make this check. For the catalogs, compiled
+ * ones pass it, since a default's value is printed by its type's own function.
+ */
+static void check_users_function(Oid function)
+{
+    HeapTuple row = function < FirstNormalObjectId ? NULL : SearchSysCache1(PROCOID, function);
+
+    if (row) {
+        Oid language = ((Form_pg_proc) GETSTRUCT(row))->prolang;
+
+        check_not_withdrawn(function, get_func_name);
+        if (!is_safe(row) || (!is_open && language != ClanguageId && language != INTERNALlanguageId))
+            refuse("function", get_func_name(function));
+        ReleaseSysCache(row);
+    }
+}
+
+/* Hears of what the executor calls, aggregates too. */
 static void on_object_access(ObjectAccessType access, Oid class, Oid object, int part, void *argument)
 {
     next_access_hook(access, class, object, part, argument);
@@ -135,25 +168,23 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
         check_builtin(object);
     else if (!is_open)
         refuse("function", get_func_name(object));
+    check_users_function(object);
 }
 
-/*
- * The planner inlines functions, and calls them on statistics, without that hook. For the catalogs, compiled
- * ones are let through here, since a default's value is printed by its type's own function.
- */
+/* Hears also of what the planner inlines or calls on statistics, and of the functions of types and indexes. */
 static bool on_function_lookup(Oid function)
 {
-    HeapTuple row = function < FirstNormalObjectId ? NULL : SearchSysCache1(PROCOID, function);
-
-    if (row) {
-        Oid language = ((Form_pg_proc) GETSTRUCT(row))->prolang;
-
-        check_not_withdrawn(function, get_func_name);
-        if (is_open ? !is_safe(row) : language != ClanguageId && language != INTERNALlanguageId)
-            refuse("function", get_func_name(function));
-        ReleaseSysCache(row);
-    }
+    check_users_function(function);
     return false;
+}
+
+/* PostgreSQL calls this in that hook's place for a function that is SECURITY DEFINER or has a SET clause. */
+static void on_call(FmgrHookEventType event, FmgrInfo *function, Datum *private)
+{
+    if (event == FHET_START)
+        check_users_function(function->fn_oid);
+    if (next_call_hook)
+        next_call_hook(event, function, private);
 }
 
 /* PostgreSQL's views show these to whoever had some privilege at the position. */
@@ -186,7 +217,7 @@ static bool on_relations(PERMISSIONS_PARAMETERS)
 
         if (!names_relation(entry))
             continue;
-        check_not_withdrawn(entry->relid, get_rel_name);
+        check_relation(entry->relid);
         if (entry->relid >= FirstNormalObjectId)
             /* The log runs ahead of a sequence. */
             is_refused = !is_open || entry->relkind == RELKIND_SEQUENCE || entry->relkind == RELKIND_FOREIGN_TABLE;
@@ -207,9 +238,9 @@ static void on_planning(PlannerInfo *root, Oid relation, bool is_parent pg_attri
     ListCell *cell;
 
     check_not_withdrawn(relation, get_rel_name);
-    for (; root != NULL && withdrawn_count > 0 && planned->reloptkind == RELOPT_BASEREL; root = root->parent_root) {
+    for (; root != NULL && (withdrawn_count > 0 || is_in_the_past) && planned->reloptkind == RELOPT_BASEREL; root = root->parent_root) {
         foreach (cell, root->parse->rtable)
-            check_not_withdrawn(lfirst_node(RangeTblEntry, cell)->relid, get_rel_name);
+            check_relation(lfirst_node(RangeTblEntry, cell)->relid);
     }
 }
 
@@ -235,13 +266,17 @@ static Datum clients_statement_start(PG_FUNCTION_ARGS pg_attribute_unused())
     PG_RETURN_TIMESTAMPTZ(is_open ? statement_start : GetCurrentStatementStartTimestamp());
 }
 
-/* `numbers` are the starts of the client's transaction and statement, its count of temporary tables, and what is withdrawn. */
+/*
+ * `numbers` are the starts of the client's transaction and statement, its count of temporary tables, whether it has
+ * named the position, and what is withdrawn.
+ */
 static void open_up(char *numbers)
 {
     TimestampTz transaction_start = strtoll(numbers, &numbers, 10);
 
     statement_start = strtoll(numbers, &numbers, 10);
     lacks_temporary_tables = strtoul(numbers, &numbers, 10) > 0;
+    is_in_the_past = strtoul(numbers, &numbers, 10) > 0;
     SetParallelStartTimestamps(transaction_start, GetCurrentStatementStartTimestamp());
     withdrawn = MemoryContextAlloc(TopMemoryContext, strlen(numbers) * sizeof(Oid));
     for (Oid object; (object = strtoul(numbers, &numbers, 10)) != InvalidOid;)
@@ -316,6 +351,8 @@ void confinement_init(void)
     next_utility_hook = ProcessUtility_hook;
     ProcessUtility_hook = on_utility;
     needs_fmgr_hook = on_function_lookup;
+    next_call_hook = fmgr_hook;
+    fmgr_hook = on_call;
     get_relation_info_hook = on_planning;
     ExecutorCheckPerms_hook = on_relations;
     RegisterSubXactCallback(on_subtransaction_event, NULL);

@@ -255,6 +255,7 @@ void hooks_init(void);
 void replace_builtin(Oid function, Datum (*replacement)(struct FunctionCallInfoBaseData *));
 void operator_init(void);
 void confinement_init(void);
+void loans_check(Oid relation);
 
 /* chains.c */
 void chains_init(void);

@@ -33,6 +33,7 @@
 #define rd_node rd_locator
 #define relNode relNumber
 #define pg_database_aclcheck(database, role, mode) object_aclcheck(DatabaseRelationId, database, role, mode)
+#define pg_namespace_aclcheck(schema, role, mode) object_aclcheck(NamespaceRelationId, schema, role, mode)
 #define pq_buffer_has_data() (pq_buffer_remaining_data() > 0)
 
 #define RELFILE_MAP_HEADER "utils/relfilenumbermap.h"

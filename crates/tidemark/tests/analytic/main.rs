@@ -12,6 +12,7 @@ mod levels;
 mod load;
 mod outages;
 mod past_privileges;
+mod past_routes;
 mod plans;
 mod positions;
 mod protocol;

@@ -253,9 +253,10 @@ impl Request {
             let mut closed = withdrawn::objects(&self.tables)?;
             closed.extend(self.tables.hidden_by_temporaries().map(|it| it.id.oid));
             let temporaries = self.tables.temporaries.count();
+            let is_past = u8::from(self.tables.is_in_the_past);
             let withdrawn = closed.iter().join(" ");
             beginning += &format!(
-                "; SET tidemark.open = '{transaction_start} {statement_start} {temporaries} {withdrawn}'"
+                "; SET tidemark.open = '{transaction_start} {statement_start} {temporaries} {is_past} {withdrawn}'"
             );
         }
         Ok((sql, beginning, !enclosed.is_empty()))

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use rows::{Table, TableKind};
+use rows::{Database, Table, TableKind};
 use types::{Result, SqlState};
 
 use crate::rights::Rights;
@@ -39,9 +39,10 @@ pub fn objects(tables: &Tables) -> Result<BTreeSet<u32>> {
     }
 
     let mut closed = BTreeSet::new();
-    for table in then.database.tables_since(Some(&now.database)) {
+    // A table knows its schema only by name, so it may look unchanged in another one.
+    for table in then.database.tables_since(schemas.is_empty().then_some(&now.database)) {
         let present = now.present(table);
-        if !present.is_some_and(|present| is_as_open(table, present, now)) {
+        if !present.is_some_and(|present| is_as_open(table, present, now, &then.database)) {
             closed.insert(table.id.oid);
         }
         let is_lost =
@@ -75,10 +76,12 @@ pub fn objects(tables: &Tables) -> Result<BTreeSet<u32>> {
     Ok(closed)
 }
 
-fn is_as_open(then: &Table, present: &Table, now: &Rights) -> bool {
+fn is_as_open(then: &Table, present: &Table, now: &Rights, database_then: &Database) -> bool {
     let numbers = BTreeSet::from_iter(present.all_columns().map(|column| column.number));
     let is_view = matches!(then.kind, TableKind::View(_));
-    let is_granted_alike = (&then.access, &then.schema) == (&present.access, &present.schema);
+    let is_granted_alike = then.access == present.access
+        && now.has_kept_its_names(then)
+        && now.has_same_schema(database_then, &then.schema);
     then.all_columns().all(|column| numbers.contains(&column.number))
         && (!is_view || then.kind == present.kind && then.access.owner == present.access.owner)
         && (is_granted_alike || then.access.policies.is_none() && now.may_read_all(then))

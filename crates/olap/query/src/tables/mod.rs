@@ -1,6 +1,7 @@
 //! The tables as one statement sees them: their shape and rows at its position, and its role's
 //! privileges as they are now.
 
+mod loans;
 mod policies;
 mod temporaries;
 
@@ -130,6 +131,8 @@ pub struct Tables {
     view_role: Option<u32>,
     /// Inside a view whose query is the same today.
     is_in_present_view: bool,
+    /// At a named position, of the views around this that lend their owners' privileges.
+    loans: Vec<Arc<Mutex<loans::Loan>>>,
     /// The tables inside whose policies this is.
     guarded: Vec<TableId>,
     /// Inside a policy, or a function that runs as its owner.
@@ -196,6 +199,7 @@ impl Tables {
             reader: neighbours.role,
             view_role: None,
             is_in_present_view: false,
+            loans: vec![],
             guarded: vec![],
             decides_access: false,
             applies_policies: settings.applies_policies(),
@@ -442,6 +446,7 @@ impl sql::Catalog for Tables {
         self.check_read_by_policy(table)?;
         let rights = self.rights_on(table)?;
         rights.check(table, &[])?;
+        self.check_loans(table, &rights)?;
         if let TableKind::View(view) = &table.kind {
             return self.view(table, view, &rights).map(Some);
         }
@@ -525,7 +530,7 @@ impl sql::Catalog for Tables {
 
     /// A function runs with the reader's own rights, or its definer's. A grant is on the function as it is now.
     fn inside_function(&self, then: &Routine) -> Result<Option<Box<dyn sql::Catalog>>> {
-        self.readers_rights().check_function(then)?;
+        self.readers_rights().check_function(then, &self.database)?;
         let body = then.body.as_ref().ok_or_else(|| Error::internal("a function has no body"))?;
         let mut inside =
             Tables { view_role: None, is_in_present_view: body.is_resolved, ..self.clone() };
@@ -565,6 +570,9 @@ impl sql::Catalog for Tables {
         let mut inside = self.clone();
         inside.rights.role = lender.map_or(self.reader, |view| view.access.owner);
         inside.is_in_present_view = now.is_some();
+        if lender.is_some() {
+            inside.begin_loan(then);
+        }
         let owner = now.unwrap_or(then).access.owner;
         inside.view_role = Some(if view.is_security_invoker { self.reader } else { owner });
         Some(Box::new(inside))

@@ -53,7 +53,12 @@ impl Tables {
                 |it: &Column| (it.number, it.pg_type.clone(), it.domain, it.collation.clone());
             then.column(&column.name).map(parts) == Some(parts(column))
         };
-        if !columns_in(&condition, now).all(is_as_then) {
+        let is_virtual = |column: &Column| {
+            now.virtual_columns.iter().any(|it| it.column.number == column.number)
+        };
+        if !columns_in(&condition, now).all(is_as_then)
+            || columns_in(&condition, now).any(is_virtual) && !rights.has_kept_its_names(then)
+        {
             return Err(refusal());
         }
 
