@@ -173,6 +173,54 @@ async fn what_is_new_is_answered_as_by_the_primary_or_refused() {
     }
 }
 
+#[tokio::test]
+async fn a_virtual_column_is_neither_cut_short_nor_unmasked() {
+    let cluster = start(&["--set", "tidemark.fallback=on"]).await;
+    cluster
+        .psql(
+            "CREATE TABLE item (word text, code varchar(3) GENERATED ALWAYS AS (word), padded char(3) GENERATED ALWAYS AS (word),
+                 codes varchar(3)[] GENERATED ALWAYS AS (string_to_array(word, ',')), cut varchar(3) GENERATED ALWAYS AS (word::varchar(3)));
+             INSERT INTO item VALUES ('a'), ('abc  '), ('abcd');
+             CREATE TABLE card (number text, shown text GENERATED ALWAYS AS (number),
+                 unwritten text GENERATED ALWAYS AS (CASE WHEN number IS JSON THEN number END));
+             INSERT INTO card VALUES ('12345678'); CREATE VIEW cards AS SELECT shown, unwritten FROM card;
+             CREATE VIEW plain AS SELECT shown FROM card;
+             CREATE FUNCTION once() RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETURN NEXT 1; END';
+             CREATE ROLE ann LOGIN PASSWORD 'ann'; GRANT SELECT ON cards, plain TO ann; GRANT SELECT (shown, unwritten) ON card TO ann",
+        )
+        .await;
+    let (primary, analytic) = (cluster.connect().await, cluster.connect_olap().await);
+    let mut faults = vec![];
+    for column in ["code", "padded", "codes", "cut"] {
+        for rows in ["word <> 'abcd'", "true"] {
+            let sql = format!("SELECT {column} FROM item WHERE {rows} ORDER BY word");
+            let outcome = async |client| ask(client, &sql).await.map_err(|it| it[..5].to_owned());
+            faults
+                .extend((outcome(&analytic).await != outcome(&primary).await).then(|| sql.clone()));
+        }
+    }
+
+    let ann = as_role(&cluster, "ann").await;
+    ask(&ann, "SET tidemark.max_wait = '5min'").await.unwrap();
+    for (column, view, mask) in [
+        ("unwritten", "cards", "CASE WHEN number IS JSON THEN right(number, 4) END"),
+        ("shown", "plain", "right(number, 4)"),
+    ] {
+        let queries = [view, "once(), card"].map(|from| format!("SELECT {column} FROM {from}"));
+        ask(&ann, &format!("SET tidemark.read_at = '{}'", cluster.position().await)).await.unwrap();
+        for sql in &queries {
+            assert_eq!(ask(&ann, sql).await.unwrap(), "12345678");
+        }
+        cluster.psql(&format!("ALTER TABLE card ALTER {column} SET EXPRESSION AS ({mask})")).await;
+        for sql in queries {
+            let is_denied =
+                ask(&ann, &sql).await.is_err_and(|it| ["0A000", "42501"].contains(&&it[..5]));
+            faults.extend((!is_denied).then_some(sql));
+        }
+    }
+    assert!(faults.is_empty(), "{faults:#?}");
+}
+
 /// A bulk load extends a table by many pages at once, and logs only those that it fills.
 #[tokio::test]
 async fn a_failover_leaves_out_only_the_pages_that_never_had_a_row() {

@@ -83,7 +83,16 @@ SELECT run($$COPY (SELECT) TO 'FILE'$$) -- 0A000
 SELECT run($$LOAD 'FILE'$$) -- 0A000
 SELECT run($$DO 'BEGIN END'$$) -- 0A000
 SELECT same(rolpassword) FROM pg_authid -- 0A000
-TABLE verifiers -- 0A000";
+TABLE verifiers -- 0A000
+SELECT dblink_connect_u('URL') -- 0A000
+!ALTER FUNCTION dblink_exec(text, text) SET search_path = public; ALTER FUNCTION alias SECURITY DEFINER
+SELECT dblink_exec('URL', 'CREATE TABLE t ()') -- 0A000
+SELECT alias('FILE') -- 0A000
+-- The planner calls this operator first, on the statistics.
+!CREATE FUNCTION locks(int, int) RETURNS bool STABLE LANGUAGE internal SET work_mem = 64 AS 'pg_try_advisory_lock_int4'
+!CREATE OPERATOR === (function = locks, leftarg = int, rightarg = int, restrict = eqsel)
+!CREATE TABLE counted AS SELECT n % 2 AS n FROM generate_series(1, 9) n; ANALYZE counted
+SELECT n FROM counted WHERE n === 1 -- 0A000";
     let script =
         script.replace("FILE", file.path().to_str().unwrap()).replace("URL", &cluster.url());
     Twins::of(&cluster, "postgres").await.play(&script).await;
@@ -188,6 +197,71 @@ SELECT * FROM (SELECT rate FROM fx UNION ALL SELECT 1) either LIMIT 1
 SELECT rate_of(code), rate_of('USD') FROM fx
 ";
     twins.play(&format!("{setup}\n{}", lookups.repeat(3))).await;
+}
+
+#[tokio::test]
+async fn the_order_of_branches_holds_for_whatever_consumes_it() {
+    let cluster = cluster().await;
+    let setup = "!CREATE TABLE overrides AS SELECT 'EUR' AS code, 2.5 AS rate; CREATE TABLE defaults AS SELECT 'EUR' AS code, 1.0 AS rate
+!CREATE VIEW rates AS TABLE overrides UNION ALL TABLE defaults; CREATE TABLE wanted AS SELECT 'EUR' AS code
+!CREATE TABLE sale AS SELECT unnest('{20,50,10,40,30}'::int[]) amount; ANALYZE
+!CREATE FUNCTION rate() RETURNS numeric LANGUAGE sql STABLE AS 'SELECT rate FROM rates'
+!CREATE FUNCTION joined() RETURNS numeric LANGUAGE sql STABLE AS 'SELECT rate FROM rates JOIN wanted USING (code)'
+CREATE TEMP TABLE ranking (place serial, amount numeric)
+INSERT INTO ranking (amount) (SELECT amount FROM sale ORDER BY 1 DESC) UNION ALL SELECT rate FROM rates
+INSERT INTO ranking (amount) SELECT rate FROM rates JOIN wanted USING (code)
+TABLE ranking";
+    let queries = "SELECT rate(), (SELECT rate FROM rates WHERE code = 'EUR' LIMIT 1)
+SELECT joined()
+SELECT rate FROM rates JOIN wanted USING (code) LIMIT 1
+SELECT rate, row_number() OVER () FROM rates, wanted
+SELECT array_agg(rate) FROM wanted w, LATERAL (SELECT rate FROM rates WHERE code = w.code) r
+SELECT DISTINCT ON (code) rate FROM rates JOIN wanted USING (code)
+";
+    Twins::of(&cluster, "postgres").await.play(&format!("{setup}\n{}", queries.repeat(3))).await;
+}
+
+#[tokio::test]
+async fn a_statement_that_was_refused_when_it_was_prepared_stays_refused() {
+    let cluster = cluster().await;
+    let twins = Twins::of(&cluster, "postgres").await;
+    let rollup = "SELECT left(word, $1) AS a, left(word, $2) AS b, count(*) FROM t
+        GROUP BY ROLLUP (left(word, $1), left(word, $2))";
+    let script = format!(
+        "!CREATE TABLE t AS SELECT 'word' AS word
+!CREATE FUNCTION totals(int, int) RETURNS TABLE (a text, b text, n bigint) LANGUAGE sql AS '{rollup}'
+PREPARE p AS {rollup}
+EXECUTE p (1, 2)
+EXECUTE p (2, 2)
+SELECT * FROM totals(2, 2)"
+    );
+    twins.play(&script).await;
+    for (start, end) in [
+        ("DECLARE c CURSOR WITH HOLD FOR", "FETCH ALL c"),
+        ("CREATE TEMP TABLE kept AS", "TABLE kept ORDER BY 1, 2"),
+        ("INSERT INTO kept", "TABLE kept ORDER BY 1, 2"),
+    ] {
+        let outcome = async |client: &Client| {
+            client.execute(&format!("{start} {rollup} ORDER BY 1, 2"), &[&2, &2]).await.unwrap();
+            answer(client, end).await
+        };
+        assert_eq!(outcome(&twins.columns).await, outcome(&twins.rows).await, "{start}");
+    }
+}
+
+#[tokio::test]
+async fn a_view_checks_a_length_that_it_does_not_cast_to() {
+    let script = "!CREATE DOMAIN code AS varchar(3); CREATE TABLE t AS SELECT 'abc'::code AS c, 'abcdef' AS long
+!CREATE FUNCTION first(code[]) RETURNS text LANGUAGE sql RETURN $1[1]
+!CREATE VIEW appended AS SELECT array_append(ARRAY[c], 'abcdef')::text FROM t
+!CREATE VIEW passed AS SELECT first(string_to_array(long, ',')) FROM t
+!CREATE VIEW cut AS SELECT long::code AS one, string_to_array(long, ',')::varchar(2)[] AS many FROM t
+TABLE appended
+TABLE passed
+SELECT array_append(ARRAY[c], 'abcdef') FROM t
+SET tidemark.fallback = off
+TABLE cut";
+    Twins::of(&cluster().await, "postgres").await.play(script).await;
 }
 
 #[tokio::test]

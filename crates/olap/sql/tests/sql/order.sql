@@ -98,3 +98,21 @@ select * from unit a full join (select * from unit order by id limit 2) b on a.d
 create table picks as select n % 20 as a, n % 20 as b, n % 7 % 2 as pick from generate_series(1, 20000) n
 select count(p), count(q), count(distinct q) from generate_series(0, 19) p full join generate_series(0, 19) q on p = q and (select pick from picks where a = p and b = q limit 1) = 1
 select count(p), count(q), count(distinct q) from generate_series(0, 19) p full join generate_series(0, 19) q on p = q and random() < 0.5 and exists (select from picks where a = p and b = q)
+
+-- The branches of UNION ALL come in turn, each in its own order.
+(SELECT ts FROM o ORDER BY ts DESC) UNION ALL SELECT 9 UNION ALL (SELECT ts FROM o ORDER BY items, c) UNION ALL (SELECT ts FROM o ORDER BY -ts)
+SELECT 9 UNION ALL ((SELECT ts FROM o ORDER BY ts DESC) UNION ALL (SELECT generate_series(7, 5, -1) UNION ALL VALUES (8), (4)))
+(SELECT ts FROM o ORDER BY ts DESC) UNION ALL SELECT 9 LIMIT 3 OFFSET 2
+select count(*) from big union all select 0 limit (select 1)
+select array(select count(*) from big union all (select ts from o order by 1 desc) union all select 0)
+select string_agg(n::text, ',') from (select count(*) n from big union all select 0) u
+select n, row_number() over (), lag(n) over () from (select count(*) n from big union all select 0) u
+select distinct on (k) n from (select 1 k, count(*) n from big union all select 1, 0) u
+with u as (select count(*) n from big union all select 0) select array(table u union all select 5 union all table u)
+select ts, (select max(id) from big where id < ts union all select -1 limit 1), array(values (c), (ts), (-c)) from o
+with recursive r (n) as ((select count(*) from big union all select 0) union all select n + 1 from r where n = 0) select array(table r)
+select c, count(*), sum(n), array_agg(n order by n) from (select 1 n union all select 2) u, o group by c
+select n, sum(n) over (), rank() over (order by n) from (select 1 n union all select 2) u, o
+select n from (select 1 n union all select 2) u, o limit 1 -- refused
+select array_agg(n) from (select 1 n union all select 2) u join o on c = n -- refused
+select rank() over (order by -n) from (select 1 n union all select 2) u limit 1 -- refused
