@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use pgformat::directory::{AUTO_CONF_PATH, DataDirectory, Placeholder};
+use shim::BootFiles;
 
 use crate::settings::Settings;
 
@@ -17,9 +18,14 @@ pub struct Directory {
     path: PathBuf,
     /// Not written here: the shim makes each when it is first used.
     pub placeholders: Vec<Placeholder>,
+    pub files: BootFiles,
 }
 
 impl Directory {
+    fn at(path: PathBuf) -> Directory {
+        Directory { path, placeholders: Vec::new(), files: BootFiles::default() }
+    }
+
     /// Makes a directory with a new name under `parent`, so that no boot waits for a deletion.
     pub async fn write(
         parent: &Path,
@@ -30,9 +36,8 @@ impl Directory {
         tokio::task::spawn_blocking(move || {
             let mut write = || {
                 DirBuilder::new().recursive(true).mode(0o700).create(&parent)?;
-                let path = make_private_in(&parent)?;
-                let placeholders = std::mem::take(&mut contents.placeholders);
-                let directory = Directory { path, placeholders };
+                let mut directory = Directory::at(make_private_in(&parent)?);
+                directory.placeholders = std::mem::take(&mut contents.placeholders);
                 directory.fill(&contents, &settings).map(|()| directory)
             };
             write()
@@ -41,7 +46,7 @@ impl Directory {
         .await?
     }
 
-    fn fill(&self, contents: &DataDirectory, settings: &Settings) -> io::Result<()> {
+    fn fill(&mut self, contents: &DataDirectory, settings: &Settings) -> io::Result<()> {
         fs::set_permissions(&self.path, PermissionsExt::from_mode(0o700))?;
         for path in &contents.directories {
             DirBuilder::new().mode(0o700).create(self.path.join(path))?;
@@ -59,7 +64,7 @@ impl Directory {
         Ok(())
     }
 
-    fn write_file(&self, path: &str, contents: &[u8]) -> io::Result<()> {
+    fn write_file(&mut self, path: &str, contents: &[u8]) -> io::Result<()> {
         let file = OpenOptions::new()
             .write(true)
             .create_new(true)
@@ -67,7 +72,7 @@ impl Directory {
             .open(self.path.join(path))?;
         // The log's records have checksums of their own.
         if !path.starts_with("pg_wal/") {
-            shim::write_sums(&self.path, &file, contents)?;
+            self.files.add(path, contents);
         }
         write_sparsely(&file, contents)
     }
@@ -80,7 +85,7 @@ impl Directory {
     pub fn discard_leftovers(parent: &Path) {
         for entry in parent.read_dir().into_iter().flatten().flatten() {
             if entry.file_name().to_string_lossy().starts_with(NAME_PREFIX) {
-                drop(Directory { path: entry.path(), placeholders: Vec::new() });
+                drop(Directory::at(entry.path()));
             }
         }
     }
@@ -108,7 +113,7 @@ impl SocketDir {
     pub fn of(data: &Directory) -> io::Result<SocketDir> {
         const NAME: &str = ".s.PGSQL.5432";
         let path = make_private_in(data.path.parent().ok_or(io::ErrorKind::NotFound)?)?;
-        let directory = Directory { path, placeholders: Vec::new() };
+        let directory = Directory::at(path);
         fs::hard_link(data.path.join(NAME), directory.path.join(NAME))?;
         let socket = directory.path.join(NAME).symlink_metadata()?;
         if !socket.file_type().is_socket() || socket.uid() != data.path.metadata()?.uid() {

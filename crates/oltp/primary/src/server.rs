@@ -57,8 +57,9 @@ impl Server {
         pages: PageClient,
         positions: impl Positions,
     ) -> Result<Server> {
-        let shim =
-            ShimDirectory::equip(directory.path(), postgres).context("cannot install the shim")?;
+        let files = std::mem::take(&mut directory.files);
+        let shim = ShimDirectory::equip(directory.path(), &files, postgres)
+            .context("cannot install the shim")?;
         let placeholders = std::mem::take(&mut directory.placeholders);
         channel.list_placeholders(&placeholders).context("cannot list the relations")?;
         let listener =

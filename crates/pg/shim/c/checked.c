@@ -1,115 +1,59 @@
 /*
- * Checksums for PostgreSQL's own files: commit status, multixacts, temporary files and the rest.
- *
- * Each has a file of sums, one for each block, that is named after its inode and so follows it
- * through a rename.
+ * Holds PostgreSQL's own files against the inventory: commit status, multixacts, temporary files and the rest.
  *
  * A block and its sum change in two steps, and some readers take none of PostgreSQL's locks, such as
- * pg_prewarm and pg_read_binary_file. So writers share a lock on the sums, and a reader that finds a
- * mismatch looks again with that lock to itself.
+ * pg_prewarm and pg_read_binary_file. So writers lock the file, and a reader that finds a mismatch
+ * looks again under that lock.
  */
 #include "shim.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
-#include "port/pg_crc32c.h"
-
-static void sums_path(char *path, const struct stat *file)
-{
-    snprintf(path, MAXPGPATH, SUMS_DIRECTORY "/" UINT64_FORMAT, (uint64) file->st_ino);
-}
-
-/* Begun at 0, so that a hole in the file matches a hole in its sums. */
-static pg_crc32c sum_of(char *block, size_t length)
+/* Begun at 0, so that a hole needs no sum of its own. */
+static pg_crc32c sum_of(const char *block)
 {
     pg_crc32c sum = 0;
 
-    memset(block + length, 0, BLCKSZ - length);
     COMP_CRC32C(sum, block, BLCKSZ);
     return sum;
 }
 
-static off_t sum_offset(off_t offset)
+/* Gives how much of the block at `offset` the file has. The rest is zeros. */
+static ssize_t read_block(int fd, FileId file, char *block, off_t offset)
 {
-    return offset / BLCKSZ * sizeof(pg_crc32c);
+    const off_t left = inventory_size(file) - offset;
+    const ssize_t length = Max(0, Min(left, BLCKSZ));
+
+    memset(block + length, 0, BLCKSZ - length);
+    if (length > 0 && (REAL(pread)(fd, block, length, offset) != length || sum_of(block) != inventory_sum(file, offset / BLCKSZ)))
+        return fail(EIO);
+    return length;
 }
 
-/* Gives how much of the block at `offset` the file has. */
-static ssize_t read_block(int fd, int sums, char *block, off_t offset)
+static ssize_t unlock(FileId file, ssize_t result)
 {
-    ssize_t length = REAL(pread)(fd, block, BLCKSZ, offset);
-    pg_crc32c sum = 0;
-
-    if (length < 0 || REAL(pread)(sums, &sum, sizeof(sum), sum_offset(offset)) < 0)
-        return -1;
-    return sum == sum_of(block, length) ? length : fail(EIO);
-}
-
-static int lock(int sums, int mode)
-{
-    while (flock(sums, mode) < 0)
-        if (errno != EINTR)
-            return -1;
-    return 0;
-}
-
-static ssize_t unlock(int sums, ssize_t result)
-{
-    int error = errno;
-
-    flock(sums, LOCK_UN);
-    errno = error;
+    inventory_unlock(file);
     return result;
 }
 
-static ssize_t read_settled_block(int fd, int sums, char *block, off_t offset)
+static ssize_t read_settled_block(int fd, FileId file, char *block, off_t offset)
 {
-    ssize_t length = read_block(fd, sums, block, offset);
+    ssize_t length = read_block(fd, file, block, offset);
 
-    return length >= 0 || lock(sums, LOCK_EX) < 0 ? length : unlock(sums, read_block(fd, sums, block, offset));
+    if (length >= 0 && inventory_has(file))
+        return length;
+    return inventory_lock(file) ? unlock(file, read_block(fd, file, block, offset)) : fail(ESTALE);
 }
 
-static bool write_sum(int sums, char *block, size_t length, off_t offset)
-{
-    pg_crc32c sum = sum_of(block, length);
-
-    return REAL(pwrite)(sums, &sum, sizeof(sum), sum_offset(offset)) == sizeof(sum);
-}
-
-/* Call it while `fd` is open, so that the inode cannot have become another file's. */
-bool checked_drop_if_unlinked(int fd)
-{
-    char path[MAXPGPATH];
-    struct stat file;
-
-    if (fstat(fd, &file) < 0 || file.st_nlink > 0)
-        return false;
-    sums_path(path, &file);
-    unlinkat(DIRECTORY_FD, path, 0);
-    return true;
-}
-
-int checked_open_sums(int fd, int flags)
-{
-    char path[MAXPGPATH];
-    struct stat file;
-
-    if (fstat(fd, &file) < 0)
-        return -1;
-    sums_path(path, &file);
-    return openat(DIRECTORY_FD, path, O_RDWR | O_CREAT | O_CLOEXEC | (flags & O_EXCL ? O_TRUNC : 0), S_IRUSR | S_IWUSR);
-}
-
-ssize_t checked_read(int fd, int sums, char *bytes, size_t length, off_t offset)
+/* Fails with ESTALE if the file has been removed or replaced, since its sums have gone with it. */
+ssize_t checked_read(int fd, FileId file, char *bytes, size_t length, off_t offset)
 {
     PGAlignedBlock block;
     size_t done = 0;
 
     while (done < length) {
         off_t skipped = (offset + done) % BLCKSZ;
-        ssize_t present = read_settled_block(fd, sums, block.data, offset + done - skipped);
+        ssize_t present = read_settled_block(fd, file, block.data, offset + done - skipped);
         size_t piece;
 
         if (present < 0)
@@ -123,65 +67,59 @@ ssize_t checked_read(int fd, int sums, char *bytes, size_t length, off_t offset)
     return done;
 }
 
-static ssize_t write_blocks(int fd, int sums, const char *bytes, size_t length, off_t offset)
+static ssize_t write_blocks(int fd, FileId file, const char *bytes, size_t length, off_t offset)
 {
     PGAlignedBlock block;
 
     for (size_t done = 0, piece; done < length; done += piece) {
-        off_t skipped = (offset + done) % BLCKSZ;
+        const off_t at = offset + done, skipped = at % BLCKSZ;
 
         piece = Min((size_t) (BLCKSZ - skipped), length - done);
-        if (piece < BLCKSZ && read_block(fd, sums, block.data, offset + done - skipped) < 0)
+        if (piece < BLCKSZ && read_block(fd, file, block.data, at - skipped) < 0)
             return -1;
         /* Others change a free-space map's hints while it is written, so the copy is both summed and written. */
         memcpy(block.data + skipped, bytes + done, piece);
         errno = ENOSPC;
-        if (!write_sum(sums, block.data, BLCKSZ, offset + done) ||
-            REAL(pwrite)(fd, block.data + skipped, piece, offset + done) != (ssize_t) piece)
+        if (REAL(pwrite)(fd, block.data + skipped, piece, at) != (ssize_t) piece ||
+            inventory_set_sum(file, at / BLCKSZ, sum_of(block.data)) < 0)
             return -1;
+        if (at + (off_t) piece > inventory_size(file))
+            inventory_set_size(file, at + piece);
     }
     return length;
 }
 
-ssize_t checked_write(int fd, int sums, const char *bytes, size_t length, off_t offset)
+/* Nobody can read a file that has been removed, so what is written to it goes nowhere. */
+ssize_t checked_write(int fd, FileId file, const char *bytes, size_t length, off_t offset)
 {
-    return lock(sums, LOCK_SH) < 0 ? -1 : unlock(sums, write_blocks(fd, sums, bytes, length, offset));
+    return inventory_lock(file) ? unlock(file, write_blocks(fd, file, bytes, length, offset)) : (ssize_t) length;
 }
 
-static int truncate_blocks(int fd, int sums, off_t size)
+static int truncate_blocks(int fd, FileId file, off_t size)
 {
     PGAlignedBlock block;
-    off_t kept = size % BLCKSZ;
+    const off_t kept = size % BLCKSZ;
 
-    if (kept > 0 && (read_block(fd, sums, block.data, size - kept) < 0 || !write_sum(sums, block.data, kept, size)))
+    if ((kept > 0 && read_block(fd, file, block.data, size - kept) < 0) || REAL(ftruncate)(fd, size) < 0)
         return -1;
-    return REAL(ftruncate)(fd, size) < 0 ? -1 : REAL(ftruncate)(sums, sum_offset(size + BLCKSZ - 1));
+    inventory_set_size(file, size);
+    memset(block.data + kept, 0, BLCKSZ - kept);
+    return kept > 0 ? inventory_set_sum(file, size / BLCKSZ, sum_of(block.data)) : 0;
 }
 
-int checked_truncate(int fd, int sums, off_t size)
+int checked_truncate(int fd, FileId file, off_t size)
 {
-    return lock(sums, LOCK_SH) < 0 ? -1 : unlock(sums, truncate_blocks(fd, sums, size));
+    return inventory_lock(file) ? unlock(file, truncate_blocks(fd, file, size)) : 0;
 }
 
-/* For a file that is read through the C library's streams, which bypass the shim. */
-bool checked_is_intact(int fd, int sums)
+/* For a file that has just been opened. PostgreSQL asks the kernel how long that of a prepared transaction is. */
+int checked_require_size(int fd, FileId file)
 {
-    PGAlignedBlock block;
-    ssize_t length = BLCKSZ;
+    struct stat status;
 
-    for (off_t offset = 0; length > 0; offset += BLCKSZ)
-        length = read_settled_block(fd, sums, block.data, offset);
-    return length == 0;
-}
-
-/* For a file that has just been written in that way, and is still in the kernel's cache. */
-bool checked_take_sums(int fd, int sums)
-{
-    PGAlignedBlock block;
-    ssize_t length;
-
-    for (off_t offset = 0; (length = REAL(pread)(fd, block.data, BLCKSZ, offset)) > 0; offset += BLCKSZ)
-        if (!write_sum(sums, block.data, length, offset))
-            return false;
-    return length == 0;
+    if (!inventory_lock(file))
+        return 0;
+    if (fstat(fd, &status) < 0 || (S_ISREG(status.st_mode) && status.st_size != inventory_size(file)))
+        return unlock(file, fail(EIO));
+    return unlock(file, 0);
 }

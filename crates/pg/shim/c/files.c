@@ -9,14 +9,13 @@
 #include <sys/stat.h>
 
 #include "access/slru.h"
-#include "utils/guc.h"
 
 #define DESCRIPTORS_MAX 65536
 
 typedef struct {
     FileKind kind;
     bool is_rationed;
-    int sums;
+    FileId id;
     XLogRecPtr log_start;
     off_t segment_start;
     PageKey first_page;
@@ -63,42 +62,17 @@ static int open_log_segment(const char *path, int flags)
     return fd;
 }
 
-/* Also for reading, since the sum of a block that is partly written needs the rest of it. */
-static int open_checked(const char *path, int flags, mode_t mode, int *sums)
-{
-    /* A file is emptied only together with its sums. */
-    bool empties = flags & O_TRUNC;
-
-    for (flags &= ~O_TRUNC;;) {
-        int fd = REAL(open)(path, flags & O_WRONLY ? (flags & ~O_ACCMODE) | O_RDWR : flags, mode);
-
-        if (fd < 0)
-            return -1;
-        *sums = checked_open_sums(fd, flags);
-        if (*sums >= 0 && empties && checked_truncate(fd, *sums, 0) < 0) {
-            REAL(close)(*sums);
-            *sums = -1;
-        }
-        /* It may have been replaced just now, and have lost its sums. */
-        if (*sums >= 0 && !checked_drop_if_unlinked(fd))
-            return fd;
-        REAL(close)(fd);
-        if (*sums < 0)
-            return -1;
-        REAL(close)(*sums);
-    }
-}
-
 /*
  * A start writes four bytes of zeros to pg_subtrans for each transaction since the oldest that is prepared, up to
  * 8 GB, and opens a file for each page. Holes do as well, until the first page that has something in it.
  */
 static char unopened_path[MAXPGPATH];
-static bool has_written_parents;
+static bool has_written_parents, is_writing_parents;
 
 static bool is_being_zeroed(const char *path, int flags)
 {
-    return AmStartupProcess() && !has_written_parents && (flags & O_CREAT) && strncmp(path, "pg_subtrans/", 12) == 0;
+    return AmStartupProcess() && !has_written_parents && !is_writing_parents && (flags & O_CREAT) &&
+           strncmp(path, "pg_subtrans/", 12) == 0;
 }
 
 static ssize_t write_parents(const char *bytes, size_t length, off_t offset)
@@ -110,12 +84,14 @@ static ssize_t write_parents(const char *bytes, size_t length, off_t offset)
     has_written_parents = bytes[0] != 0 || memcmp(bytes, bytes + 1, length - 1) != 0;
     if (!has_written_parents && strcmp(made_path, unopened_path) == 0)
         return length;
-    fd = (has_written_parents ? open : REAL(open))(unopened_path, O_RDWR | O_CREAT, S_IRUSR | S_IWUSR);
+    is_writing_parents = true;
+    fd = open(unopened_path, O_RDWR | O_CREAT, S_IRUSR | S_IWUSR);
+    is_writing_parents = false;
     if (fd < 0)
         return -1;
     if (has_written_parents)
         result = pwrite(fd, bytes, length, offset);
-    else if ((result = REAL(ftruncate)(fd, SLRU_PAGES_PER_SEGMENT * BLCKSZ) < 0 ? -1 : (ssize_t) length) > 0)
+    else if ((result = ftruncate(fd, SLRU_PAGES_PER_SEGMENT * BLCKSZ) < 0 ? -1 : (ssize_t) length) > 0)
         strlcpy(made_path, unopened_path, sizeof(made_path));
     close(fd);
     return result;
@@ -144,14 +120,15 @@ int open(const char *path, int flags, ...)
         fd = dup(DIRECTORY_FD);
     } else if (is_placeholder(path, &file.first_page)) {
         file.kind = PLACEHOLDER;
-        fd = make_if_listed(path) < 0 ? -1 : REAL(open)(path, (flags & ~O_ACCMODE) | O_WRONLY, PLACEHOLDER_MODE);
+        fd = make_if_listed(path) ?: inventory_open(path, file.kind, (flags & ~O_ACCMODE) | O_WRONLY, PLACEHOLDER_MODE, &file.id);
     } else if ((flags & O_ACCMODE) != O_RDONLY && is_log_segment(path, &file.log_start)) {
         file.kind = LOG_SEGMENT;
         if (channel->read_only)
             return fail(EROFS);
         fd = open_log_segment(path, flags);
     } else if ((file.kind = kind_of_own_file(path)) == VITAL_FILE || file.kind == SCRATCH_FILE) {
-        fd = open_checked(path, flags, mode, &file.sums);
+        /* Also for reading, since the sum of a block that is partly written needs the rest of it. */
+        fd = inventory_open(path, file.kind, flags & O_WRONLY ? (flags & ~O_ACCMODE) | O_RDWR : flags, mode, &file.id);
     } else if (file.kind == SHARED_MEMORY && !IsUnderPostmaster && (flags & O_CREAT)) {
         /* A mapping cannot be checked. The postmaster's is inherited, so it needs no name. */
         return memfd_create("tidemark-segments", 0);
@@ -161,83 +138,28 @@ int open(const char *path, int flags, ...)
         return REAL(open)(path, flags, mode);
     }
     if (fd >= DESCRIPTORS_MAX) {
-        if (file.kind == VITAL_FILE || file.kind == SCRATCH_FILE)
-            REAL(close)(file.sums);
         REAL(close)(fd);
         return fail(EMFILE);
     }
-    if (fd >= 0)
-        open_files[fd] = file;
-    if (fd >= 0 && (flags & O_EXCL) && is_own_free_space_map(path, &relation))
+    if (fd < 0)
+        return insist(file.kind, -1);
+    open_files[fd] = file;
+    if (file.kind == VITAL_FILE)
+        insist(VITAL_FILE, checked_require_size(fd, file.id));
+    if ((flags & O_TRUNC) && file.id.number != 0 && ftruncate(fd, 0) < 0) {
+        close(fd);
+        return -1;
+    }
+    if ((flags & O_EXCL) && is_own_free_space_map(path, &relation))
         size_free_space_map(fd, path, relation);
-    return insist(file.kind, fd);
+    return fd;
 }
 
 int close(int fd)
 {
-    if (checked_file(fd))
-        REAL(close)(open_files[fd].sums);
     if (!is_ordinary(fd))
         open_files[fd].kind = ORDINARY_FILE;
     return REAL(close)(fd);
-}
-
-static bool has_line(FILE *file, const char *wanted)
-{
-    char *line = NULL;
-    size_t room = 0;
-    bool has = false;
-
-    for (rewind(file); !has && getline(&line, &room, file) > 0;)
-        has = strcmp(line, wanted) == 0;
-    free(line);
-    return has;
-}
-
-/* Takes `stored`, and gives its text with each line that the supervisor has left out blank. */
-static FILE *without_left_out(FILE *stored)
-{
-    FILE *left_out = fopen("/proc/self/fd/" CppAsString2(DIRECTORY_FD) "/" LEFT_OUT_FILE, "r"), *rest = NULL;
-    struct stat file;
-    char *line = NULL;
-    size_t room = 0;
-
-    if (left_out == NULL && errno == ENOENT)
-        return stored;
-    if (left_out != NULL && fstat(fileno(stored), &file) == 0 && (rest = fmemopen(NULL, file.st_size + 1, "w+")) != NULL) {
-        while (getline(&line, &room, stored) > 0)
-            fputs(has_line(left_out, line) ? "\n" : line, rest);
-        rewind(rest);
-    }
-    free(line);
-    if (left_out != NULL)
-        fclose(left_out);
-    fclose(stored);
-    return rest;
-}
-
-/* The real PG_VERSION names a version that no PostgreSQL accepts. */
-FILE *fopen(const char *path, const char *mode)
-{
-    static char version[] = PG_MAJORVERSION "\n";
-    int fd, sums;
-    FILE *stream;
-
-    if (path[0] == '/' && strcmp(within_directory(path), "PG_VERSION") == 0)
-        return fmemopen(version, strlen(version), "r");
-    if (mode[0] != 'r' && is_rationed(path) && !disk_admits_scratch(BLCKSZ))
-        return errno = ENOSPC, NULL;
-    if (mode[0] != 'r' || kind_of_own_file(path) != VITAL_FILE)
-        return REAL(fopen)(path, mode);
-    if (insist(VITAL_FILE, fd = open_checked(path, O_RDONLY, 0, &sums)) < 0)
-        return NULL;
-    insist(VITAL_FILE, checked_is_intact(fd, sums) ? 0 : -1);
-    REAL(close)(sums);
-    stream = fdopen(fd, mode);
-    /* ALTER SYSTEM edits the whole file, by a relative path. Settings are read by an absolute one. */
-    if (stream != NULL && path[0] == '/' && strcmp(within_directory(path), PG_AUTOCONF_FILENAME) == 0)
-        return without_left_out(stream);
-    return stream;
 }
 
 static PageKey page_at(PageKey first_page, off_t offset)
@@ -255,35 +177,45 @@ static ssize_t read_pages(int fd, char *pages, size_t length, off_t offset)
         return fail(EINVAL);
     for (done = 0; done < length; done += BLCKSZ) {
         PageKey key = page_at(file->first_page, offset + done);
-        struct stat placeholder;
+        off_t size;
 
         read_ahead_note(&file->ahead, key);
         if (cache_read(key, pages + done))
             continue;
-        if (fstat(fd, &placeholder) < 0)
-            return -1;
-        if (offset + (off_t) done >= placeholder.st_size)
+        size = inventory_size(file->id);
+        if (offset + (off_t) done >= size)
             break;
-        if (!fetch_page(&file->ahead, key, page_at(file->first_page, placeholder.st_size).block, pages + done))
+        if (!fetch_page(&file->ahead, key, page_at(file->first_page, size).block, pages + done))
             return fail(EIO);
     }
     return done;
 }
 
+static int resize_placeholder(int fd, off_t size)
+{
+    const FileId file = open_files[fd].id;
+
+    /* The supervisor looks there for rows in unlogged tables. */
+    if (REAL(ftruncate)(fd, size) < 0)
+        return insist(PLACEHOLDER, -1);
+    if (inventory_lock(file)) {
+        inventory_set_size(file, size);
+        inventory_unlock(file);
+    }
+    return 0;
+}
+
 static ssize_t write_pages(int fd, const char *pages, size_t length, off_t offset, bool is_copy)
 {
     PageKey first_page = open_files[fd].first_page;
-    off_t end = offset + length;
-    struct stat placeholder;
+    const off_t end = offset + length, size = inventory_size(open_files[fd].id);
 
     if (length % BLCKSZ != 0 || offset % BLCKSZ != 0)
         return fail(EINVAL);
-    if (fstat(fd, &placeholder) < 0)
-        return insist(PLACEHOLDER, -1);
     /* An extension can be refused with no harm, where a changed page has to go somewhere. */
-    if (end > placeholder.st_size && !disk_admits_pages(length))
+    if (end > size && !disk_admits_pages(length))
         return fail(ENOSPC);
-    if (placeholder.st_size == 0 && first_page.block == 0 && !note_new_file(first_page))
+    if (size == 0 && first_page.block == 0 && !note_new_file(first_page))
         return fail(ENOMEM);
     for (size_t done = 0; done < length; done += BLCKSZ) {
         PageKey key = page_at(first_page, offset + done);
@@ -292,8 +224,8 @@ static ssize_t write_pages(int fd, const char *pages, size_t length, off_t offse
             return insist(PLACEHOLDER, -1);
     }
     /* Only the holder of the relation's extension lock writes past the end, so this never shrinks. */
-    if (end > placeholder.st_size && REAL(ftruncate)(fd, end) < 0)
-        return insist(PLACEHOLDER, -1);
+    if (end > size && resize_placeholder(fd, end) < 0)
+        return -1;
     return length;
 }
 
@@ -319,7 +251,7 @@ ssize_t pread(int fd, void *bytes, size_t length, off_t offset)
     OpenFile *checked = checked_file(fd);
 
     if (checked)
-        return insist(checked->kind, checked_read(fd, checked->sums, bytes, length, offset));
+        return insist(checked->kind, checked_read(fd, checked->id, bytes, length, offset));
     if (file_of_kind(fd, PLACEHOLDER))
         return read_pages(fd, bytes, length, offset);
     return REAL(pread)(fd, bytes, length, offset);
@@ -332,7 +264,7 @@ ssize_t pwrite(int fd, const void *bytes, size_t length, off_t offset)
     if (checked && checked->is_rationed && !disk_admits_scratch(length))
         return fail(ENOSPC);
     if (checked)
-        return insist(checked->kind, checked_write(fd, checked->sums, bytes, length, offset));
+        return insist(checked->kind, checked_write(fd, checked->id, bytes, length, offset));
     if (file_of_kind(fd, PLACEHOLDER))
         return write_pages(fd, bytes, length, offset, false);
     if (file_of_kind(fd, LOG_SEGMENT))
@@ -340,6 +272,14 @@ ssize_t pwrite(int fd, const void *bytes, size_t length, off_t offset)
     if (file_of_kind(fd, UNOPENED_PARENTS))
         return insist(VITAL_FILE, write_parents(bytes, length, offset));
     return REAL(pwrite)(fd, bytes, length, offset);
+}
+
+/* This is how PostgreSQL asks for the size of a relation. */
+off_t lseek(int fd, off_t offset, int whence)
+{
+    if (whence == SEEK_END && (file_of_kind(fd, PLACEHOLDER) || checked_file(fd)))
+        return REAL(lseek)(fd, inventory_size(open_files[fd].id) + offset, SEEK_SET);
+    return REAL(lseek)(fd, offset, whence);
 }
 
 static ssize_t advance(int fd, ssize_t done)
@@ -378,14 +318,13 @@ void *mmap(void *address, size_t bytes, int protection, int flags, int fd, off_t
 
 int posix_fadvise(int fd, off_t offset, off_t length, int advice)
 {
-    struct stat placeholder;
+    off_t size;
 
     if (!file_of_kind(fd, PLACEHOLDER))
         return REAL(posix_fadvise)(fd, offset, length, advice);
-    if (advice != POSIX_FADV_WILLNEED || fstat(fd, &placeholder) < 0)
-        return 0;
-    if (offset < placeholder.st_size)
-        prefetch_pages(page_at(open_files[fd].first_page, offset), Max(Min(length, placeholder.st_size - offset) / BLCKSZ, 1));
+    size = inventory_size(open_files[fd].id);
+    if (advice == POSIX_FADV_WILLNEED && offset < size)
+        prefetch_pages(page_at(open_files[fd].first_page, offset), Max(Min(length, size - offset) / BLCKSZ, 1));
     return 0;
 }
 
@@ -403,18 +342,17 @@ static int forget_if_gone(int result, PageKey first_page, off_t new_size, off_t 
 int ftruncate(int fd, off_t size)
 {
     OpenFile *checked = checked_file(fd);
-    struct stat before;
+    off_t before;
 
     if (checked)
-        return insist(checked->kind, checked_truncate(fd, checked->sums, size));
+        return insist(checked->kind, checked_truncate(fd, checked->id, size));
     if (!file_of_kind(fd, PLACEHOLDER))
         return REAL(ftruncate)(fd, size);
-    if (fstat(fd, &before) < 0)
-        return -1;
+    before = inventory_size(open_files[fd].id);
     /* A stop that finds an unlogged table gone waits for the commit that has removed it. */
     if (OidIsValid(MyDatabaseId) && !channel->read_only)
         ring_publish();
-    return forget_if_gone(REAL(ftruncate)(fd, size), open_files[fd].first_page, size, before.st_size);
+    return forget_if_gone(resize_placeholder(fd, size), open_files[fd].first_page, size, before);
 }
 
 /* PostgreSQL would empty them next, one by one, and each would cost a search of the cache. */
@@ -428,7 +366,7 @@ static void empty_later_segments(const char *path, PageKey first_page)
         struct stat file;
 
         snprintf(later, sizeof(later), "%s.%u", path, segment);
-        if (stat(later, &file) < 0 || file.st_size == 0 || REAL(truncate)(later, 0) < 0)
+        if (stat(later, &file) < 0 || file.st_size == 0 || inventory_put_placeholder(later, 0) < 0)
             break;
         end = segment * segment_bytes + file.st_size;
     }
@@ -448,51 +386,21 @@ int truncate(const char *path, off_t size)
     return result;
 }
 
-/* Keeps the inode of a checked file that is about to go, until its sums have gone too. */
-static int hold(const char *path)
-{
-    return kind_of_own_file(path) == ORDINARY_FILE ? -1 : REAL(open)(path, O_PATH | O_CLOEXEC);
-}
-
-static int let_go(int held, int result)
-{
-    int error = errno;
-
-    if (held >= 0) {
-        checked_drop_if_unlinked(held);
-        REAL(close)(held);
-    }
-    errno = error;
-    return result;
-}
-
 int unlink(const char *path)
 {
-    PageKey first_page;
-    int held;
+    const FileKind kind = kind_of_file(path);
 
     /* Emptied first, so that its pages are forgotten before its name can be used again. */
-    if (is_placeholder(path, &first_page))
-        return truncate(path, 0) < 0 ? -1 : REAL(unlink)(path);
-    if (IsUnderPostmaster && kind_of_own_file(path) == SHARED_MEMORY)
+    if (kind == PLACEHOLDER && truncate(path, 0) < 0)
+        return -1;
+    if (kind == SHARED_MEMORY && IsUnderPostmaster)
         return segment_unlink(path);
-    held = hold(path);
-    return let_go(held, REAL(unlink)(path));
+    return is_in_inventory(kind) ? inventory_unlink(path) : REAL(unlink)(path);
 }
 
-/* What PostgreSQL writes through a stream, it writes under another name first. */
 int rename(const char *from, const char *to)
 {
-    int fd, sums, held;
+    const FileKind kind = kind_of_file(to);
 
-    if (kind_of_own_file(to) != VITAL_FILE)
-        return REAL(rename)(from, to);
-    if (insist(VITAL_FILE, fd = open_checked(from, O_RDONLY, 0, &sums)) < 0)
-        return -1;
-    if (REAL(ftruncate)(sums, 0) < 0 || !checked_take_sums(fd, sums))
-        insist(VITAL_FILE, fail(ENOSPC));
-    REAL(close)(sums);
-    REAL(close)(fd);
-    held = hold(to);
-    return let_go(held, REAL(rename)(from, to));
+    return is_in_inventory(kind) ? insist(kind, inventory_rename(from, to)) : REAL(rename)(from, to);
 }

@@ -28,6 +28,7 @@ __attribute__((constructor)) static void join_supervisor(void)
     channel = memory;
     pinned_names = strdup(pinned);
     unsetenv("LD_PRELOAD");
+    inventory_init();
 }
 
 /* For the postmaster, whose children then share it. What is never touched takes no memory. */

@@ -6,6 +6,7 @@
 #include "access/xlog_internal.h"
 #include "common/relpath.h"
 
+/* What PostgreSQL replaces whole, it writes under a longer name first. */
 static const struct {
     const char *pattern;
     FileKind kind;
@@ -16,18 +17,18 @@ static const struct {
     {"pg_serial/*", VITAL_FILE},
     {"pg_notify/*", VITAL_FILE},
     {"pg_twophase/*", VITAL_FILE},
-    {"pg_snapshots/*[0-9]", VITAL_FILE},
+    {"pg_snapshots/*", VITAL_FILE},
     {"base/pgsql_tmp/pgsql_tmp*", SCRATCH_FILE},
     {"base/*/t[0-9]*", SCRATCH_FILE},
     {"base/*/*_fsm*", VITAL_FILE},
-    {"base/*/pg_filenode.map", VITAL_FILE},
-    {"base/*/pg_internal.init", VITAL_FILE},
+    {"base/*/pg_filenode.map*", VITAL_FILE},
+    {"base/*/pg_internal.init*", VITAL_FILE},
     {"base/*/PG_VERSION", VITAL_FILE},
     {"global/*_fsm*", VITAL_FILE},
-    {"global/pg_filenode.map", VITAL_FILE},
-    {"global/pg_internal.init", VITAL_FILE},
+    {"global/pg_filenode.map*", VITAL_FILE},
+    {"global/pg_internal.init*", VITAL_FILE},
     {"postgresql.conf", VITAL_FILE},
-    {"postgresql.auto.conf", VITAL_FILE},
+    {"postgresql.auto.conf*", VITAL_FILE},
     {LEFT_OUT_FILE, VITAL_FILE},
     {"pg_hba.conf", VITAL_FILE},
     {"pg_dynshmem/mmap.*", SHARED_MEMORY},
@@ -110,6 +111,14 @@ FileKind kind_of_own_file(const char *path)
         if (fnmatch(OWN_FILES[i].pattern, path, 0) == 0)
             return OWN_FILES[i].kind;
     return ORDINARY_FILE;
+}
+
+/* For a path that is no log segment. */
+FileKind kind_of_file(const char *path)
+{
+    PageKey unused;
+
+    return is_placeholder(path, &unused) ? PLACEHOLDER : kind_of_own_file(path);
 }
 
 bool is_rationed(const char *path)

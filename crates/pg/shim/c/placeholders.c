@@ -7,8 +7,6 @@
  */
 #include "shim.h"
 
-#include <dirent.h>
-#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -102,12 +100,11 @@ void note_removal(const char *path)
         mark_listed(first, REMOVED);
 }
 
-/* Without a descriptor, since the process may have none to spare. An earlier attempt may have got halfway. */
+/* An earlier attempt may have got halfway. */
 static bool make_files(const ListedPlaceholder *first)
 {
     for (const ListedPlaceholder *entry = first; entry < listed_end && file_of(entry) == file_of(first); entry++)
-        if ((mknod(entry->path, S_IFREG | PLACEHOLDER_MODE, 0) < 0 && errno != EEXIST) ||
-            REAL(truncate)(entry->path, (off_t) entry->blocks * BLCKSZ) < 0)
+        if (inventory_put_placeholder(entry->path, (off_t) entry->blocks * BLCKSZ) < 0)
             return false;
     return true;
 }
@@ -137,33 +134,10 @@ int make_if_listed(const char *path)
     return first != NULL ? make_once(first) : 0;
 }
 
-int stat(const char *path, struct stat *file)
+int make_all_listed(Oid database)
 {
-    return make_if_listed(path) < 0 ? -1 : REAL(stat)(path, file);
-}
-
-int lstat(const char *path, struct stat *file)
-{
-    return make_if_listed(path) < 0 ? -1 : REAL(lstat)(path, file);
-}
-
-int access(const char *path, int mode)
-{
-    return make_if_listed(path) < 0 ? -1 : REAL(access)(path, mode);
-}
-
-/* A start looks only for temporary and unlogged files to remove, and the boot has left none. */
-DIR *opendir(const char *path)
-{
-    char inside[MAXPGPATH];
-    PageKey key;
-
-    snprintf(inside, sizeof(inside), "%s/0", path);
-    if (IsUnderPostmaster && !AmStartupProcess() && is_placeholder(inside, &key)) {
-        for (ListedPlaceholder *first = first_from((uint64) key.database << 32);
-             first < listed_end && first->database == key.database; first = first_from(file_of(first) + 1))
-            if (make_once(first) < 0)
-                return NULL;
-    }
-    return REAL(opendir)(path);
+    for (ListedPlaceholder *first = listed_from(database, 0); first != NULL && first->database == database; first = listed_after(first))
+        if (make_once(first) < 0)
+            return -1;
+    return 0;
 }

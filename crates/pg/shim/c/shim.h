@@ -14,6 +14,7 @@
 #include "common/relpath.h"
 #include "layout.h"
 #include "miscadmin.h"
+#include "port/pg_crc32c.h"
 #include "versions.h"
 
 /* The C library's own version of a function that the shim replaces. */
@@ -42,6 +43,16 @@ typedef enum {
     SHARED_MEMORY,
     UNOPENED_PARENTS, /* of pg_subtrans, while a start zeroes it */
 } FileKind;
+
+static inline bool is_in_inventory(FileKind kind)
+{
+    return kind == PLACEHOLDER || kind == VITAL_FILE || kind == SCRATCH_FILE;
+}
+
+/* A file of the inventory, for as long as it keeps its name. */
+typedef struct {
+    uint32 bucket, number, generation;
+} FileId;
 
 /* Why a written page cannot be evicted yet. It can once no reason is left, and the log has been flushed. */
 typedef struct {
@@ -192,6 +203,7 @@ bool is_ordinary(int fd);
 /* placeholders.c */
 void placeholders_init(void);
 int make_if_listed(const char *path);
+int make_all_listed(Oid database);
 
 /* For a relation's first entry in the boot's list. SWEPT is for that of a database's first relation. */
 typedef enum { REMOVED = 1, SWEPT = 2 } ListMark;
@@ -227,14 +239,28 @@ int segment_open(const char *path, int flags, mode_t mode, off_t *start);
 void *segment_map(int fd, off_t start, size_t bytes);
 int segment_unlink(const char *path);
 
+/* inventory.c */
+struct stat;
+void inventory_init(void);
+int inventory_open(const char *path, FileKind kind, int flags, mode_t mode, FileId *file);
+int inventory_put_placeholder(const char *path, off_t size);
+int inventory_stat(const char *path, struct stat *status);
+int inventory_unlink(const char *path);
+int inventory_rename(const char *from, const char *to);
+int inventory_check_directory(const char *directory);
+bool inventory_lock(FileId file);
+void inventory_unlock(FileId file);
+bool inventory_has(FileId file);
+off_t inventory_size(FileId file);
+void inventory_set_size(FileId file, off_t size);
+pg_crc32c inventory_sum(FileId file, off_t block);
+int inventory_set_sum(FileId file, off_t block, pg_crc32c sum);
+
 /* checked.c */
-int checked_open_sums(int fd, int flags);
-bool checked_drop_if_unlinked(int fd);
-ssize_t checked_read(int fd, int sums, char *bytes, size_t length, off_t offset);
-ssize_t checked_write(int fd, int sums, const char *bytes, size_t length, off_t offset);
-int checked_truncate(int fd, int sums, off_t size);
-bool checked_is_intact(int fd, int sums);
-bool checked_take_sums(int fd, int sums);
+ssize_t checked_read(int fd, FileId file, char *bytes, size_t length, off_t offset);
+ssize_t checked_write(int fd, FileId file, const char *bytes, size_t length, off_t offset);
+int checked_truncate(int fd, FileId file, off_t size);
+int checked_require_size(int fd, FileId file);
 
 /* paths.c */
 const char *within_directory(const char *path);
@@ -242,6 +268,7 @@ bool is_placeholder(const char *path, PageKey *first_page);
 bool is_own_free_space_map(const char *path, Oid *number);
 bool is_log_segment(const char *path, XLogRecPtr *start);
 FileKind kind_of_own_file(const char *path);
+FileKind kind_of_file(const char *path);
 bool is_rationed(const char *path);
 bool is_unlogged(PageKey key);
 

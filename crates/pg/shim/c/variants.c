@@ -1,5 +1,5 @@
 /*
- * The other ways to do what files.c and placeholders.c replace. Each leads there or fails, so none gets past the cache.
+ * The other ways to do what files.c and names.c replace. Each leads there or fails, so none gets past the cache.
  *
  * src/imports.rs refuses a PostgreSQL that calls one which is neither here nor known to be harmless.
  */

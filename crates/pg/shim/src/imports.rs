@@ -17,7 +17,7 @@ use crate::launch::library_for;
 const FILE_AND_SOCKET_CALLS: &str = "\
     accept accept4 access aio_read aio_write close close_range closefrom copy_file_range creat dup dup2 dup3 \
     epoll_pwait epoll_pwait2 epoll_wait faccessat fallocate fcntl fdopen fdopendir fopen fork freopen fstatat fts_open \
-    ftruncate ftw fxstatat io_submit io_uring_queue_init ioctl link linkat lio_listio lstat lxstat mkostemp mkstemp mmap \
+    ftruncate ftw fxstatat io_submit io_uring_queue_init ioctl link linkat lio_listio lseek lstat lxstat mkostemp mkstemp mmap \
     mremap nftw open openat opendir poll popen posix_fadvise posix_fallocate posix_spawn posix_spawnp ppoll pread preadv \
     preadv2 pselect pwrite pwritev pwritev2 read readv recv recvfrom recvmmsg recvmsg remove rename renameat renameat2 \
     scandir select send sendfile sendmmsg sendmsg sendto splice stat statx syscall tee truncate unlink unlinkat vfork \

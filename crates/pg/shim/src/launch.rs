@@ -1,5 +1,6 @@
 //! Puts the shim into a data directory, and into the command that starts PostgreSQL there.
 
+use std::ffi::CStr;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::{AsRawFd, RawFd};
@@ -13,11 +14,11 @@ use nix::sys::signal::Signal;
 use node::postgres::Postgres;
 use pgformat::Version;
 
-use crate::Channel;
 use crate::layout::{
-    CACHE_FILE, CHANNEL_FD, DIRECTORY_FD, DOORBELL_FD, HELD_PAGES_FD, HOT_PAGES_FD, LIBRARY_FD,
-    PAGE_SOCKET, PINNED_VARIABLE, READY_MEMORY_FD,
+    BOOT_FILES_FD, CACHE_FILE, CHANNEL_FD, DIRECTORY_FD, DOORBELL_FD, HELD_PAGES_FD, HOT_PAGES_FD,
+    LIBRARY_FD, PAGE_SOCKET, PINNED_VARIABLE, READY_MEMORY_FD,
 };
+use crate::{BootFiles, Channel};
 
 const LIBRARIES: &[(Version, &[u8])] = include!(concat!(env!("OUT_DIR"), "/libraries.rs"));
 
@@ -32,15 +33,16 @@ pub struct ShimDirectory {
     directory: File,
     /// In memory, where a bad disk cannot change the code that checks it.
     library: File,
+    boot_files: File,
 }
 
 impl ShimDirectory {
-    pub fn equip(path: &Path, postgres: &Postgres) -> io::Result<ShimDirectory> {
-        let mut library = File::from(memfd_create(c"tidemark.so", MFdFlags::MFD_CLOEXEC)?);
-        library.write_all(library_for(postgres))?;
+    pub fn equip(path: &Path, files: &BootFiles, postgres: &Postgres) -> io::Result<ShimDirectory> {
+        let library = in_memory(c"tidemark.so", library_for(postgres))?;
+        let boot_files = in_memory(c"tidemark-boot-files", &files.0)?;
         fs::write(path.join(CACHE_FILE), [])?;
         fs::write(path.join("PG_VERSION"), VERSION_WITHOUT_SHIM)?;
-        Ok(ShimDirectory { directory: File::open(path)?, library })
+        Ok(ShimDirectory { directory: File::open(path)?, library, boot_files })
     }
 
     /// Where the supervisor is to listen for [`crate::PageRequest`]s.
@@ -75,10 +77,16 @@ impl ShimDirectory {
             (channel.warmth.pages.as_raw_fd(), HOT_PAGES_FD),
             (channel.warmth.memory.0.as_raw_fd(), READY_MEMORY_FD),
             (channel.warmth.held.as_raw_fd(), HELD_PAGES_FD),
+            (self.boot_files.as_raw_fd(), BOOT_FILES_FD),
         ];
         // SAFETY: the closure makes only system calls that are allowed between fork and exec.
         unsafe { postgres.pre_exec(move || inherit(inherited)) };
     }
+}
+
+fn in_memory(name: &CStr, contents: &[u8]) -> io::Result<File> {
+    let mut file = File::from(memfd_create(name, MFdFlags::MFD_CLOEXEC)?);
+    file.write_all(contents).map(|()| file)
 }
 
 pub(crate) fn library_for(postgres: &Postgres) -> &'static [u8] {
@@ -86,13 +94,13 @@ pub(crate) fn library_for(postgres: &Postgres) -> &'static [u8] {
     found.expect("the shim is built for each PostgreSQL that can be found").1
 }
 
-fn inherit(mut descriptors: [(RawFd, usize); 7]) -> io::Result<()> {
+fn inherit(mut descriptors: [(RawFd, usize); 8]) -> io::Result<()> {
     let checked = |result| if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) };
     // A source may have the number that another is to get, so all move out of the way first.
     for (source, _) in &mut descriptors {
         // SAFETY: duplicating a descriptor touches no memory.
         *source =
-            checked(unsafe { libc::fcntl(*source, libc::F_DUPFD_CLOEXEC, HELD_PAGES_FD + 1) })?;
+            checked(unsafe { libc::fcntl(*source, libc::F_DUPFD_CLOEXEC, BOOT_FILES_FD + 1) })?;
     }
     for (source, target) in descriptors {
         // SAFETY: what this closes belongs to the parent's copy of the process, which exec discards.

@@ -28,6 +28,8 @@ pub const LIBRARY_FD: usize = 6;
 pub const HOT_PAGES_FD: usize = 7;
 pub const READY_MEMORY_FD: usize = 8;
 pub const HELD_PAGES_FD: usize = 9;
+/// For each file that the boot has written: its path, a zero, its size in 64 bits, and each block's sum in 32.
+pub const BOOT_FILES_FD: usize = 10;
 
 /// The file of hot pages has entries with these fields, 32 bits each. First come the held pages, each
 /// with its place in their file. Then the shim keeps one for each shared buffer, with its heat.
@@ -38,7 +40,6 @@ pub const PAGE_SOCKET: &str = "tidemark.pages";
 pub const CACHE_FILE: &str = "tidemark.cache";
 /// The lines of `postgresql.auto.conf` that stay in it, and are not to take effect.
 pub const LEFT_OUT_FILE: &str = "tidemark.left_out";
-pub const SUMS_DIRECTORY: &str = "tidemark.sums";
 
 /// A placeholder cannot be opened for reading, so a read that bypasses the shim fails.
 pub const PLACEHOLDER_MODE: u32 = 0o200;
@@ -290,10 +291,10 @@ pub fn c_header() -> String {
         HOT_PAGES_FD,
         READY_MEMORY_FD,
         HELD_PAGES_FD,
+        BOOT_FILES_FD,
         PAGE_SOCKET,
         CACHE_FILE,
         LEFT_OUT_FILE,
-        SUMS_DIRECTORY,
         PLACEHOLDER_MODE,
         USED_SEQUENCE_MODE,
         OPERATOR_APPLICATION,

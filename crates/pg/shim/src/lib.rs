@@ -21,5 +21,5 @@ pub use layout::{
     USED_SEQUENCE_MODE,
 };
 pub use request::PageRequest;
-pub use sums::write_sums;
+pub use sums::BootFiles;
 pub use warmth::{HotPages, Inheritance, PageFile, ReadyMemory};

@@ -100,6 +100,83 @@ async fn damage_to_any_file_that_is_read_again_ends_the_incarnation() {
     assert_eq!(cluster.psql("SELECT sum(n) FROM late").await, "3");
 }
 
+/// Runs a shell's command in the leader's data directory.
+async fn in_directory(leader: &NodeStatus, command: &str) {
+    run(Command::new("sh").args(["-ec", command]).current_dir(data_directory(leader))).await;
+}
+
+#[tokio::test]
+async fn a_file_that_is_short_missing_or_zeroed_is_not_believed() {
+    let cluster = Cluster::start_with(&["--set", "autovacuum=off", "--query-nodes", "0"]).await;
+    let burn =
+        "DO $$ BEGIN FOR n IN 1..33000 LOOP PERFORM txid_current(); ROLLBACK; END LOOP; END $$";
+    let setup = format!(
+        "CREATE TABLE t (n int); {burn}; INSERT INTO t SELECT generate_series(1, 10000); {burn};
+         ALTER SYSTEM SET work_mem = '5MB'; SELECT pg_relation_filepath('t')"
+    );
+    let table = cluster.psql(&setup).await;
+    let rows = ("SELECT count(*) FROM t WHERE n > 0", "10000");
+    let setting = ("SHOW work_mem", "5MB");
+    let write = &["INSERT INTO t SELECT generate_series(-9999, 0)", "CHECKPOINT", "VACUUM t"][..];
+    // Whatever else the disk may hold about a file goes with it.
+    let zero = "for it in pg_xact/0000 $(find . -name $(stat -c %i pg_xact/0000)); do shred -xzn0 $it; done";
+    for (fault, statements, (query, expected)) in [
+        (&*format!("truncate -s 8192 {table}"), write, rows),
+        (&format!("rm {table}"), write, rows),
+        ("rm pg_xact/0000", write, rows),
+        (zero, write, rows),
+        ("rm postgresql.auto.conf", &["ALTER SYSTEM SET geqo = off"], setting),
+    ] {
+        let old = cluster.failover().await;
+        let session = cluster.connect().await;
+        session.batch_execute("SELECT pg_relation_size('t'); TABLE t LIMIT 0").await.unwrap();
+        in_directory(&old, fault).await;
+        let mut has_survived = true;
+        for statement in statements {
+            has_survived &= session.batch_execute(statement).await.is_ok();
+        }
+        if has_survived {
+            cluster.failover().await;
+        } else {
+            cluster.leader_after(&old).await;
+        }
+        assert_eq!(cluster.psql(query).await, expected, "{fault}");
+    }
+}
+
+#[tokio::test]
+async fn a_template_that_has_lost_files_is_not_copied() {
+    let cluster = Cluster::start_with(&["--set", "autovacuum=off", "--query-nodes", "0"]).await;
+    let setup = r"
+        CREATE DATABASE source OID 50000;
+        \connect source
+        CREATE TABLE t AS SELECT generate_series(1, 1000) n; SELECT pg_relation_filepath('t')";
+    let table = cluster.psql(setup).await;
+    for lost in [&*table, "base/50000"] {
+        let old = cluster.leader().await;
+        cluster.psql("CHECKPOINT; SELECT pg_database_size('source')").await;
+        in_directory(&old, &format!("rm -r {lost}")).await;
+        let copy = "CREATE DATABASE copy TEMPLATE source";
+        cluster.connect().await.batch_execute(copy).await.expect_err(lost);
+        cluster.leader_after(&old).await;
+        let sum = format!("{copy};\n\\connect copy\nSELECT sum(n) FROM t");
+        assert_eq!(cluster.psql(&sum).await, "500500");
+        cluster.psql("DROP DATABASE copy").await;
+    }
+}
+
+#[tokio::test]
+async fn a_temporary_table_that_is_cut_short_does_not_lose_rows() {
+    let cluster = Cluster::start_with(&["--query-nodes", "0"]).await;
+    let (leader, client) = (cluster.leader().await, cluster.connect().await);
+    let setup =
+        "SET temp_buffers = '800kB'; CREATE TEMP TABLE staged AS SELECT generate_series(1, 200000)";
+    client.batch_execute(setup).await.unwrap();
+    in_directory(&leader, "truncate -s 8192 base/5/t[0-9]*").await;
+    let error = client.batch_execute("CREATE TABLE kept AS TABLE staged").await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::IO_ERROR), "{error:?}");
+}
+
 /// Gives the statement that writes a free-space map's file, and one that reads it.
 async fn restless_writer(cluster: &Cluster, dir: &Path, changes_meanwhile: bool) -> [String; 2] {
     fs::set_permissions(dir, PermissionsExt::from_mode(0o755)).unwrap();
