@@ -84,6 +84,7 @@ void _PG_init(void)
     rewrites_init();
     hooks_init();
     chains_init();
+    portals_init();
     rations_init();
     definitions_init();
     pacing_init();

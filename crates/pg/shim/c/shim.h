@@ -287,6 +287,9 @@ void loans_check(Oid relation);
 /* chains.c */
 void chains_init(void);
 
+/* portals.c */
+void portals_init(void);
+
 /* admit.c */
 void admit_init(void);
 

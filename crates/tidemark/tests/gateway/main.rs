@@ -8,6 +8,7 @@ mod epochs;
 mod following;
 mod generated;
 mod holding;
+mod misplaced;
 mod moving;
 mod pooling;
 mod raw;
