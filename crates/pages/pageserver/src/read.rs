@@ -93,7 +93,7 @@ impl<'a> Reader<'a> {
             next = self.gather(key, origin)?;
         }
         out.fill(0);
-        self.chain.redo(page, out)?;
+        self.chain.redo(page, self.descent(page, at), out)?;
         Ok(self.chain.links.len())
     }
 
@@ -117,7 +117,14 @@ impl<'a> Reader<'a> {
         }
         self.chain.clear();
         self.gather(Key { page, lsn: at }, Origin { since, copy_of: None })?;
-        Ok(self.chain.redo(page, out)?)
+        Ok(self.chain.redo(page, self.descent(page, at), out)?)
+    }
+
+    fn descent(&self, page: PageId, at: Lsn) -> redo::Descent {
+        match self.view.lifetimes.origin(page, at) {
+            Some(Origin { copy_of: Some(_), .. }) => redo::Descent::Copied,
+            _ => redo::Descent::Own,
+        }
     }
 
     /// Ingest stops taking a stripe only once the view has given it up, so an earlier view has all of it.
@@ -426,15 +433,17 @@ impl Chain {
         if self.is_whole { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 
-    fn redo(&self, page: PageId, out: &mut Page) -> anyhow::Result<()> {
+    fn redo(&self, page: PageId, descent: redo::Descent, out: &mut Page) -> anyhow::Result<()> {
         for (lsn, kind, range) in self.links.iter().rev() {
             let bytes = &self.bytes[range.clone()];
             match kind {
                 EntryKind::Page => {
                     *out = bytes.try_into().context("a stored page has the wrong size")?
                 }
-                EntryKind::Modify | EntryKind::Replace => redo::apply(bytes, page.block, *lsn, out)
-                    .with_context(|| format!("cannot redo the change to {page} at {lsn}"))?,
+                EntryKind::Modify | EntryKind::Replace => {
+                    redo::apply_to(descent, bytes, page.block, *lsn, out)
+                        .with_context(|| format!("cannot redo the change to {page} at {lsn}"))?
+                }
             }
         }
         Ok(())

@@ -392,6 +392,15 @@ impl<B: BorrowMut<PageBytes>> Page<B> {
         Ok(())
     }
 
+    /// Adds unused slots until there are at least `slots`.
+    pub fn pad_with_unused(&mut self, slots: u16) -> Result<(), PageError> {
+        while self.slots() < slots {
+            self.allocate(&[], LINE_POINTER_BYTES)?;
+            self.set_line(self.slots(), LinePointer::UNUSED)?;
+        }
+        Ok(())
+    }
+
     /// Copies an item into the free space and lengthens the line pointers by `line_bytes`.
     fn allocate(&mut self, item: &[u8], line_bytes: usize) -> Result<LinePointer, PageError> {
         if align(item.len()) + line_bytes > self.free_space().len() {

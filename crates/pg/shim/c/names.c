@@ -4,6 +4,7 @@
 #include <dirent.h>
 #include <sys/stat.h>
 
+#include "storage/bufmgr.h"
 #include "tcop/pquery.h"
 
 /* A listing from which no file may be missing. */
@@ -80,6 +81,12 @@ DIR *opendir(const char *path)
 
     if (lists_relations && make_all_listed(database) < 0)
         return NULL;
+    /*
+     * The pageservers copy the template as it is at the copy's record. This session may have pruned its own catalogs
+     * since the checkpoint, and reads none from here to that record. Nobody else is in the template.
+     */
+    if (lists_template && database == MyDatabaseId)
+        FlushDatabaseBuffers(database);
     listing = REAL(opendir)(path);
     if (lists_template || strcmp(path, "pg_twophase") == 0) {
         strict_listing = listing;

@@ -1,5 +1,6 @@
 //! A primary holds nothing that matters, and a replaced one can do no harm.
 
+mod copies;
 mod disk;
 mod extremes;
 mod safekeepers;

@@ -148,16 +148,43 @@ impl Change<'_> {
 /// A page's changes must be applied in order and once each. Its LSN cannot tell which are done,
 /// because some changes do not move it.
 pub fn apply(change: &[u8], block: u32, lsn: Lsn, page: &mut PageBytes) -> Result<(), ApplyError> {
+    apply_to(Descent::Own, change, block, lsn, page)
+}
+
+/// How a page's history begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Descent {
+    /// All of it is in the log.
+    Own,
+    /// As a page of a database's template. It may lack dead tuples that the writer of the log still had, and
+    /// their slots: see `README.md`.
+    Copied,
+}
+
+/// As [`apply`], for a page of any descent.
+pub fn apply_to(
+    descent: Descent,
+    change: &[u8],
+    block: u32,
+    lsn: Lsn,
+    page: &mut PageBytes,
+) -> Result<(), ApplyError> {
     postcard::from_bytes(change)
         .map_err(Problem::from)
-        .and_then(|change| apply_decoded(&change, block, lsn, page))
+        .and_then(|change| apply_decoded(descent, &change, block, lsn, page))
         .map_err(|problem| ApplyError { lsn, block, problem })
 }
 
-fn apply_decoded(change: &Change<'_>, block: u32, lsn: Lsn, page: &mut PageBytes) -> Result {
+fn apply_decoded(
+    descent: Descent,
+    change: &Change<'_>,
+    block: u32,
+    lsn: Lsn,
+    page: &mut PageBytes,
+) -> Result {
     match change {
         Change::Image(change) => change.apply(lsn, page)?,
-        Change::Heap(change) => change.apply(block, page)?,
+        Change::Heap(change) => change.apply(block, descent, page)?,
         Change::Btree(change) => change.apply(page)?,
         Change::VisibilityMap(change) => change.apply(page),
         Change::Sequence(change) => change.apply(page)?,

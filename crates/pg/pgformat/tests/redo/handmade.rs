@@ -2,11 +2,14 @@
 
 use base::Lsn;
 use pgformat::PAGE_BYTES;
+use pgformat::page::Page;
 use pgformat::record::{self, Record, Rmgr};
-use pgformat::redo::{self, Problem, Splitter};
+use pgformat::redo::{self, Descent, Problem, Splitter};
 use pgformat::relation::DEFAULT_TABLESPACE;
 use pgformat::wal::{RECORD_HEADER_BYTES, RawRecord};
 
+const HEAP_INSERT: u8 = 0x00;
+const HEAP2_PRUNE: u8 = 0x10;
 const HEAP_CONFIRM: u8 = 0x50;
 const HASH_INSERT: u8 = 0x20;
 const HASH_DELETE: u8 = 0x90;
@@ -71,4 +74,30 @@ fn a_change_to_a_page_that_was_never_logged_is_an_error() {
 fn the_image_of_a_hash_bucket_that_was_not_locked_is_not_used() {
     let changes = split(&record(Rmgr::Hash as u8, HASH_DELETE, &[0, 1], true)).unwrap();
     assert_eq!(changes.iter().map(|(block, _)| *block).collect::<Vec<_>>(), [1]);
+}
+
+/// The change that a record with this data makes to its one page.
+fn change(rmgr: Rmgr, info: u8, data: &[u8], main_data: &[u8]) -> Vec<u8> {
+    let mut bytes = record(rmgr as u8, info, &[0], false);
+    bytes[RECORD_HEADER_BYTES + 1..][..2].copy_from_slice(&[0x20, data.len() as u8]);
+    bytes.truncate(bytes.len() - 3);
+    bytes.extend([&[main_data.len() as u8], data, main_data].concat());
+    split(&bytes).unwrap().remove(0).1
+}
+
+#[test]
+fn only_a_copied_page_may_lack_the_slots_of_dead_tuples() {
+    let insert_at = |slot| change(Rmgr::Heap, HEAP_INSERT, &[0, 0, 0, 0, 24, 0], &[slot, 0, 0]);
+    let free_2_and_3 = change(Rmgr::Heap2, HEAP2_PRUNE, &[2, 0, 3, 0], &[0; 8]);
+    let mut pruned = [0; PAGE_BYTES];
+    Page::init(&mut pruned, &[]);
+    redo::apply(&insert_at(1), 0, Lsn(8), &mut pruned).unwrap();
+
+    for (change, tuples) in [(free_2_and_3, vec![1]), (insert_at(4), vec![1, 4])] {
+        assert!(redo::apply(&change, 0, Lsn(16), &mut { pruned }).is_err());
+        let mut copy = pruned;
+        redo::apply_to(Descent::Copied, &change, 0, Lsn(16), &mut copy).unwrap();
+        let page = Page::new(&copy).unwrap();
+        assert_eq!(Vec::from_iter((1..=page.slots()).filter(|it| page.item(*it).is_ok())), tuples);
+    }
 }

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::page::{ALL_VISIBLE, LinePointer, Page, PageBytes, PageMut};
 use crate::record::Reader;
-use crate::redo::{Problem, Result};
+use crate::redo::{Descent, Problem, Result};
 
 /// The "next version" of a row that an update moved to another partition.
 const MOVED_PARTITIONS: (u32, u16) = (u32::MAX, 0xFFFD);
@@ -23,13 +23,13 @@ const HAS_UNUSED: u8 = 1 << 7;
 const NOTHING_BORROWED: (&[u8], &[u8]) = (&[], &[]);
 
 impl Change<'_> {
-    pub fn apply(&self, block: u32, page: &mut PageBytes) -> Result {
+    pub fn apply(&self, block: u32, descent: Descent, page: &mut PageBytes) -> Result {
         let page = if self.initialises() { Page::init(page, &[]) } else { Page::new(page)? };
-        let mut heap = HeapPage { page, block, buffer: Vec::new() };
+        let mut heap = HeapPage { page, block, descent, buffer: Vec::new() };
         match *self {
             Self::Insert { ref new, .. } => {
                 let tuple = Tuple::assemble(&mut heap.buffer, new.logged, NOTHING_BORROWED)?;
-                add(&mut heap.page, block, tuple, new)
+                add(&mut heap.page, block, descent, tuple, new)
             }
             Self::MultiInsert { xid, flags, count, slots, tuples } => {
                 heap.multi_insert(xid, flags, count, slots, tuples)
@@ -71,6 +71,7 @@ impl Change<'_> {
 struct HeapPage<'a> {
     page: PageMut<'a>,
     block: u32,
+    descent: Descent,
     /// Where a new tuple is put together.
     buffer: Vec<u8>,
 }
@@ -98,7 +99,7 @@ impl HeapPage<'_> {
                 logged: rest.take(LOGGED_HEADER_BYTES + length)?,
             };
             let tuple = Tuple::assemble(&mut self.buffer, new.logged, NOTHING_BORROWED)?;
-            add(&mut self.page, self.block, tuple, &new)?;
+            add(&mut self.page, self.block, self.descent, tuple, &new)?;
         }
         if !rest.is_empty() {
             return Err(Problem::Mismatch("there are more tuples than the record counts"));
@@ -137,7 +138,7 @@ impl HeapPage<'_> {
         }
         let borrowed = (&columns[..prefix_bytes], &columns[columns.len() - suffix_bytes..]);
         let tuple = Tuple::assemble(&mut self.buffer, logged.rest(), borrowed)?;
-        add(&mut self.page, self.block, tuple, new)
+        add(&mut self.page, self.block, self.descent, tuple, new)
     }
 
     /// What deletes and updates have in common. The caller sets xmax.
@@ -235,7 +236,11 @@ impl HeapPage<'_> {
     fn set_lines(&mut self, slots: &[u8], line: LinePointer) -> Result {
         let mut slots = Reader::new(slots);
         while !slots.is_empty() {
-            self.page.set_line(slots.u16()?, line)?;
+            let slot = slots.u16()?;
+            if self.descent == Descent::Copied && line == LinePointer::UNUSED {
+                self.page.pad_with_unused(slot)?;
+            }
+            self.page.set_line(slot, line)?;
         }
         Ok(())
     }
@@ -251,13 +256,22 @@ impl HeapPage<'_> {
 }
 
 /// Completes a new tuple's header and puts it on the page.
-fn add(page: &mut PageMut<'_>, block: u32, mut tuple: Tuple<'_>, new: &NewVersion<'_>) -> Result {
+fn add(
+    page: &mut PageMut<'_>,
+    block: u32,
+    descent: Descent,
+    mut tuple: Tuple<'_>,
+    new: &NewVersion<'_>,
+) -> Result {
     tuple.set_xmin(new.xmin);
     tuple.set_xmax(new.xmax);
     tuple.forget_command();
     tuple.set_next_version(block, new.slot);
     if new.clears_visible {
         page.set_flag(ALL_VISIBLE, false);
+    }
+    if descent == Descent::Copied {
+        page.pad_with_unused(new.slot)?;
     }
     Ok(page.place(new.slot, tuple.bytes())?)
 }
