@@ -170,8 +170,15 @@ impl Link {
 
     /// Takes in what else has arrived, if the last read may have left some.
     pub fn read_on(&mut self) {
+        if self.input.len() >= READ_BYTES_MIN {
+            self.read_arrived();
+        }
+    }
+
+    /// Takes what the peer has sent so far, up to a bound.
+    pub fn read_arrived(&mut self) {
         let context = &mut Context::from_waker(Waker::noop());
-        while (READ_BYTES_MIN..READ_BYTES_MAX).contains(&self.input.len())
+        while self.input.len() < READ_BYTES_MAX
             && matches!(self.poll_fill(context), Poll::Ready(Ok(())))
         {}
     }

@@ -44,8 +44,8 @@ pub struct Session<'a> {
     /// As it logged in. There is none if it can never leave its backend.
     identity: Option<Identity>,
     is_terminated: bool,
-    /// Whether the request that waits has been cancelled.
-    is_cancelled: bool,
+    /// How many of the requests that wait were sent before a cancel.
+    cancelled_requests: usize,
     /// From the beginning of a visit until its last reply has left.
     in_flight: Option<InFlight>,
 }
@@ -148,7 +148,7 @@ impl<'a> Session<'a> {
             luggage,
             identity,
             is_terminated: false,
-            is_cancelled: false,
+            cancelled_requests: 0,
             in_flight: None,
         }
     }
@@ -264,7 +264,8 @@ impl<'a> Session<'a> {
     /// Returns whether the leader has given way.
     async fn sit_out_pause(&mut self, leader: &Leader) -> Result<bool, End> {
         let (requests, timeouts) = (&mut self.cancels.requests, self.luggage.timeouts);
-        let mut waiting = Waiting::new(self.client, requests, timeouts, &mut self.is_cancelled);
+        let mut waiting =
+            Waiting::new(self.client, requests, timeouts, &mut self.cancelled_requests);
         let has_given_way = tokio::select! {
             outcome = drain::has_given_way(leader) => outcome,
             end = waiting.until_ended() => return Err(end),
@@ -285,7 +286,7 @@ impl<'a> Session<'a> {
             self.client,
             &mut self.cancels.requests,
             luggage.timeouts,
-            &mut self.is_cancelled,
+            &mut self.cancelled_requests,
         );
         let mut turn = tokio::select! {
             biased;
@@ -375,8 +376,9 @@ impl<'a> Session<'a> {
         turn: &mut Option<Turn<'_>>,
     ) -> Result<(), End> {
         let (leader, key, started) = (backend.leader.clone(), backend.cancel_key, Instant::now());
-        if std::mem::take(&mut self.is_cancelled) {
-            cancel_next_request(backend);
+        for _ in 0..std::mem::take(&mut self.cancelled_requests) {
+            protocol::put_message(&mut backend.link.output, MESSAGE_CANCELLED, |_| {});
+            backend.messages_sent += 1;
         }
         let is_in_crowd = self.luggage.crowding.is_expected();
         let wait = Wait::default();
@@ -452,11 +454,6 @@ impl<'a> Session<'a> {
             }
         }
     }
-}
-
-fn cancel_next_request(backend: &mut Backend) {
-    protocol::put_message(&mut backend.link.output, MESSAGE_CANCELLED, |_| {});
-    backend.messages_sent += 1;
 }
 
 /// Waits for a visit to begin, unless no primary leads for too long. The usual case needs no timer.

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::cancel::Request;
 use crate::link::Link;
-use crate::protocol::{self, End};
+use crate::protocol::{self, End, Header};
 
 /// A client that has shut its side by then never meant to wait, and counts on its request being carried out.
 const FIRST_LOOK_AFTER: Duration = Duration::from_millis(100);
@@ -44,7 +44,7 @@ pub struct Waiting<'a> {
     looks_at: Instant,
     /// What the first look at the client has found.
     left_at_once: Option<bool>,
-    is_cancelled: &'a mut bool,
+    cancelled_requests: &'a mut usize,
 }
 
 impl<'a> Waiting<'a> {
@@ -52,13 +52,13 @@ impl<'a> Waiting<'a> {
         client: &'a mut Link,
         requests: &'a mut Receiver<Request>,
         timeouts: Timeouts,
-        is_cancelled: &'a mut bool,
+        cancelled_requests: &'a mut usize,
     ) -> Waiting<'a> {
         let now = Instant::now();
         let hurries_at =
             timeouts.statement.map(|it| now + it).into_iter().chain(timeouts.awake_by).min();
         let looks_at = now + FIRST_LOOK_AFTER;
-        Waiting { client, requests, hurries_at, looks_at, left_at_once: None, is_cancelled }
+        Waiting { client, requests, hurries_at, looks_at, left_at_once: None, cancelled_requests }
     }
 
     /// Returns when the request should go on without a turn, or the session should end.
@@ -66,17 +66,18 @@ impl<'a> Waiting<'a> {
         loop {
             let wakes_at = self.hurries_at.map_or(self.looks_at, |at| at.min(self.looks_at));
             tokio::select! {
-                biased;
-                Some(request) = self.requests.recv() => match request {
-                    Request::Terminate(_) => return Err(End::terminated()),
-                    Request::Wake => continue,
-                    Request::Cancel(_) => {
-                        *self.is_cancelled = true;
-                        return Ok(());
-                    }
-                },
-                () = sleep_until(wakes_at) => {}
-            }
+                            biased;
+                            Some(request) = self.requests.recv() => match request {
+                                Request::Terminate(_) => return Err(End::terminated()),
+                                Request::Wake => continue,
+                                Request::Cancel(_) => {
+                                    self.client.read_arrived();
+            *self.cancelled_requests = count_requests(&self.client.input);
+                                    return Ok(());
+                                }
+                            },
+                            () = sleep_until(wakes_at) => {}
+                        }
             let now = Instant::now();
             if self.hurries_at.take_if(|at| *at <= now).is_some() {
                 return Ok(());
@@ -106,4 +107,17 @@ impl<'a> Waiting<'a> {
         }
         Ok(())
     }
+}
+
+/// Up to the last that runs a statement, as one may of which only a part is here.
+fn count_requests(mut input: &[u8]) -> usize {
+    let (mut ended, mut count) = (0, 0);
+    while let Ok(Some(Header { kind, bytes })) = Header::read(input) {
+        if matches!(kind, b'Q' | b'F' | b'E') || bytes > input.len() {
+            count = ended + 1;
+        }
+        ended += usize::from(matches!(kind, b'Q' | b'F' | b'S'));
+        input.advance(bytes.min(input.len()));
+    }
+    count
 }

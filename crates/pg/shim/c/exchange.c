@@ -8,7 +8,6 @@
 
 #include <sys/socket.h>
 
-#include "executor/executor.h"
 #include "libpq/libpq.h"
 #include "storage/proc.h"
 #include "utils/memutils.h"
@@ -24,8 +23,6 @@ int SSL_pending(const SSL *tls);
 static const char CLOSE_UNNAMED[] = {'C', 0, 0, 0, 6, 'S', 0};
 static const char PARSE_NOTHING_AND_SYNC[] = {'P', 0, 0, 0, 8, 0, 0, 0, 0, 'S', 0, 0, 0, 4};
 
-static ExecutorStart_hook_type next_start_hook;
-
 static const PQcommMethods *socket_methods;
 static PQcommMethods filtering_methods;
 
@@ -40,6 +37,7 @@ static StringInfoData report;
 static StringInfoData input;
 /* Of the message that is being handed over. */
 static size_t bytes_left;
+static char handed_type;
 static uint64 messages_taken;
 static bool is_mid_request;
 
@@ -51,9 +49,6 @@ static bool is_parsing_unnamed;
 /* A session moves in until its client's first message is handed over. Its timeout is out of force till then. */
 static bool is_moving_in, has_failed_to_move_in;
 static int sessions_timeout_ms;
-
-/* PostgreSQL throws away a cancel that comes before it has read the request. */
-static bool is_cancel_owed;
 
 /* In place of the message that has just been taken, which is longer. */
 static void hand_over_own(const char *messages, size_t length, const char *answers)
@@ -98,27 +93,41 @@ static void finish_moving_in(void)
     if (has_failed_to_move_in)
         elog(FATAL, "this session could not be moved to another backend");
     is_moving_in = false;
-    is_cancel_owed |= QueryCancelPending;
+    if (QueryCancelPending)
+        cancels_owe_requests_in_hand();
     RESUME_CANCEL_INTERRUPTS();
     /* Unless a reload has set it meanwhile. */
     if (StatementTimeout == NO_TIMEOUT_YET)
         StatementTimeout = sessions_timeout_ms;
 }
 
-/* Called before a statement does anything. */
-void exchange_cancel_if_owed(void)
+static size_t length_of(const char *message)
 {
-    if (!is_cancel_owed || is_moving_in)
-        return;
-    is_cancel_owed = false;
-    QueryCancelPending = InterruptPending = true;
-    CHECK_FOR_INTERRUPTS();
+    uint32 field;
+
+    memcpy(&field, message + 1, sizeof(field));
+    return 1 + (size_t) Max(pg_ntoh32(field), sizeof(field));
 }
 
-static void on_executor_start(QueryDesc *query, int flags)
+static bool ends_request(char type)
 {
-    exchange_cancel_if_owed();
-    (next_start_hook ? next_start_hook : standard_ExecutorStart)(query, flags);
+    return type == 'Q' || type == 'F' || type == 'S';
+}
+
+/* Counts those that have been read and not answered, up to the last that runs a statement. */
+int exchange_requests_in_hand(bool is_running)
+{
+    int ended = is_running && ends_request(handed_type), count = is_running;
+
+    for (size_t at = input.cursor; at + HEADER_BYTES <= (size_t) input.len;) {
+        char type = input.data[at];
+
+        at += length_of(input.data + at);
+        if (type == 'Q' || type == 'F' || type == 'E' || at > (size_t) input.len)
+            count = ended + 1;
+        ended += ends_request(type);
+    }
+    return count;
 }
 
 /* Returns false if too little of the next message has arrived. */
@@ -126,17 +135,21 @@ static bool begin_message(void)
 {
     char *message = input.data + input.cursor;
     size_t available = input.len - input.cursor, length;
-    uint32 field;
 
+    cancels_between_messages();
     is_mid_request |= available > 0;
     if (available < HEADER_BYTES)
         return false;
-    memcpy(&field, message + 1, sizeof(field));
-    length = 1 + (size_t) Max(pg_ntoh32(field), sizeof(field));
+    length = length_of(message);
     if (available < (message[0] == MESSAGE_SESSION ? length : Min(length, HEADER_BYTES + 1)))
         return false;
 
     messages_taken++;
+    if (message[0] == MESSAGE_CANCELLED) {
+        cancels_add_request();
+        input.cursor += length;
+        return true;
+    }
     is_parsing_unnamed = false;
     muted = "";
     readings_expect(false);
@@ -146,14 +159,10 @@ static bool begin_message(void)
         return true;
     }
     tenants_note_request();
-    if (message[0] == MESSAGE_CANCELLED) {
-        is_cancel_owed = true;
-        input.cursor += length;
-        return true;
-    }
     is_parsing_unnamed = message[0] == 'P' && length > HEADER_BYTES && message[HEADER_BYTES] == '\0';
     readings_expect(message[0] == 'P');
     bytes_left = length;
+    handed_type = message[0];
     return true;
 }
 
@@ -269,7 +278,7 @@ static int put_message(char type, const char *body, size_t length)
     if (muted[0] != '\0' && strchr(muted, type) != NULL)
         return 0;
     is_mid_request &= type != 'Z';
-    is_cancel_owed &= type != 'Z';
+    cancels_note_reply(type, input.cursor < input.len);
     if (type == 'Z' && body[0] == 'I' && stage != NOT_SHARED && input.cursor == input.len)
         report_session();
     return socket_methods->putmessage(type, body, length);
@@ -297,7 +306,5 @@ void exchange_begin(void)
     filtering_methods.putmessage = put_message;
     filtering_methods.flush = flush;
     PqCommMethods = &filtering_methods;
-    next_start_hook = ExecutorStart_hook;
-    ExecutorStart_hook = on_executor_start;
     stage = LOGGING_IN;
 }

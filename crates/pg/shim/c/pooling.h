@@ -152,8 +152,16 @@ void notifications_begin(void);
 struct ssl_st *exchange_tls(void);
 bool exchange_is_mid_request(void);
 bool exchange_has_decrypted_input(void);
-void exchange_cancel_if_owed(void);
+int exchange_requests_in_hand(bool is_running);
 void exchange_begin(void);
+
+/* cancels.c */
+void cancels_begin(void);
+void cancels_add_request(void);
+void cancels_owe_requests_in_hand(void);
+void cancels_between_messages(void);
+void cancels_note_reply(char type, bool has_more_input);
+void cancels_before_utility(struct Node *statement);
 
 /* session.c */
 void session_begin(Opening opening, uint64 password_mark);

@@ -73,6 +73,7 @@ void session_begin(Opening opening, uint64 password_mark)
     readings_begin();
     cursors_begin();
     parameters_begin();
+    cancels_begin();
     exchange_begin();
 }
 
@@ -107,7 +108,7 @@ void session_note_function(Oid function)
 
 void session_note_utility(Node *statement)
 {
-    exchange_cancel_if_owed();
+    cancels_before_utility(statement);
     if (IsA(statement, ListenStmt) || IsA(statement, LoadStmt))
         session_pin();
     if (is_shared)

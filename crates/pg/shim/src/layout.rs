@@ -112,7 +112,7 @@ pub mod pooling {
     /// ReadyForQuery: the count of messages that it has taken in 64 bits, the version, the flags, and
     /// the sections that have changed. A section is a tag, a length in 32 bits, and its bytes.
     pub const MESSAGE_SESSION: u8 = b'~';
-    /// Empty. The request that follows was cancelled while it waited in the gateway.
+    /// Empty. A cancel came while requests waited in the gateway. There is one of these for each of them, before the first.
     pub const MESSAGE_CANCELLED: u8 = b'^';
 
     pub const FLAG_MAY_LEAVE: u8 = 1;

@@ -13,6 +13,7 @@ pub struct Raw {
     stream: BufReader<Stream>,
     /// As the server gave it at the login.
     pub process_id: i32,
+    cancel_key: Vec<u8>,
 }
 
 pub fn message(kind: u8, body: &[u8]) -> Vec<u8> {
@@ -81,7 +82,7 @@ impl Raw {
             assert_eq!(socket.read_u8().await.unwrap(), b'S');
         }
         let stream = BufReader::new(tls.connect_node(socket).await.unwrap());
-        let mut raw = Raw { stream, process_id: 0 };
+        let mut raw = Raw { stream, process_id: 0, cancel_key: Vec::new() };
         let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
         raw.send(&startup(parameters)).await;
         raw.receive().await.expect("an offer of SCRAM");
@@ -102,6 +103,14 @@ impl Raw {
         let _ = self.stream.flush().await;
     }
 
+    /// Returns once the server has dealt with the cancel request.
+    pub async fn cancel(&self, address: &str) {
+        let request = message(0, &[b"\x04\xd2\x16\x2e", &self.cancel_key[..]].concat());
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        socket.write_all(&request[1..]).await.unwrap();
+        patiently("the cancel", socket.read_u8()).await.unwrap_err();
+    }
+
     /// Whether neither a byte nor the end has arrived.
     pub fn has_heard_nothing(&mut self) -> bool {
         tokio::task::unconstrained(self.stream.fill_buf()).now_or_never().is_none()
@@ -113,6 +122,7 @@ impl Raw {
         self.stream.read_exact(&mut body).await.ok()?;
         if kind == b'K' {
             self.process_id = i32::from_be_bytes(*body.first_chunk()?);
+            self.cancel_key.clone_from(&body);
         }
         Some((kind, body))
     }

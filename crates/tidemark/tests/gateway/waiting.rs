@@ -72,6 +72,43 @@ async fn a_signal_reaches_a_request_that_queues() {
 }
 
 #[tokio::test]
+async fn a_cancel_passes_over_what_a_driver_puts_before_the_statement() {
+    let (cluster, admin) = start().await;
+    let address = cluster.config().member("gateway-1").unwrap().address.clone();
+    let write = "Q INSERT INTO other SELECT FROM pg_sleep(1000)";
+    // Each with the number of the request that must fail, and how many there are.
+    let pipelines = [
+        (&["Q BEGIN", write][..], 1, 2),
+        (&["Q /* driver */ BEGIN", "Q SAVEPOINT s", write], 2, 3),
+        (&["P _ START TRANSACTION", "B _", "E", "S", write], 1, 2),
+        (&["Q SET app.tenant = 1", write], 1, 2),
+        (&["Q SELECT set_config('app.tenant', '1', false); BEGIN", write], 1, 2),
+        (&["Q BEGIN", write, "C s", "S"], 1, 3),
+        (&["Q BEGIN", write, "Q COMMIT"], 1, 3),
+        (&[write, "Q SELECT 1"], 0, 2),
+    ];
+    admin.batch_execute("CREATE TABLE other ()").await.unwrap();
+    let mut sessions = log_in_many(&cluster, BUSY + pipelines.len()).await;
+    let (victims, busy) = sessions.split_at_mut(pipelines.len());
+    keep_busy(&cluster, &admin, busy).await;
+
+    for (victim, (pipeline, failing, requests)) in victims.iter_mut().zip(pipelines) {
+        victim.send(&Vec::from_iter(pipeline.iter().flat_map(|it| encode(it)))).await;
+        // One that overtakes the requests is too early.
+        while victim.has_heard_nothing() {
+            victim.cancel(&address).await;
+            let answer = wait_until("an answer", async || !victim.has_heard_nothing());
+            tokio::time::timeout(testkit::PATIENCE / 4, answer).await.ok();
+        }
+        for request in 0..requests {
+            let said = victim.until(b'Z', 1).await;
+            let has_failed = said.iter().any(|it| it.contains("57014"));
+            assert_eq!(has_failed, request == failing, "{pipeline:?}: {said:?}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn so_does_a_signal_by_the_process_id_of_a_backend_that_the_session_keeps() {
     let options = ["--own-backends", "1", "--pool-size", "1", "--query-nodes", "0"];
     let cluster = Cluster::start_with(&options).await;

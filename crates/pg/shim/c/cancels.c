@@ -1,0 +1,126 @@
+/*
+ * Finds the statement for a cancel that came before it had begun. PostgreSQL would throw such a cancel away.
+ *
+ * A driver may send BEGIN or SET as a request of its own, with the user's statement right behind it. If the first
+ * failed, the second would still run: outside its transaction, or as another role. So of the requests that were sent
+ * before the cancel, it is for the last. An earlier one gets it only by running long, as it would in PostgreSQL.
+ */
+#include "pooling.h"
+
+#include <signal.h>
+
+#include "executor/executor.h"
+#include "tcop/tcopprot.h"
+#include "utils/timeout.h"
+
+#define LONG_MS 1000
+
+static ExecutorStart_hook_type next_start_hook;
+static TimeoutId long_run;
+
+/* How many requests the cancel that is owed may be for, this one included. */
+static volatile sig_atomic_t requests_left;
+
+/* A signal has been put off, and its requests are not counted yet. */
+static volatile sig_atomic_t is_put_off;
+
+static volatile sig_atomic_t is_at_first_statement;
+
+static void on_long_run(void)
+{
+    requests_left = 0;
+    raise(SIGINT);
+}
+
+static bool is_opening_block(void)
+{
+    const char *text = debug_query_string;
+
+    if (text == NULL || !is_at_first_statement)
+        return false;
+    text += strspn(text, " \t\r\n");
+    return pg_strncasecmp(text, "BEGIN", 5) == 0 || pg_strncasecmp(text, "START", 5) == 0;
+}
+
+/* BEGIN may have to read the catalogs before any hook sees it, and here that can take long. */
+static void on_signal(int number)
+{
+    if (is_opening_block())
+        is_put_off = true;
+    else
+        StatementCancelHandler(number);
+}
+
+void cancels_owe_requests_in_hand(void)
+{
+    requests_left = exchange_requests_in_hand(false);
+}
+
+/* Comes before more is read, since that may have been sent after the cancel. */
+static void count_requests(bool is_running)
+{
+    if (is_put_off) {
+        is_put_off = false;
+        requests_left = exchange_requests_in_hand(is_running);
+    }
+}
+
+void cancels_add_request(void)
+{
+    requests_left++;
+}
+
+void cancels_between_messages(void)
+{
+    count_requests(false);
+    is_at_first_statement = true;
+}
+
+void cancels_note_reply(char type, bool has_more_input)
+{
+    if (type == 'C' || type == 'Z')
+        is_at_first_statement = type == 'Z';
+    if (type == 'Z' && requests_left > 0) {
+        disable_timeout(long_run, false);
+        requests_left = Max(requests_left - 1, 0);
+    }
+    /* Not every request is answered, so the count alone could leave the cancel to a later one. */
+    if (type == 'Z' && !has_more_input)
+        requests_left = is_put_off = 0;
+}
+
+static void before_statement(void)
+{
+    if (QueryCancelHoldoffCount > 0)
+        return;
+    count_requests(true);
+    if (requests_left > 1 && !get_timeout_active(long_run))
+        enable_timeout_after(long_run, LONG_MS);
+    if (requests_left == 1) {
+        requests_left = 0;
+        QueryCancelPending = InterruptPending = true;
+        CHECK_FOR_INTERRUPTS();
+    }
+}
+
+/* What only sets the stage never takes the cancel. Its statement may still be on the way. */
+void cancels_before_utility(Node *statement)
+{
+    if (!IsA(statement, TransactionStmt) && !IsA(statement, VariableSetStmt) && !IsA(statement, DiscardStmt) &&
+        !IsA(statement, DeallocateStmt))
+        before_statement();
+}
+
+static void on_executor_start(QueryDesc *query, int flags)
+{
+    before_statement();
+    (next_start_hook ? next_start_hook : standard_ExecutorStart)(query, flags);
+}
+
+void cancels_begin(void)
+{
+    long_run = RegisterTimeout(USER_TIMEOUT, on_long_run);
+    pqsignal(SIGINT, on_signal);
+    next_start_hook = ExecutorStart_hook;
+    ExecutorStart_hook = on_executor_start;
+}
