@@ -57,8 +57,7 @@ pub async fn campaign_with(config: &NodeConfig, witnesses: Witnesses) -> Result<
         // The no-op is this term's first record, and commits all that is before it.
         let append_noop = |leader: &mut quorum::Leader| {
             let mut encoder = Encoder::new(cluster.id, leader.inherited());
-            let note = format!("{} leads term {}", config.name, leader.term());
-            leader.append(encoder.noop(note.as_bytes()).into());
+            leader.append(encoder.begin_term(&config.name, leader.term()).into());
             (leader.term(), encoder.log_end())
         };
         let (term, inherited) = loop {

@@ -46,6 +46,12 @@ impl TermHistory {
         Tip { term: reign.map_or(Term(0), |reign| reign.term), end }
     }
 
+    /// The terms that begin at or after `position`, each with the end of the log that it inherited.
+    pub fn terms_from(&self, position: Lsn) -> impl Iterator<Item = (Term, LogEnd)> {
+        let earlier = self.0.partition_point(|reign| reign.from.end < position);
+        self.0[earlier..].iter().map(|reign| (reign.term, reign.from))
+    }
+
     /// The history of a leader that inherits this log up to `end`.
     pub(crate) fn continued(&self, term: Term, end: LogEnd) -> TermHistory {
         let inherited = self.0.iter().copied().filter(|reign| reign.from.end < end.end);

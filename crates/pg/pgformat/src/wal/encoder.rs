@@ -26,6 +26,11 @@ impl Encoder {
         self.record(RM_XLOG, XLOG_NOOP, payload)
     }
 
+    /// The no-op that is each term's first record.
+    pub fn begin_term(&mut self, leader: &str, term: base::Term) -> Vec<u8> {
+        self.noop(term_note(leader, term).as_bytes())
+    }
+
     /// The log bytes, from the old end to the new one, of a record that refers to no page.
     pub fn record(&mut self, resource_manager: u8, info: u8, main_data: &[u8]) -> Vec<u8> {
         self.record_of(0, resource_manager, info, main_data)

@@ -52,6 +52,12 @@ impl RawRecord<'_> {
             )
     }
 
+    /// Whether it is what [`Encoder::begin_term`] makes for this term.
+    pub fn begins_term(&self, term: base::Term) -> bool {
+        self.bytes.get(16..18) == Some(&[XLOG_NOOP, RM_XLOG])
+            && self.bytes.ends_with(term_note("", term).as_bytes())
+    }
+
     /// As its header has it.
     pub fn checksum(&self) -> [u8; 4] {
         let header = self.bytes.get(..RECORD_HEADER_BYTES);
@@ -61,6 +67,11 @@ impl RawRecord<'_> {
     pub fn log_end(&self) -> LogEnd {
         LogEnd { end: self.end, last_record: self.start }
     }
+}
+
+/// Safekeepers hold their stored logs against this text, so it cannot change.
+fn term_note(leader: &str, term: base::Term) -> String {
+    format!("{leader} leads term {term}")
 }
 
 /// The start of the segment that holds the byte at `lsn`.
