@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use base::LogEnd;
 use logclient::protocol::{member_id, now, timing};
 use node::NodeConfig;
 use quorum::{Acceptor, Address, Effect, Fetched, MemberId, Recovered, Reply, Report, Request};
@@ -17,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
-use crate::disk::{Disk, ImprintFile, Store};
+use crate::disk::{Disk, ImprintFile, Store, Unreadable};
 use crate::janitor::Chores;
 use crate::metrics::METRICS;
 use crate::peers::Peers;
@@ -37,9 +38,15 @@ pub enum Event {
     Polled(MemberId, Report),
     Fetched(MemberId, Fetched),
     Damaged(bool),
+    /// A peer has shown that the log of this generation is of another history after `good`.
+    Diverged {
+        good: LogEnd,
+        generation: u64,
+    },
 }
 
 struct Engine {
+    config: NodeConfig,
     acceptor: Acceptor,
     disk: Disk,
     imprint: ImprintFile,
@@ -54,16 +61,21 @@ pub fn start(
     config: &NodeConfig,
     disk: Disk,
     imprint: ImprintFile,
-    recovered: Recovered,
+    mut recovered: Recovered,
     listener: TcpListener,
     chores: Arc<Chores>,
     tasks: &mut JoinSet<Result<()>>,
 ) -> Result<mpsc::Sender<Event>> {
-    let me = member_id(&config.name);
+    // Until the janitor has come so far, a log that only seems long would be counted for new commits.
+    let flaw = disk.store().check_landmarks().err();
+    recovered.imprint.take_if(|_| matches!(flaw, Some(Unreadable::Foreign(_))));
+    let mut acceptor = new_acceptor(config, &imprint, recovered)?;
+    acceptor.set_damaged(flaw.is_some());
     let (events, inbox) = mpsc::channel(QUEUED_EVENTS_MAX);
     let server = Server::new(config, disk.store(), chores, events.clone(), Handle::current());
     let engine = Engine {
-        acceptor: Acceptor::new(timing(&config.cluster), me, rand::random(), recovered, now()),
+        config: config.clone(),
+        acceptor,
         store: disk.store(),
         disk,
         imprint,
@@ -92,6 +104,11 @@ pub fn start(
     })?;
     tasks.spawn(async { ended.await? });
     Ok(events)
+}
+
+fn new_acceptor(config: &NodeConfig, imprint: &ImprintFile, disk: Recovered) -> Result<Acceptor> {
+    imprint.write(disk.imprint)?;
+    Ok(Acceptor::new(timing(&config.cluster), member_id(&config.name), rand::random(), disk, now()))
 }
 
 impl Engine {
@@ -128,6 +145,16 @@ impl Engine {
             Event::Polled(peer, report) => self.acceptor.polled(peer, report),
             Event::Fetched(peer, fetched) => self.acceptor.fetched(now(), peer, fetched),
             Event::Damaged(damaged) => self.acceptor.set_damaged(damaged),
+            Event::Diverged { good, generation } if generation == self.store.view().generation => {
+                tracing::warn!(
+                    "this disk has lost writes, and its log after {} is of another history; it will \
+                     not vote or count until it has caught up",
+                    good.end
+                );
+                let recovered = self.disk.disown_after(good)?;
+                self.acceptor = new_acceptor(&self.config, &self.imprint, recovered)?;
+            }
+            Event::Diverged { .. } => {}
         }
         self.carry_out_effects()
     }

@@ -8,7 +8,7 @@ use anyhow::Result;
 use base::{LogEnd, Lsn};
 use logclient::Directory;
 use node::NodeConfig;
-use pgformat::wal::{SEGMENT_BYTES, segment_start};
+use pgformat::wal::{SEGMENT_BYTES, Scanner, segment_start};
 use quorum::{Fetch, Offer};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -93,7 +93,10 @@ impl Janitor {
                 break;
             }
             match self.skim(good, good.end + BATCH_BYTES, goal).await? {
-                Ok(end) => good = end,
+                Ok(end) => {
+                    good = end;
+                    self.store.publish(|view| view.checked = view.checked.max(end.end));
+                }
                 Err(_) if self.store.view().generation != view.generation => {}
                 Err(problem) => {
                     if damaged_at.replace(good) == Some(good) {
@@ -102,31 +105,51 @@ impl Janitor {
                         tracing::warn!("the log is damaged after {}: {problem}", good.end);
                         self.events.send(Event::Damaged(true)).await.ok();
                     }
-                    self.repair(&mut turn, good).await?;
+                    let is_foreign = matches!(problem, Unreadable::Foreign(_));
+                    if is_foreign {
+                        self.store.publish(|view| view.checked = good.end);
+                    }
+                    self.repair(&view, &mut turn, good, is_foreign).await?;
                 }
             }
         }
         if damaged_at.is_some() {
             tracing::info!("the log is whole again");
-            self.events.send(Event::Damaged(false)).await.ok();
         }
+        self.store.publish(|view| view.checked = Lsn::MAX);
+        self.events.send(Event::Damaged(false)).await.ok();
         Ok(())
     }
 
     /// Asks the peer whose turn it is for the log after `good`. If it has none, the turn passes.
-    async fn repair(&self, turn: &mut usize, good: LogEnd) -> Result<()> {
+    ///
+    /// A log of another history cannot be patched, since its end is wrong too. It is given up, but only once a peer has the right one.
+    async fn repair(
+        &self,
+        scrubbed: &View,
+        turn: &mut usize,
+        good: LogEnd,
+        is_foreign: bool,
+    ) -> Result<()> {
         let mut peers = Directory::of(&self.config.cluster).links();
         peers.retain(|peer| peer.seat().name != self.config.name);
         let Some(link) = turn.checked_rem(peers.len()).map(|index| &mut peers[index]) else {
             return Ok(());
         };
         let view = self.store.view();
+        let mut scanner = Scanner::new(self.config.cluster.id, good);
         let mut answer =
             peers::fetch(link, Fetch { from: good, history: view.history.clone() }).await;
         loop {
             match answer.map(|fetched| fetched.offer) {
                 Ok(Offer::Log { start, mut bytes, more }) => {
                     bytes.truncate(view.flushed.end.bytes_since(start) as usize);
+                    let is_in_record = scanner.skim(&bytes).is_ok_and(|it| it.end < scanner.fed());
+                    if is_foreign || (is_in_record && scanner.fed() == view.flushed.end) {
+                        let generation = scrubbed.generation;
+                        self.events.send(Event::Diverged { good, generation }).await.ok();
+                        return Ok(());
+                    }
                     self.blocking(&view, move |store, view| store.rewrite(view, start, &bytes))
                         .await?;
                     if !more {

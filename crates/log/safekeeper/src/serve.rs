@@ -188,7 +188,7 @@ impl Server {
     }
 
     async fn answer_read(&self, sender: &mut Sender, from: Lsn) -> Result<()> {
-        timeout(READ_WAIT, self.store.views().wait_for(|view| view.commit > from)).await.ok();
+        timeout(READ_WAIT, self.store.views().wait_for(|view| view.readable() > from)).await.ok();
         let view = self.store.view();
         if from < view.start.end {
             return Ok(sender.send(&Committed::Trimmed { start: view.start.end }).await?);
@@ -238,6 +238,7 @@ impl Server {
         until: Lsn,
         piece: impl Fn(Lsn, Bytes, bool) -> T,
     ) -> Result<bool> {
+        let until = until.min(view.checked);
         if from.end >= until {
             return Ok(false);
         }

@@ -117,12 +117,29 @@ impl Disk {
             }
         };
         // The last run may have died between writing this and syncing it.
-        let saved = disk.control.saved.clone();
-        disk.save(saved.clone())?;
-        let Progress { flushed, commit, marks } = disk.progress.clone();
-        disk.store.publish(|view| (view.flushed, view.history) = (flushed, saved.history.clone()));
+        disk.save(disk.control.saved.clone())?;
+        disk.store.publish(|view| {
+            view.flushed = disk.progress.flushed;
+            // No other has cut its log, or could serve what follows some damage.
+            if disk.is_only_voter() {
+                view.checked = Lsn::MAX;
+            }
+        });
         let (file, imprint) = ImprintFile::open(config)?;
-        Ok((disk, file, Recovered { saved, flushed, commit, marks, imprint }))
+        let recovered = disk.recovered(imprint);
+        Ok((disk, file, recovered))
+    }
+
+    fn recovered(&self, imprint: Option<Imprint>) -> Recovered {
+        let Progress { flushed, commit, marks } = self.progress.clone();
+        Recovered { saved: self.control.saved.clone(), flushed, commit, marks, imprint }
+    }
+
+    /// For a disk that has lost writes, and whose log after `end` is not the one that was acknowledged.
+    pub fn disown_after(&mut self, end: LogEnd) -> Result<Recovered> {
+        self.save(Saved { rejoining: true, ..self.control.saved.clone() })?;
+        self.truncate(end)?;
+        Ok(self.recovered(None))
     }
 
     /// Clears away whatever is left: without the control file it means nothing.
@@ -175,7 +192,7 @@ impl Disk {
                     disk.store.rewrite(&view, end.end, &records.bytes)?;
                     end = records.end;
                 }
-                Err(Unreadable::Invalid(_)) => break,
+                Err(Unreadable::Invalid(_) | Unreadable::Foreign(_)) => break,
                 Err(error) => return Err(error).context("cannot read the end of the log"),
             }
         }
@@ -186,6 +203,7 @@ impl Disk {
 
     fn new(config: &NodeConfig, lock: DirectoryLock, control: Control) -> Result<Disk> {
         let store = Arc::new(Store::open(config)?);
+        store.publish(|view| view.history = control.saved.history.clone());
         let start = store.view().start;
         Ok(Disk {
             progress: Progress {

@@ -25,6 +25,9 @@ pub struct View {
     pub start: LogEnd,
     pub flushed: LogEnd,
     pub commit: Lsn,
+    /// Nothing beyond this is given to another node. A record is known to be of this history only by
+    /// following on from those before it, which a caller that begins in the middle cannot check.
+    pub checked: Lsn,
     pub history: TermHistory,
     pub promised: Term,
     pub standing: Standing,
@@ -37,10 +40,20 @@ pub struct View {
     pub generation: u64,
 }
 
+impl View {
+    /// How far readers may read.
+    pub fn readable(&self) -> Lsn {
+        self.commit.min(self.checked)
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum Unreadable {
     #[error("{0}")]
     Invalid(&'static str),
+    /// The record is whole, and the disk has lost the cut that removed it.
+    #[error("a record of another history lies where term {0} begins")]
+    Foreign(Term),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -76,6 +89,7 @@ impl Store {
                 start,
                 flushed: start,
                 commit: start.end,
+                checked: start.end,
                 history: TermHistory::default(),
                 promised: Term(0),
                 standing: Standing::Starting,
@@ -102,9 +116,9 @@ impl Store {
     /// Changes the view. Readers are woken only if there is more committed log for them.
     pub fn publish(&self, change: impl FnOnce(&mut View)) {
         self.view.send_if_modified(|view| {
-            let before = view.commit;
+            let before = view.readable();
             change(view);
-            view.commit != before
+            view.readable() != before
         });
     }
 
@@ -112,10 +126,8 @@ impl Store {
     ///
     /// It stops early at `until` or before damage, and fails only if not one record is whole.
     pub fn read(&self, from: LogEnd, enough: Lsn, until: Lsn) -> Result<Records, Unreadable> {
-        let mut scanner = Scanner::new(self.cluster, from);
-        let mut bytes = Vec::new();
-        let scanned = self.scan(&mut scanner, &mut bytes, enough.min(until), until);
-        let end = scanner.log_end();
+        let (mut end, mut bytes) = (from, Vec::new());
+        let scanned = self.scan(&mut end, &mut bytes, enough.min(until), until);
         if end.end == from.end {
             scanned?;
         }
@@ -125,12 +137,15 @@ impl Store {
 
     fn scan(
         &self,
-        scanner: &mut Scanner,
+        good: &mut LogEnd,
         bytes: &mut Vec<u8>,
         enough: Lsn,
         until: Lsn,
     ) -> Result<(), Unreadable> {
         const STEP_BYTES: u64 = 128 << 10;
+        let mut scanner = Scanner::new(self.cluster, *good);
+        let history = self.view.borrow().history.clone();
+        let mut terms = history.terms_from(good.end).peekable();
         while scanner.fed() < until {
             let (at, known) = (scanner.fed(), bytes.len());
             let step_end = (at + STEP_BYTES).min(segment_start(at) + SEGMENT_BYTES).min(until);
@@ -140,12 +155,27 @@ impl Store {
             while let Some(record) =
                 scanner.next(&mut input).map_err(|error| Unreadable::Invalid(error.problem))?
             {
+                if let Some((term, from)) = terms.next_if(|(_, from)| from.end < record.end)
+                    && !(from.end == good.end && record.begins_term(term))
+                {
+                    return Err(Unreadable::Foreign(term));
+                }
+                *good = record.log_end();
                 if record.end >= enough {
                     return Ok(());
                 }
             }
         }
         Err(Unreadable::Invalid("a record runs past the end of the log"))
+    }
+
+    /// Reads each term's first record and the log's last, where the segments would disagree with the other files.
+    pub fn check_landmarks(&self) -> Result<(), Unreadable> {
+        let View { start, flushed, history, .. } = self.view();
+        let last = LogEnd { end: flushed.last_record, last_record: Lsn::ZERO };
+        (history.terms_from(start.end).map(|(_, from)| from).chain([last]))
+            .filter(|from| (start.end..flushed.end).contains(&from.end))
+            .try_for_each(|from| self.read(from, from.end, flushed.end).map(drop))
     }
 
     /// What lies before `start` in its segment. With it, `pg_waldump` reads the whole file.

@@ -8,7 +8,7 @@ use node::State;
 use pgformat::wal::{Encoder, SEGMENT_BYTES};
 use testkit::{PATIENCE, wait_until};
 
-use crate::group::{CLUSTER, Group, START};
+use crate::group::{CLUSTER, Group, START, Written};
 
 async fn two_of_three_stop_with(fault: &str, error: &str) {
     let mut group = Group::start(3).await;
@@ -136,22 +136,79 @@ async fn bits_that_flip_on_every_running_member_are_never_served() {
     assert!(group.read(written.start, written.end()).await == written.bytes);
 
     // A member notices only when it is asked for the damaged record, so ask each for everything.
-    for mut link in (0..3).map(|member| group.link(member)) {
-        let mut served = Vec::new();
-        wait_until("it has served the whole log", async || {
-            let call = Call::Log(LogCall::Read { from: written.start + served.len() as u64 });
-            let mut answer = link.call(&call, PATIENCE).await.unwrap();
-            while let Committed::Log { bytes, more, .. } = answer {
-                served.extend(bytes);
-                answer = if more { link.next_answer(PATIENCE).await.unwrap() } else { break };
-            }
-            served.len() >= written.bytes.len()
-        })
-        .await;
-        assert!(served == written.bytes);
+    for member in 0..3 {
+        assert_serves(&group, member, &written).await;
     }
     group.assert_all_have(&written).await;
     writer.commit(1, 100).await;
+}
+
+async fn assert_serves(group: &Group, member: usize, written: &Written) {
+    let (mut link, mut served) = (group.link(member), Vec::new());
+    wait_until("it has served the whole log", async || {
+        let call = Call::Log(LogCall::Read { from: written.start + served.len() as u64 });
+        let mut answer = link.call(&call, PATIENCE).await.unwrap();
+        while let Committed::Log { bytes, more, .. } = answer {
+            served.extend(bytes);
+            answer = if more { link.next_answer(PATIENCE).await.unwrap() } else { break };
+        }
+        served.len() >= written.bytes.len()
+    })
+    .await;
+    assert!(served == written.bytes, "member {member} serves another log");
+}
+
+/// Member 0 cuts a dead leader's records, and its disk then loses the writes to these files.
+async fn a_lost_cut_is_found_out(lost: &[&str]) {
+    let mut group = Group::start(3).await;
+    let mut dead = group.lead().await;
+    dead.commit(1, 100).await;
+    group.wait_until_all_are_level().await;
+    (1..3).for_each(|member| group.kill(member));
+    // The two histories then have records at the same positions.
+    dead.append(1, "primary leads term 2".len());
+    dead.append(10, 100);
+    wait_until("it has the tail", async || group.status(0).await.flushed == Some(dead.end())).await;
+    drop(dead);
+    group.back_up(0);
+    group.kill(0);
+
+    (1..3).for_each(|member| group.run(member));
+    let mut writer = group.lead().await;
+    writer.commit(5, 100).await;
+    if !lost.contains(&"wal") {
+        writer.commit(1, 5000).await;
+    }
+    group.run(0);
+    group.assert_all_have(&writer.written()).await;
+    group.kill(0);
+    for name in lost {
+        let (file, backup) = (group.dir(0).join(name), group.dir(0).with_file_name("backup"));
+        fs::rename(&file, backup.join(format!("{name}.lost"))).unwrap();
+        fs::rename(backup.join(name), file).unwrap();
+    }
+    group.run(0);
+    wait_until("it has started", async || group.status(0).await.flushed.is_some()).await;
+    assert_serves(&group, 0, &writer.written()).await;
+    group.assert_all_have(&writer.written()).await;
+    group.kill(1);
+    writer.commit(10, 100).await;
+    group.assert_all_have(&writer.written()).await;
+}
+
+#[tokio::test]
+async fn dead_records_that_a_lost_cut_brings_back_are_never_served() {
+    a_lost_cut_is_found_out(&["wal", "progress"]).await;
+}
+
+#[tokio::test]
+async fn nor_are_they_if_the_progress_is_new() {
+    a_lost_cut_is_found_out(&["wal"]).await;
+}
+
+#[tokio::test]
+async fn a_log_whose_progress_is_from_before_a_cut_is_fetched_again() {
+    a_lost_cut_is_found_out(&["progress"]).await;
 }
 
 #[tokio::test]
