@@ -13,6 +13,6 @@ and the engine assigns the value as it does for a temporary table.
 Cuts store that SQL. Their format is now 11, with the fields of 10, so that an older cut's catalog is fetched anew. Until then the engine refuses its views and virtual columns that cast to a length.
 Failing at run time wherever a stored cast cuts a value would have needed no format, but would break views that cut on purpose.
 
-**Cost.** An earlier release cannot read the new cuts.
+**Cost.** An earlier release cannot read the new cuts. A cluster of 2422e60 was reopened once with this build: the read then failed with 22001, also at the old cut's position.
 
 **Tests.** `postgres_18 a_virtual_column_is_neither_cut_short_nor_unmasked` and `analytic fallback::a_view_checks_a_length_that_it_does_not_cast_to`. Both fail at 2422e60.

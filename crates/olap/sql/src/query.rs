@@ -8,6 +8,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::{SelectStmt, Token};
+use serde_json::Value as Json;
 use types::{Error, PgType, Result, Value};
 
 use crate::bind::{Assignment, Binder, Bound};
@@ -44,6 +45,8 @@ enum Purpose {
     Arguments(Vec<PgType>),
     /// The same for the columns of a temporary table.
     Stored(Arc<Assignment>),
+    /// A temporary table is made of it.
+    NewTable,
     /// Its columns are for what we take to be PostgreSQL's `set_config`.
     SetConfig {
         may_be_users: bool,
@@ -140,6 +143,14 @@ impl Query {
         Query(self.0, Purpose::Stored(assignment.into()), None)
     }
 
+    pub fn for_new_table(self) -> Query {
+        Query(self.0, Purpose::NewTable, None)
+    }
+
+    pub fn makes_table(&self) -> bool {
+        matches!(self.1, Purpose::NewTable)
+    }
+
     /// Whether its rows are made to fit a temporary table.
     pub fn is_stored(&self) -> bool {
         matches!(self.1, Purpose::Stored(_))
@@ -167,7 +178,8 @@ impl Query {
 
     /// For another node.
     pub(crate) fn encode(&self) -> Option<Vec<u8>> {
-        let is_select = matches!(self.1, Purpose::Plain | Purpose::WithSystemType);
+        let is_select =
+            matches!(self.1, Purpose::Plain | Purpose::WithSystemType | Purpose::NewTable);
         is_select.then(|| prost::Message::encode_to_vec(self.tree()))
     }
 
@@ -250,7 +262,7 @@ impl Query {
             if is_qualified || has_system_schema(self.tree()) { Err(denial) } else { Ok(()) }
         })?;
         match &self.1 {
-            Purpose::Plain | Purpose::WithSystemType => {}
+            Purpose::Plain | Purpose::WithSystemType | Purpose::NewTable => {}
             Purpose::Arguments(types) => return binder.arguments_of_execute(self.tree(), types),
             Purpose::Stored(to) => return binder.rows_to_store(self.tree(), to),
             Purpose::SetConfig { may_be_users } => {
@@ -270,7 +282,13 @@ impl Query {
 
     /// As SQL that PostgreSQL reads the same way.
     pub fn text(&self) -> Option<String> {
-        self.0.text.clone().or_else(|| text_of(self.tree()))
+        // The library writes some trees wrongly, such as `pg_catalog.bpchar` as `char`.
+        let is_faithful = |text: &String| {
+            let json = |query: &Query| serde_json::to_value(query.tree()).ok();
+            let trees = json(self).zip(Query::parse(text).ok().as_ref().and_then(json));
+            trees.is_some_and(|(made, read)| is_read_back(&made, &read))
+        };
+        self.0.text.clone().or_else(|| text_of(self.tree()).filter(is_faithful))
     }
 
     /// The same, with these `WITH` queries before its own.
@@ -302,6 +320,21 @@ pub(crate) fn text_of(tree: &SelectStmt) -> Option<String> {
     })
 }
 
+/// Whether two trees differ only in places in the text, and in what was left unset in one that was made here.
+fn is_read_back(made: &Json, read: &Json) -> bool {
+    let is_place =
+        |key: &str| ["location", "list_start", "list_end"].iter().any(|it| key.ends_with(it));
+    match (made, read) {
+        (Json::Object(all), Json::Object(_)) => {
+            all.iter().all(|(key, it)| is_place(key) || is_read_back(it, &read[key]))
+        }
+        (Json::Array(all), Json::Array(others)) => {
+            all.len() == others.len() && all.iter().zip(others).all(|(a, b)| is_read_back(a, b))
+        }
+        _ => made == read || !read.is_null() && (*made == 0 || *made == ""),
+    }
+}
+
 fn fields(bound: &Bound, binder: &Binder) -> Vec<Field> {
     let field = |name: &String, ty: &PgType| Field {
         name: name.clone(),
@@ -312,6 +345,11 @@ fn fields(bound: &Bound, binder: &Binder) -> Vec<Field> {
 }
 
 impl Resolved {
+    /// Whether an error for some value may be one that PostgreSQL never comes to.
+    pub fn may_fail_needlessly(&self) -> bool {
+        self.rel.may_fail_needlessly()
+    }
+
     pub fn plan(self, session: &Arc<Session>) -> Result<Plan> {
         self.plan_among(None, session)
     }

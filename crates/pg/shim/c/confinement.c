@@ -263,21 +263,23 @@ static Datum passed_setting(PG_FUNCTION_ARGS)
 
 static Datum clients_statement_start(PG_FUNCTION_ARGS pg_attribute_unused())
 {
-    PG_RETURN_TIMESTAMPTZ(is_open ? statement_start : GetCurrentStatementStartTimestamp());
+    PG_RETURN_TIMESTAMPTZ(statement_start);
 }
 
-/*
- * `numbers` are the starts of the client's transaction and statement, its count of temporary tables, whether it has
- * named the position, and what is withdrawn.
- */
-static void open_up(char *numbers)
+/* `numbers` are the starts of the client's transaction and statement. */
+static void take_times(char *numbers)
 {
     TimestampTz transaction_start = strtoll(numbers, &numbers, 10);
 
     statement_start = strtoll(numbers, &numbers, 10);
+    SetParallelStartTimestamps(transaction_start, GetCurrentStatementStartTimestamp());
+}
+
+/* `numbers` are the client's count of temporary tables, whether it has named the position, and what is withdrawn. */
+static void open_up(char *numbers)
+{
     lacks_temporary_tables = strtoul(numbers, &numbers, 10) > 0;
     is_in_the_past = strtoul(numbers, &numbers, 10) > 0;
-    SetParallelStartTimestamps(transaction_start, GetCurrentStatementStartTimestamp());
     withdrawn = MemoryContextAlloc(TopMemoryContext, strlen(numbers) * sizeof(Oid));
     for (Oid object; (object = strtoul(numbers, &numbers, 10)) != InvalidOid;)
         withdrawn[withdrawn_count++] = object;
@@ -291,11 +293,18 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
                        QueryCompletion *completion)
 {
     VariableSetStmt *set = IsA(plan->utilityStmt, VariableSetStmt) ? (VariableSetStmt *) plan->utilityStmt : NULL;
+    const char *name = set != NULL && set->kind == VAR_SET_VALUE ? set->name : "";
 
     if (context != PROCESS_UTILITY_TOPLEVEL)
         refuse("a function's", GetCommandTagName(CreateCommandTag(plan->utilityStmt)));
-    if (set != NULL && set->kind == VAR_SET_VALUE && strcmp(set->name, "tidemark.open") == 0)
+    if (strcmp(name, "tidemark.open") == 0)
         open_up(ExtractSetVariableArgs(set));
+    else if (strcmp(name, "tidemark.times") == 0)
+        take_times(ExtractSetVariableArgs(set));
+    else if (strcmp(name, "tidemark.stored") == 0)
+        visitors_replace_stored(set->args);
+    else if (strcmp(name, "tidemark.makes_table") == 0)
+        visitors_check_modifiers();
     else
         next_utility_hook(plan, text, read_only_tree, context, parameters, environment, destination, completion);
 }

@@ -282,7 +282,14 @@ void hooks_init(void);
 void replace_builtin(Oid function, Datum (*replacement)(struct FunctionCallInfoBaseData *));
 void operator_init(void);
 void confinement_init(void);
+
+/* loans.c */
 void loans_check(Oid relation);
+
+/* visitors.c */
+struct List;
+void visitors_replace_stored(struct List *pairs);
+void visitors_check_modifiers(void);
 
 /* chains.c */
 void chains_init(void);

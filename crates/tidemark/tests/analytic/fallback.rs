@@ -1,6 +1,6 @@
 //! What the engine refuses is answered by a read-only PostgreSQL at the same position.
 
-use futures::TryStreamExt;
+use futures::{SinkExt, TryStreamExt};
 use testkit::{Cluster, wait_until};
 use tokio_postgres::Client;
 
@@ -265,6 +265,67 @@ TABLE cut";
 }
 
 #[tokio::test]
+async fn the_row_store_has_the_settings_and_the_time_of_the_session() {
+    let cluster = cluster().await;
+    cluster.psql("ALTER ROLE ann SET plpgsql.variable_conflict = use_variable").await;
+    let script = "!CREATE TABLE t AS SELECT n, ARRAY[n / 2000] AS tags FROM generate_series(1, 50000) n
+!CREATE INDEX ON t USING gin (tags); ANALYZE t; GRANT SELECT ON t TO ann
+!CREATE FUNCTION matches(n int) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t WHERE t.n = n); END'
+!ALTER ROLE ann SET plpgsql.variable_conflict = use_column; ALTER ROLE ann SET gin_fuzzy_search_limit = 10
+SELECT matches(1)
+SELECT same(count(*)) FROM t WHERE tags @> '{1}'
+SELECT set_config('app.État', '1', false), set_config('app.LONG', '2', false)
+SELECT same(current_setting('app.État', true)), current_setting('app.état', true), current_setting('app.LONG', true)
+SET work_mem = '77MB'
+SELECT setting FROM pg_settings WHERE name = 'work_mem'";
+    let ann = Twins::of(&cluster, "ann").await;
+    ann.play(&script.replace("LONG", &"x".repeat(64))).await;
+    let times = answer(&ann.columns, "BEGIN; SELECT now(); SELECT now() FROM pg_am; COMMIT").await;
+    assert_eq!(times.lines().next(), times.lines().last());
+}
+
+#[tokio::test]
+async fn a_temporary_table_stores_postgresqls_values_or_none() {
+    let cluster = cluster().await;
+    let script = "!CREATE TABLE sale AS SELECT 1 AS id, 100::numeric(10, 2) AS amount
+!CREATE FUNCTION itself(x numeric) RETURNS numeric LANGUAGE sql STRICT AS 'SELECT x'
+!CREATE FUNCTION nvl(x anyelement, y anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT coalesce(x, y)'
+CREATE TEMP TABLE a AS SELECT itself(amount) FROM sale -- 42P18
+CREATE TEMP TABLE b AS SELECT nvl(amount, amount) FROM sale -- 42P18
+CREATE TEMP TABLE c AS SELECT CASE WHEN id > 0 OR 1 = 1 THEN amount ELSE 0 END FROM sale -- 42P18
+CREATE TEMP TABLE d AS SELECT amount, same(amount), CASE WHEN id > 0 THEN amount ELSE 0 END AS either FROM sale
+TABLE d
+CREATE TEMP TABLE t (word text)
+INSERT INTO t SELECT same('abc'::text)::pg_catalog.bpchar -- 0A000
+INSERT INTO t SELECT same('abc'::text)::bpchar WHERE 1 IN (1, 2) AND extract(year FROM now()) > ALL (ARRAY[-1, 0])";
+    let twins = Twins::of(&cluster, "postgres").await;
+    twins.play(script).await;
+    for client in [&twins.rows, &twins.columns] {
+        let copy =
+            client.copy_in("COPY t FROM STDIN (ENCODING 'latin1', NULL 'néant')").await.unwrap();
+        let mut copy = std::pin::pin!(copy);
+        copy.send(&b"n\xe9ant\n\\303\\251\n\xe9\n"[..]).await.unwrap();
+        copy.finish().await.unwrap();
+    }
+    twins.play("TABLE t").await;
+}
+
+#[tokio::test]
+async fn a_value_that_postgresql_never_computes_fails_no_query() {
+    let script = "!CREATE TABLE t (id, seats, word, body) AS VALUES (1, 0, 'no', '7'::jsonb), (2, 2, '1', '[1, 2]')
+!CREATE VIEW shares AS SELECT seats, 4 / seats AS share FROM t
+SELECT count(*) FROM t WHERE CASE WHEN seats > 0 THEN word::int IN (SELECT id FROM t) END
+SELECT count(*) FROM t a WHERE seats = 0 OR (SELECT count(*) / a.seats FROM t WHERE id = a.id) < 1
+SELECT sum(share) FILTER (WHERE seats <> 0) FROM shares
+SELECT count(*) FROM t, jsonb_array_elements(body) WHERE id = (SELECT max(id) FROM t)
+SELECT id FROM t UNION ALL SELECT share FROM shares LIMIT 1
+SELECT sum(share) FILTER (WHERE seats < 9) FROM shares
+-- The row store cannot run this one, so the engine's error stands.
+SELECT sum(share) FILTER (WHERE seats < 9), tidemark_position() FROM shares -- 22012";
+    Twins::of(&cluster().await, "postgres").await.play(script).await;
+}
+
+#[tokio::test]
 async fn a_setting_that_is_stored_after_the_login_does_not_apply() {
     let cluster = cluster().await;
     let script = "!CREATE FUNCTION setting(name text) RETURNS text LANGUAGE plpgsql
@@ -274,7 +335,8 @@ RESET app.region
 !ALTER ROLE ann SET app.region = 'south'
 SELECT setting('app.region')
 !ALTER DATABASE postgres SET app.tenant = 1
-SELECT setting('app.tenant') -- 55000
+SELECT setting('app.tenant')
+SELECT current_setting('app.tenant', true) FROM pg_am LIMIT 1
 SET app.tenant = 2
 SELECT setting('app.tenant')";
     Twins::of(&cluster, "ann").await.play(script).await;

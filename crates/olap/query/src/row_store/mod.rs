@@ -10,7 +10,7 @@ mod enclosed;
 mod relay;
 mod withdrawn;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -30,6 +30,7 @@ use types::{Error, Result, SqlState};
 
 use crate::engine::work::{apart, canceled};
 use crate::engine::{Permits, Shares};
+use crate::session::{is_made_up, only_tunes};
 use crate::tables::Tables;
 use connection::Connection;
 pub use relay::{Form, Relayed};
@@ -37,19 +38,21 @@ pub use relay::{Form, Relayed};
 /// Of one role. Each may need a server of its own.
 const CATALOG_QUERIES_MAX: usize = 8;
 const FALLBACKS_MAX: usize = 4;
+const IDENTIFIER_BYTES_MAX: usize = 63;
 const SERVERS_KEPT_MAX: usize = 2;
 const SERVER_KEPT: Duration = Duration::from_secs(10);
 /// After this an error goes to the client as the binder made it.
 const REVIEW_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// With those that users and extensions make up. They also override what was stored for the role then.
-const PASSED_SETTINGS: [&str; 20] = [
+const PASSED_SETTINGS: [&str; 21] = [
     "array_nulls",
     "backslash_quote",
     "bytea_output",
     "client_min_messages",
     "datestyle",
     "extra_float_digits",
+    "gin_fuzzy_search_limit",
     "intervalstyle",
     "lc_monetary",
     "lc_numeric",
@@ -98,6 +101,8 @@ pub struct Request {
     pub memory: Arc<Holder>,
     /// Those of the session's settings that it has reset.
     pub defaulted: Arc<BTreeSet<String>>,
+    /// The made-up ones that were stored for it when it began.
+    pub stored: Arc<BTreeMap<String, String>>,
     pub reach: Reach,
     /// From asking for a turn to the last row.
     pub time_max: Duration,
@@ -247,17 +252,20 @@ impl Request {
         let sql =
             self.query.text_after(&enclosed).ok_or_else(|| Error::unsupported("this query"))?;
         self.check_nothing_hidden()?;
-        let mut beginning = "BEGIN ISOLATION LEVEL REPEATABLE READ".to_owned();
+        let sql::Session { transaction_start, statement_start, .. } = *self.session;
+        let mut beginning = format!(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ; SET tidemark.times = '{transaction_start} {statement_start}'"
+        );
+        if self.query.makes_table() {
+            beginning += "; SET tidemark.makes_table = on";
+        }
         if self.reach == Reach::Everything {
-            let sql::Session { transaction_start, statement_start, .. } = *self.session;
             let mut closed = withdrawn::objects(&self.tables)?;
             closed.extend(self.tables.hidden_by_temporaries().map(|it| it.id.oid));
             let temporaries = self.tables.temporaries.count();
             let is_past = u8::from(self.tables.is_in_the_past);
             let withdrawn = closed.iter().join(" ");
-            beginning += &format!(
-                "; SET tidemark.open = '{transaction_start} {statement_start} {temporaries} {is_past} {withdrawn}'"
-            );
+            beginning += &format!("; SET tidemark.open = '{temporaries} {is_past} {withdrawn}'");
         }
         Ok((sql, beginning, !enclosed.is_empty()))
     }
@@ -270,7 +278,13 @@ impl Request {
             SqlState::IO_ERROR.error(format!("cannot open the row store at {position}: {error:#}"))
         })?;
         let settings = || self.session.settings.iter().map(|(name, value)| (&**name, &**value));
-        parameters.extend(settings().filter(|(name, _)| PASSED_SETTINGS.contains(name)));
+        // `SET` would cut such a name short.
+        let is_too_long = |name: &str| {
+            is_made_up(name) && name.split('.').any(|part| part.len() > IDENTIFIER_BYTES_MAX)
+        };
+        parameters.extend(
+            settings().filter(|(name, _)| PASSED_SETTINGS.contains(name) || is_too_long(name)),
+        );
         parameters.push(("client_encoding", "UTF8"));
         let opened = Connection::open(&rows.socket_dir().join(".s.PGSQL.5432"), &parameters).await;
         let mut connection = opened.inspect_err(|error| {
@@ -279,33 +293,33 @@ impl Request {
             }
         })?;
 
-        let is_made_up = |name: &str| name.contains('.') && !name.starts_with("tidemark.");
-        // The login has applied those that were stored at the position, and none can be taken away again.
-        let stored = self.tables.settings_at_position()?;
-        let is_foreign =
-            |name: &&String| is_made_up(name) && !self.session.settings.contains_key(*name);
-        if let Some(name) = stored.iter().find(is_foreign).filter(|_| self.reach != Reach::Catalogs)
-        {
-            return Err(SqlState::NOT_IN_PREREQUISITE_STATE.error(format!(
-                "\"{name}\" is stored for this role or database at {position}, and the session began without it: set it, or connect again"
-            )));
-        }
+        // A list cannot be empty, so one more item ends it.
+        let pairs = self.stored.iter().flat_map(|(name, value)| [&**name, &**value]).chain([""]);
+        let pairs = pairs.map(escape_literal).join(", ");
+        connection.command(&format!("SET tidemark.stored = {pairs}")).await??;
+        let is_own = |(name, value): &(&str, &str)| {
+            is_made_up(name)
+                && !is_too_long(name)
+                && self.stored.get(*name).is_none_or(|it| it != value)
+        };
+        // `pg_settings` shows these, though they do nothing for the session.
+        let is_shown = |name| self.reach == Reach::Catalogs && only_tunes(name);
         for (name, value) in
-            settings().filter(|it| is_made_up(it.0) || SET_AFTER_LOGIN.contains(&it.0))
+            settings().filter(|it| is_own(it) || is_shown(it.0) || SET_AFTER_LOGIN.contains(&it.0))
         {
-            let value =
-                if self.defaulted.contains(name) && !(is_made_up(name) && stored.contains(name)) {
-                    "DEFAULT".into()
-                } else {
-                    escape_literal(value)
-                };
+            let value = if self.defaulted.contains(name) {
+                "DEFAULT".into()
+            } else {
+                escape_literal(value)
+            };
+            let is_unchecked = is_shown(name);
             let name = name.split('.').map(escape_identifier).join(".");
             let set = connection.command(&format!("SET {name} = {value}")).await?;
             // A preloaded library's may be the server's, and not for a session to set.
             let not_its_own = [SqlState::INSUFFICIENT_PRIVILEGE, SqlState::CANNOT_CHANGE_PARAMETER];
-            set.or_else(
-                |error| if not_its_own.contains(&error.code) { Ok(()) } else { Err(error) },
-            )?;
+            set.or_else(|error| {
+                if is_unchecked || not_its_own.contains(&error.code) { Ok(()) } else { Err(error) }
+            })?;
         }
         Ok(connection)
     }

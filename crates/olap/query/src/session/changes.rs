@@ -155,7 +155,7 @@ impl Session {
             };
         let mut table = Temporary::new(rights.role, creation.shape(columns)?);
         if creation.has_data {
-            self.fill(&mut table, &creation.query, parameters, &[]).await?;
+            self.fill(&mut table, &creation.query.clone().for_new_table(), parameters, &[]).await?;
         }
         let count = creation.has_data.then_some(table.rows());
         self.keep(name, table).await.map(|()| count)

@@ -282,7 +282,7 @@ impl Session {
             vec![names, all.into_values().collect(), descriptions]
         } else {
             self.settings.get(name)?;
-            vec![all.remove(&name.to_lowercase()).into_iter().collect()]
+            vec![all.remove(&name.to_ascii_lowercase()).into_iter().collect()]
         };
         Ok(Rows::of_text("SHOW", show_columns(name), values))
     }

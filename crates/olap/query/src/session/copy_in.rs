@@ -70,6 +70,13 @@ impl Session {
         let (room, mut zone) = (self.room.clone(), self.settings.zone().clone());
         zone.style.encoding = format.encoding.unwrap_or(zone.style.encoding);
         let read = move || {
+            // As in PostgreSQL, escapes and the word for null are read after the conversion.
+            let data = match format.format == sql::Format::Text && zone.style.encoding.converts() {
+                true => {
+                    std::mem::take(&mut zone.style.encoding).read(&data)?.into_owned().into_bytes()
+                }
+                false => data,
+            };
             let mut columns = Vec::from_iter(types.iter().map(|ty| ColumnBuilder::new(ty, 0)));
             let mut flush = |all: &mut [ColumnBuilder]| {
                 staged.append(all.iter_mut().map(ColumnBuilder::finish).collect(), &room)

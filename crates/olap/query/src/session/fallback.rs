@@ -130,6 +130,7 @@ impl Session {
             session: context.session.clone(),
             memory: context.memory.clone(),
             defaulted: self.settings.defaulted.clone(),
+            stored: self.settings.stored.clone(),
             reach,
             time_max: self.settings.fallback_timeout(),
         }

@@ -37,7 +37,7 @@ use crate::sessions::{Seat, shortened};
 use crate::temporary::{Room, Temporaries};
 use extended::Prepared;
 use portal::Portal;
-pub use settings::{SEARCH_PATH, Scattering, Settings};
+pub use settings::{SEARCH_PATH, Scattering, Settings, is_made_up, only_tunes};
 pub use stored::Stored;
 use transaction::Transaction;
 

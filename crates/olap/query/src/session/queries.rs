@@ -43,6 +43,7 @@ struct Planned {
     tally: Tally,
     /// As many as would take as long to scan.
     rows: usize,
+    may_fail_needlessly: bool,
 }
 
 /// How far planning can go at once.
@@ -215,7 +216,7 @@ impl Session {
 
     fn stream(
         &self,
-        Planned { columns, plan, rows, .. }: Planned,
+        Planned { columns, plan, rows, may_fail_needlessly, .. }: Planned,
         reading: Reading,
         on_turn: impl FnOnce(Duration) + Send + 'static,
     ) -> Rows {
@@ -234,6 +235,7 @@ impl Session {
         let batches = reading.hold_during(batches, self.server.positions.clone()).boxed();
         let mut rows = Rows::new(columns, batches);
         rows.computed_in = Some(self.settings.zone().clone());
+        rows.may_fail_needlessly = may_fail_needlessly;
         rows
     }
 
@@ -446,6 +448,7 @@ impl Server {
         tables.take_in_missing()?;
         let scatter =
             (!tables.has_read_temporary()).then(|| Asking::scatter(self, tables, session));
+        let may_fail_needlessly = resolved.may_fail_needlessly();
         let logical = resolved.plan_among(scatter.flatten(), session)?;
         let planner = self.engine.planner(self.engine.threads_for(logical.rows));
         let plan = Handle::current().block_on(logical.physical(planner))?;
@@ -454,6 +457,7 @@ impl Server {
             plan,
             tally: tables.take_tally(),
             rows: logical.rows,
+            may_fail_needlessly,
         })
     }
 }

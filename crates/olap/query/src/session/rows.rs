@@ -24,6 +24,10 @@ pub struct Rows {
     pub command: Option<&'static str>,
     /// The settings that a plan goes on computing under.
     pub computed_in: Option<Zone>,
+    /// The plan may compute what PostgreSQL would spare, so the row store has the last word on a bad value.
+    pub may_fail_needlessly: bool,
+    /// Such an error. It stands if the row store cannot run the query.
+    doubted: Option<Error>,
     batches: BoxStream<'static, Result<Relayed>>,
     /// Taken from the stream and not yet sent.
     rest: Option<RecordBatch>,
@@ -40,6 +44,8 @@ impl Rows {
             columns,
             command: None,
             computed_in: None,
+            may_fail_needlessly: false,
+            doubted: None,
             batches: batches.map_ok(Relayed::Rows).fuse().boxed(),
             rest: None,
             instead: VecDeque::new(),
@@ -116,7 +122,7 @@ impl Rows {
             match self.batches.try_next().await {
                 Ok(Some(Relayed::Rows(batch))) if batch.num_rows() == 0 => {}
                 Ok(Some(Relayed::Rows(batch))) => {
-                    (self.rest, self.instead) = (Some(batch), [].into())
+                    (self.rest, self.instead, self.doubted) = (Some(batch), [].into(), None)
                 }
                 Ok(Some(Relayed::Notice(fields))) => {
                     output.pass_on_notice(&fields);
@@ -140,11 +146,24 @@ impl Rows {
         output: &mut Output,
     ) -> Result<()> {
         let is_refusal = error.code == SqlState::FEATURE_NOT_SUPPORTED;
-        let Some((request, parameters)) = self.instead.pop_front().filter(|_| is_refusal) else {
-            return Err(error);
+        let is_of_value =
+            error.code.0.starts_with("22") || error.code == SqlState::CARDINALITY_VIOLATION;
+        let is_doubted = std::mem::take(&mut self.may_fail_needlessly) && is_of_value;
+        let Some((request, parameters)) =
+            self.instead.pop_front().filter(|_| is_refusal || is_doubted)
+        else {
+            return Err(self.doubted.take().filter(|_| !is_of_value).unwrap_or(error));
         };
+        self.doubted = is_doubted.then(|| error.clone());
         if request.reach == Reach::Everything && !error.message.is_empty() {
-            let why = error.message.replace("on the analytic endpoint", "by the columnar engine");
+            let why = match is_doubted {
+                true => format!(
+                    "the columnar engine has failed on a value that may not be needed ({error})"
+                ),
+                false => {
+                    error.message.replace("on the analytic endpoint", "by the columnar engine")
+                }
+            };
             let notice = format!("the row store answers this query, more slowly: {why}");
             output.notice(&request.session.settings[MESSAGE_LEVEL], notice);
             output.flush().await?;

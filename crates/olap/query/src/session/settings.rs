@@ -48,6 +48,7 @@ enum Kind {
     /// Or this word.
     SwitchOr(&'static str),
     Text,
+    Count,
     Names,
     Time,
     Zone,
@@ -88,6 +89,7 @@ static KNOWN: &[(&str, &str, Kind)] = &[
     (DEFAULT_ISOLATION, READ_COMMITTED, Kind::Isolation),
     ("default_transaction_read_only", "on", Kind::Exceeded),
     ("extra_float_digits", "1", Kind::Style),
+    ("gin_fuzzy_search_limit", "0", Kind::Count),
     ("in_hot_standby", "on", Kind::Fixed),
     ("integer_datetimes", "on", Kind::Fixed),
     ("IntervalStyle", "postgres", Kind::Style),
@@ -194,6 +196,8 @@ pub struct Settings {
     unhonoured_at_login: Arc<Values>,
     /// Made-up settings that are empty only because they were reset. An extension may have a default for them.
     pub defaulted: Arc<BTreeSet<String>>,
+    /// Made-up settings as they were stored at the login. Some may take a superuser to set.
+    pub stored: Arc<Values>,
 }
 
 impl Settings {
@@ -219,8 +223,10 @@ impl Settings {
             ("lc_ctype", ctype),
             ("server_version_num", &version_number),
         ]);
-        let values =
-            Arc::new(values.map(|(name, value)| (name.to_lowercase(), value.into())).collect());
+        let values = Arc::new(
+            values.map(|(name, value)| (name.to_ascii_lowercase(), value.into())).collect(),
+        );
+        let made_up = stored.server.iter().chain(&stored.session).filter(|it| is_made_up(it.0));
         let mut settings = Settings {
             values,
             at_login: Arc::default(),
@@ -228,6 +234,7 @@ impl Settings {
             unhonoured: Arc::default(),
             unhonoured_at_login: Arc::default(),
             defaulted: Arc::default(),
+            stored: Arc::new(made_up.map(|(name, value)| (name.clone(), value.clone())).collect()),
         };
         settings.zone.style.version = major_version;
         settings.note_current_role(Some(role));
@@ -268,6 +275,7 @@ impl Settings {
             unhonoured,
             unhonoured_at_login,
             defaulted,
+            stored: Arc::default(),
         })
     }
 
@@ -289,7 +297,7 @@ impl Settings {
 
     /// `None` resets it.
     pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
-        let key = name.to_lowercase();
+        let key = name.to_ascii_lowercase();
         let is_never_reset = self.zone.style.version >= Version::V18
             && [ISOLATION, "transaction_read_only", "transaction_deferrable"].contains(&&*key);
         if value.is_none() && is_never_reset {
@@ -368,7 +376,10 @@ impl Settings {
     }
 
     pub fn get(&self, name: &str) -> Result<&str> {
-        self.values.get(&name.to_lowercase()).map(String::as_str).ok_or_else(|| unrecognized(name))
+        self.values
+            .get(&name.to_ascii_lowercase())
+            .map(String::as_str)
+            .ok_or_else(|| unrecognized(name))
     }
 
     /// The name with PostgreSQL's capitals.
@@ -454,6 +465,16 @@ impl Settings {
     }
 }
 
+/// By a user or an extension.
+pub fn is_made_up(name: &str) -> bool {
+    name.contains('.') && !name.starts_with("tidemark.")
+}
+
+/// Whether it does nothing here, and would stop no query in PostgreSQL.
+pub fn only_tunes(name: &str) -> bool {
+    IDLE_PREFIXES.iter().any(|prefix| name.starts_with(prefix)) && !name.ends_with("_timeout")
+}
+
 fn known(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {
     KNOWN.iter().find(|(known, _, _)| known.eq_ignore_ascii_case(name))
 }
@@ -461,9 +482,12 @@ fn known(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {
 /// The value as `SHOW` will give it.
 fn checked(name: &str, value: &str, current: Option<&String>, zone: &Zone) -> Result<String> {
     let Some((name, _, kind)) = known(name) else {
-        let is_custom = name.contains('.') && !name.starts_with("tidemark.");
         let is_idle = IDLE_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
-        return if is_custom || is_idle { Ok(value.to_owned()) } else { Err(unrecognized(name)) };
+        return if is_made_up(name) || is_idle {
+            Ok(value.to_owned())
+        } else {
+            Err(unrecognized(name))
+        };
     };
     let invalid = || invalid(name, value);
     let unsupported = || Error::unsupported(format!("setting {name} to \"{value}\""));
@@ -489,6 +513,10 @@ fn checked(name: &str, value: &str, current: Option<&String>, zone: &Zone) -> Re
             truth.map(|spellings| spellings[0].to_owned()).ok_or_else(invalid)
         }
         Kind::Text | Kind::Style => Ok(value.to_owned()),
+        Kind::Count => {
+            let count = value.trim().parse().ok().filter(|it: &i32| *it >= 0);
+            count.map(|it| it.to_string()).ok_or_else(invalid)
+        }
         Kind::Time => parse_milliseconds(value).map(print_milliseconds).ok_or_else(invalid),
         Kind::Names => parse_names(value).map(|_| value.to_owned()).ok_or_else(invalid),
         Kind::Zone => match Zone::from_setting(value) {

@@ -37,6 +37,8 @@ impl Stored {
 
 fn last_of<'a>(settings: impl IntoIterator<Item = (&'a str, &'a str)>) -> BTreeMap<String, String> {
     let mut last = BTreeMap::new();
-    last.extend(settings.into_iter().map(|(name, value)| (name.to_lowercase(), value.to_owned())));
+    last.extend(
+        settings.into_iter().map(|(name, value)| (name.to_ascii_lowercase(), value.to_owned())),
+    );
     last
 }

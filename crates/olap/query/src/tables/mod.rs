@@ -247,14 +247,6 @@ impl Tables {
         Ok([("user", name(self.login())?), ("database", &self.database.name), ("role", role)])
     }
 
-    /// The names of those that `ALTER ROLE` and `ALTER DATABASE` had then stored for this login.
-    pub fn settings_at_position(&self) -> Result<std::collections::BTreeSet<String>> {
-        let stored = self.reading.catalog().roles.settings(self.login(), self.database.oid);
-        let [_, own] =
-            stored.map_err(|why| SqlState::PROGRAM_LIMIT_EXCEEDED.error(why.to_string()))?;
-        Ok(own.into_iter().map(|(name, _)| name.to_lowercase()).collect())
-    }
-
     /// The PostgreSQL that answers a query on the system catalogs has the grants of its position, and
     /// knows nothing of what was revoked since.
     pub fn check_introspection(&self, query: &Introspection) -> Result<()> {

@@ -109,7 +109,9 @@ fn may_fold_to_modifier(value: &Scalar, from: &Rel, has_folded: bool) -> bool {
         _ if value.ty.modifier() >= 0 => has_folded,
         (Op::Column(id), _) => definition(from, *id).is_some_and(|it| beneath(it, has_folded)),
         (Op::Inlined(function), arguments) => beneath(&function.expanded(arguments.to_vec()), true),
-        (Op::Case, parts) if parts[0].columns().is_empty() => {
+        (Op::Case, parts)
+            if has_folded || parts.chunks_exact(2).any(|it| may_be_decided(&it[0], from)) =>
+        {
             parts.iter().any(|it| beneath(it, true))
         }
         (Op::Relabel | Op::Collate { .. }, [inner]) => beneath(inner, has_folded),
@@ -117,6 +119,21 @@ fn may_fold_to_modifier(value: &Scalar, from: &Rel, has_folded: bool) -> bool {
             beneath(inner, has_folded)
         }
         _ => false,
+    }
+}
+
+/// Whether constants may settle a condition.
+fn may_be_decided(condition: &Scalar, from: &Rel) -> bool {
+    let mut parts = condition.args.iter();
+    quota::checkpoint();
+    match condition.op {
+        Op::Column(id) => definition(from, id).is_some_and(|it| may_be_decided(it, from)),
+        Op::Inlined(_) => true,
+        Op::And | Op::Or | Op::Case => parts.any(|it| may_be_decided(it, from)),
+        _ => {
+            parts.clone().any(|it| it.value() == Some(&Value::Null))
+                || parts.all(|it| may_be_decided(it, from))
+        }
     }
 }
 

@@ -82,7 +82,7 @@ fn local_now(call: &Call) -> i64 {
 }
 
 fn setting<'a>(call: &Call<'a>, name: &str) -> Result<&'a str> {
-    match (name.to_lowercase().as_str(), &call.session.whole().settings) {
+    match (name.to_ascii_lowercase().as_str(), &call.session.whole().settings) {
         ("timezone", _) => Ok(call.session.zone.name()),
         (name, all) => all
             .get(name)

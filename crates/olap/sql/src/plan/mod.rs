@@ -5,6 +5,7 @@
 
 pub mod bounds;
 mod collation;
+mod eager;
 mod estimate;
 pub mod failure;
 pub mod filters;

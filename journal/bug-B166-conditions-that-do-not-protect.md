@@ -1,0 +1,16 @@
+# B166: CASE, OR and the like did not protect what follows
+
+Found by independent testing of the engine, the guards and the admitted wrong answers.
+
+**How it showed.** `seats = 0 OR (SELECT count(*) / seats …) < 1` failed with 22012. So did a guarded left side of `IN (SELECT …)`, a guarded column of a view, and a lateral item after a `WHERE` with a subquery.
+
+**Cause.** Conditions protect within one operator. A subquery becomes a join, and a view's column a projection beneath its uses, so they are computed for all rows first.
+
+**Fix.** Earlier fixes taught single rewrites about guards, and each left others. Now a plan that computes something fallible in or beneath a join, or beneath a limit or a condition, is known to be in doubt (`plan/eager.rs`).
+If it fails for a value before its first row, the row store answers. If that cannot run the query, the engine's error stands.
+
+**Cost.** In such a plan a true error comes only once the row store has met it, or has run out of time.
+
+**What is left.** The needless error remains after the first row has been sent, in changes to temporary tables, and with `tidemark.fallback` off.
+
+**Test.** `analytic fallback::a_value_that_postgresql_never_computes_fails_no_query`, which fails at 2422e60.
