@@ -1,6 +1,7 @@
 //! Each node's HTTP endpoint: `/status` for the other nodes and the command, `/metrics` for Prometheus.
 //!
 //! Every request must carry the cluster's [`token`], but for one from this machine for `/metrics`.
+//! A node's request also says whom it is meant for, and any other node refuses it.
 
 use std::fmt;
 use std::sync::Mutex;
@@ -29,6 +30,8 @@ use crate::vitals::{self, Disk, Timeline, Vitals};
 
 /// Where a gateway tells a primary, again and again, that it reaches it.
 pub const GATEWAY_CALLS: &str = "/gateway-calls";
+
+const MEANT_FOR: &str = "tidemark-meant-for";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -151,6 +154,8 @@ struct Answer {
     cluster: ClusterId,
     epoch: Epoch,
     name: String,
+    /// Absent while a node of an earlier release runs.
+    shard: Option<u32>,
     #[serde(flatten)]
     status: Status,
 }
@@ -184,14 +189,17 @@ pub async fn serve_with_outsiders(
     let vitals = Vitals::start(config, status.clone());
     let status = move || vitals.added_to(status());
     let (measured, checked) = (status.clone(), status.clone());
-    let answer = move || async move { Json(Answer { cluster, epoch, name, status: status() }) };
+    let shard = Some(config.me()?.shard);
+    let answer =
+        move || async move { Json(Answer { cluster, epoch, name, shard, status: status() }) };
     let routes = routes.route("/status", get(answer));
     let routes = routes.route("/metrics", get(move || async move { metrics(&measured()) }));
     let for_outsiders =
         for_outsiders.route("/health", get(move || async move { health(&checked()) }));
-    let token = token(&config.cluster);
-    let guard =
-        move |Extension(visitor), request, next| guard(token.clone(), visitor, request, next);
+    let (token, me) = (token(&config.cluster), addressee(&config.cluster, config.me()?));
+    let guard = move |Extension(visitor), request, next| {
+        guard(token.clone(), me.clone(), visitor, request, next)
+    };
     let routes = routes.route_layer(middleware::from_fn(guard)).merge(for_outsiders);
     tokio::spawn(http::serve(
         listener,
@@ -211,18 +219,45 @@ pub fn bears(headers: &header::HeaderMap, token: &Secret) -> bool {
     given.ct_eq(token.reveal().as_bytes()).into()
 }
 
-async fn guard(token: Secret, visitor: Visitor, request: Request, next: Next) -> Response {
+fn addressee(cluster: &ClusterConfig, member: &Member) -> String {
+    match member.role {
+        // The store outlasts a restore.
+        config::Role::Store => member.as_server().to_string(),
+        _ => format!("{} in epoch {}", member.as_server(), cluster.epoch.0),
+    }
+}
+
+async fn guard(
+    token: Secret,
+    me: String,
+    visitor: Visitor,
+    request: Request,
+    next: Next,
+) -> Response {
     if bears(request.headers(), &token) {
         visitor.admit();
     } else if request.uri().path() != "/metrics" || !visitor.is_local() {
         let advice = "send admin_token of `tidemark status --json` as a bearer token\n";
         return (StatusCode::UNAUTHORIZED, advice).into_response();
     }
+    if request.headers().get(MEANT_FOR).is_some_and(|meant| *meant != me) {
+        return (StatusCode::MISDIRECTED_REQUEST, format!("this is {me}\n")).into_response();
+    }
     next.run(request).await
 }
 
-/// A request to a member's endpoint, with the token and, where it is due, TLS.
+/// A request that only that member answers.
 pub fn request(
+    cluster: &ClusterConfig,
+    member: &Member,
+    method: Method,
+    path: &str,
+) -> reqwest::RequestBuilder {
+    request_at(cluster, member, method, path).header(MEANT_FOR, addressee(cluster, member))
+}
+
+/// A request to whoever listens at a member's address, with the token and, where it is due, TLS.
+fn request_at(
     cluster: &ClusterConfig,
     member: &Member,
     method: Method,
@@ -247,6 +282,7 @@ pub async fn open_stream(
 ) -> Result<impl AsyncRead + AsyncWrite + Unpin + use<>> {
     let url = http::url(&cluster.tls, &member.admin_address, path);
     let request = http::client(&cluster.tls).build()?.get(url).bearer_auth(token(cluster).reveal());
+    let request = request.header(MEANT_FOR, addressee(cluster, member));
     Ok(request.headers(upgrade_headers()).send().await?.upgrade().await?)
 }
 
@@ -294,7 +330,7 @@ pub async fn status_of(
     member: &Member,
     timeout: Duration,
 ) -> Result<Status> {
-    let request = request(cluster, member, Method::GET, "/status").timeout(timeout);
+    let request = request_at(cluster, member, Method::GET, "/status").timeout(timeout);
     let answer: Answer = async { request.send().await?.error_for_status()?.json().await }
         .await
         .with_context(|| format!("{} does not answer at {}", member.name, member.admin_address))?;
@@ -305,6 +341,12 @@ pub async fn status_of(
         answer.name,
         answer.cluster,
         member.name
+    );
+    anyhow::ensure!(
+        answer.shard.is_none_or(|shard| shard == member.shard),
+        "{} is not of shard {}",
+        member.name,
+        member.shard
     );
     // The store outlasts a restore.
     if member.role != config::Role::Store {

@@ -372,7 +372,13 @@ impl ClusterConfig {
             epoch: self.epoch,
             secret: self.secret.clone(),
             tls: self.tls.clone(),
+            server: None,
         }
+    }
+
+    /// For either end of a connection on which that member listens.
+    pub fn credentials_at(&self, member: &Member) -> Credentials {
+        Credentials { server: Some(member.as_server()), ..self.credentials() }
     }
 
     /// Copies into `store` what its part of the file does not say.
@@ -417,6 +423,10 @@ impl Role {
 }
 
 impl Member {
+    pub fn as_server(&self) -> wire::Server {
+        wire::Server { name: self.name.clone(), shard: self.shard }
+    }
+
     pub fn safekeeper(name: &str, address: &str, admin_address: &str) -> Member {
         let [name, address, admin_address] = [name, address, admin_address].map(str::to_owned);
         Member { name, role: Role::Safekeeper, address, admin_address, shard: 0 }

@@ -13,7 +13,7 @@ use crate::{ClusterConfig, Member, Role};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shards {
     pub count: u32,
-    /// For those whose own file has no pageserver of a shard.
+    /// For those whose own file is from before the split.
     pub pageservers: Vec<Member>,
 }
 
@@ -93,10 +93,14 @@ impl ClusterConfig {
         Cow::Owned(self.with_shards(&heard.unwrap_or(configured)))
     }
 
-    /// The file's own addresses come first, since a pageserver may have moved.
+    /// A pageserver of a shard that the file does not count is listed at the file's address, and then at the
+    /// split's. Either may be the old one: it may have moved since, or the file be from a split that was given up.
     pub fn with_shards(&self, shards: &Shards) -> ClusterConfig {
-        let is_known = |shard| self.with_role(Role::Pageserver).any(|it| it.shard == shard);
-        let added = shards.pageservers.iter().filter(|it| !is_known(it.shard));
+        let is_known = |shard| {
+            shard < self.shards && self.with_role(Role::Pageserver).any(|it| it.shard == shard)
+        };
+        let is_news = |it: &&Member| !is_known(it.shard) && !self.members.contains(it);
+        let added = shards.pageservers.iter().filter(is_news);
         let members = self.members.iter().chain(added).filter(|it| it.shard < shards.count);
         ClusterConfig { shards: shards.count, members: members.cloned().collect(), ..self.clone() }
     }

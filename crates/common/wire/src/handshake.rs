@@ -1,4 +1,5 @@
 //! Each end says who it is, and proves that it knows the cluster's secret without sending it.
+//! Both ends then refuse the connection unless the server is the node that the client means.
 
 use base::{ClusterId, Epoch};
 use hmac::{Hmac, Mac};
@@ -71,13 +72,24 @@ pub async fn shake(
         Side::Client => Side::Server,
         Side::Server => Side::Client,
     };
-    sender.send(&proof(credentials, side, &ours, &theirs).finalize().into_bytes().to_vec()).await?;
+    sender.queue(&proof(credentials, side, &ours, &theirs).finalize().into_bytes().to_vec())?;
+    credentials.server.iter().try_for_each(|server| sender.queue(server))?;
+    sender.flush().await?;
     let their_proof: Vec<u8> = receiver.receive().await?;
     proof(credentials, other_side, &theirs, &ours)
         .verify_slice(&their_proof)
         .map_err(|_| Error::WrongSecret)?;
 
     receiver.frame_bytes_max = protocol.frame_bytes_max;
+    if let Some(server) = credentials.server.clone() {
+        let (meant, found) = match side {
+            Side::Client => (server, receiver.receive().await?),
+            Side::Server => (receiver.receive().await?, server),
+        };
+        if meant != found {
+            return Err(Error::OtherNode { meant, found });
+        }
+    }
     Ok((sender, receiver))
 }
 

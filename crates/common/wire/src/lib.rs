@@ -73,6 +73,21 @@ pub struct Credentials {
     pub epoch: Epoch,
     pub secret: Secret,
     pub tls: Tls,
+    /// Whom a client means, or who a server is. Safekeepers give none: their first call names the member.
+    pub server: Option<Server>,
+}
+
+/// The listening end of a connection. An address does not say who that is, since nodes move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Server {
+    pub name: String,
+    pub shard: u32,
+}
+
+impl fmt::Display for Server {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} of shard {}", self.name.escape_default(), self.shard)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -93,6 +108,10 @@ pub enum Error {
         "the peer speaks {theirs}, not {ours}; check the addresses in the configuration and the nodes' versions"
     )]
     OtherProtocol { ours: String, theirs: String },
+    #[error(
+        "the address is taken for that of {meant}, and {found} listens there; check the addresses in the configuration"
+    )]
+    OtherNode { meant: Server, found: Server },
     #[error("the peer does not know the cluster's secret")]
     WrongSecret,
     #[error("the peer did not finish the handshake in {HANDSHAKE_TIMEOUT:?}")]

@@ -12,6 +12,7 @@ fn member(cluster: u64, secret: &str) -> Credentials {
         epoch: Default::default(),
         secret: Secret::new(secret),
         tls: Tls::default(),
+        server: Some(Server { name: "echo-1".into(), shard: 0 }),
     }
 }
 
@@ -45,6 +46,15 @@ async fn strangers_are_refused_by_name() {
     assert!(matches!(meet(member(1, "guess"), ECHO).await.1, Err(Error::WrongSecret)));
     let newer = Protocol { version: 2, ..ECHO };
     assert!(matches!(meet(member(1, "open"), newer).await.1, Err(Error::OtherProtocol { .. })));
+}
+
+#[tokio::test]
+async fn both_ends_refuse_a_connection_that_is_meant_for_another_node_or_shard() {
+    for (name, shard) in [("echo-2", 0), ("echo-1", 1)] {
+        let server = Some(Server { name: name.into(), shard });
+        let ends = meet(Credentials { server, ..member(1, "open") }, ECHO).await;
+        assert!(matches!(ends, (Err(Error::OtherNode { .. }), Err(Error::OtherNode { .. }))));
+    }
 }
 
 #[tokio::test]

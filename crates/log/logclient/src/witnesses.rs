@@ -93,8 +93,7 @@ impl<'a> Hearing<'a> {
     async fn go_on_until_split(&self) {
         let cluster = &*self.cluster.in_service();
         // The file may have pageservers that are not in service yet, and they follow the log too.
-        let heard_of =
-            || cluster.members.iter().filter(|it| self.cluster.member(&it.name).is_err());
+        let heard_of = || cluster.members.iter().filter(|it| !self.cluster.members.contains(it));
         let witnesses =
             || self.cluster.members.iter().chain(heard_of()).filter(|it| it.role.is_witness());
         let ask = async |witness| {

@@ -95,8 +95,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let threads = Threads::start()?;
     let engine = Engine::new(limits, &spill, &threads)?;
     let row_store = Arc::new(RowStore::new(cluster.clone(), spill));
-    let server =
-        Arc::new(Server::new(cluster.clone(), positions.clone(), files, engine, row_store)?);
+    let server = Arc::new(Server::new(&config, positions.clone(), files, engine, row_store)?);
     let watch = async {
         loop {
             positions.probe().await;

@@ -44,6 +44,8 @@ pub struct Server {
     /// In bytes.
     pub temporary_room: Arc<Semaphore>,
     pub cluster: ClusterConfig,
+    /// For the other query nodes' connections to this one.
+    pub credentials: wire::Credentials,
     /// Major and minor, of the PostgreSQL that is installed.
     pub version: (pgformat::Version, u32),
     /// Of the key that the `tidemark` command gives as any role's password.
@@ -56,12 +58,13 @@ pub struct Server {
 
 impl Server {
     pub fn new(
-        cluster: ClusterConfig,
+        config: &node::NodeConfig,
         positions: Arc<Positions>,
         files: Arc<Files>,
         engine: Engine,
         row_store: Arc<RowStore>,
     ) -> anyhow::Result<Server> {
+        let cluster = config.cluster.clone();
         let postgres = node::postgres::Postgres::of(cluster.id)?;
         let version = (postgres.version(), postgres.minor_version()?);
         let key = cluster.secret.derive(GATEWAY_KEY_PURPOSE);
@@ -73,6 +76,7 @@ impl Server {
             positions,
             engine,
             row_store,
+            credentials: cluster.credentials_at(config.me()?),
             cluster,
             version,
             sessions: Arc::default(),

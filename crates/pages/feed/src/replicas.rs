@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use node::{ClusterConfig, Role};
+use node::{ClusterConfig, Member, Role};
 use pageclient::Error;
 use pageclient::protocol::Refusal;
 use parking_lot::Mutex;
@@ -30,8 +30,7 @@ pub struct Replicas {
 
 struct Replica {
     index: usize,
-    name: String,
-    address: String,
+    member: Member,
     cluster: ClusterConfig,
     idle: Mutex<Vec<Link>>,
 }
@@ -48,8 +47,7 @@ impl Replicas {
         let members = cluster.with_role(Role::Pageserver).filter(|member| member.shard == shard);
         let replicas = members.enumerate().map(|(index, member)| Replica {
             index,
-            name: member.name.clone(),
-            address: member.address.clone(),
+            member: member.clone(),
             cluster: cluster.clone(),
             idle: Mutex::default(),
         });
@@ -85,7 +83,7 @@ impl Replicas {
                     return Ok(reply);
                 }
                 Err(Error::Failed(why)) => {
-                    failure = Error::Failed(format!("{}: {why}", replica.name))
+                    failure = Error::Failed(format!("{}: {why}", replica.member.name))
                 }
                 Err(error) => return Err(error),
             }
@@ -121,7 +119,7 @@ impl Replica {
             match refusal {
                 Refusal::Error(error) => return Err(error),
                 Refusal::Unavailable(why) if quiet_since.elapsed() > COMPLAINT_INTERVAL => {
-                    tracing::warn!("{} has not yet sent a difference: {why}", self.name);
+                    tracing::warn!("{} has not yet sent a difference: {why}", self.member.name);
                     quiet_since = Instant::now();
                 }
                 Refusal::Unavailable(_) => {}
@@ -156,8 +154,9 @@ impl Replica {
         if let Some(link) = self.idle.lock().pop() {
             return Ok(link);
         }
+        let credentials = self.cluster.credentials_at(&self.member);
         let (sender, receiver) =
-            wire::connect(&self.address, &self.cluster.credentials(), PROTOCOL).await?;
+            wire::connect(&self.member.address, &credentials, PROTOCOL).await?;
         Ok(Link { replica: self.index, sender, receiver })
     }
 }

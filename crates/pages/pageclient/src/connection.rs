@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use node::ClusterConfig;
+use node::{ClusterConfig, Member};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -21,21 +21,25 @@ type Outcome = Result<Answer, Refusal>;
 type Call = (Question, oneshot::Sender<Outcome>);
 
 pub struct Connection {
-    address: String,
+    pageserver: Member,
     cluster: ClusterConfig,
     calls: OnceLock<mpsc::Sender<Call>>,
 }
 
 impl Connection {
-    pub fn new(address: &str, cluster: &ClusterConfig) -> Connection {
-        Connection { address: address.to_owned(), cluster: cluster.clone(), calls: OnceLock::new() }
+    pub fn new(pageserver: &Member, cluster: &ClusterConfig) -> Connection {
+        Connection {
+            pageserver: pageserver.clone(),
+            cluster: cluster.clone(),
+            calls: OnceLock::new(),
+        }
     }
 
     /// Asks once.
     pub async fn ask(&self, question: Question) -> Outcome {
         let calls = self.calls.get_or_init(|| {
             let (sender, receiver) = mpsc::channel(REQUESTS_IN_FLIGHT_MAX);
-            tokio::spawn(drive(self.address.clone(), self.cluster.clone(), receiver));
+            tokio::spawn(drive(self.pageserver.clone(), self.cluster.clone(), receiver));
             sender
         });
         let (caller, outcome) = oneshot::channel();
@@ -45,10 +49,10 @@ impl Connection {
     }
 }
 
-async fn drive(address: String, cluster: ClusterConfig, mut calls: mpsc::Receiver<Call>) {
+async fn drive(pageserver: Member, cluster: ClusterConfig, mut calls: mpsc::Receiver<Call>) {
     while let Some(first) = calls.recv().await {
         let mut callers = HashMap::new();
-        let Err(error) = converse(&address, &cluster, first, &mut calls, &mut callers).await;
+        let Err(error) = converse(&pageserver, &cluster, first, &mut calls, &mut callers).await;
         let queued = std::iter::from_fn(|| calls.try_recv().ok()).map(|(_, caller)| caller);
         for caller in callers.into_values().chain(queued) {
             let _ = caller.send(Err(Refusal::Unavailable(error.to_string())));
@@ -57,7 +61,7 @@ async fn drive(address: String, cluster: ClusterConfig, mut calls: mpsc::Receive
 }
 
 async fn converse(
-    address: &str,
+    pageserver: &Member,
     cluster: &ClusterConfig,
     (question, caller): Call,
     calls: &mut mpsc::Receiver<Call>,
@@ -66,7 +70,7 @@ async fn converse(
     let mut id = 0;
     callers.insert(id, caller);
     let (mut sender, mut receiver) =
-        wire::connect(address, &cluster.credentials(), PROTOCOL).await?;
+        wire::connect(&pageserver.address, &cluster.credentials_at(pageserver), PROTOCOL).await?;
     sender.queue(&Request { id, question })?;
 
     let mut silence_check = tokio::time::interval_at(Instant::now() + SILENCE_MAX, SILENCE_MAX);

@@ -3,7 +3,7 @@
 //! A process tells every pageserver, again and again, the oldest thing that it needs. So the hold
 //! outlives a change of uploader, and ends by itself when the process dies or freezes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -51,14 +51,15 @@ struct Shared {
     cluster: ClusterConfig,
     /// With none, all that are in service.
     shard: Option<u32>,
-    /// By name.
-    pageservers: Mutex<BTreeMap<String, Arc<Pageserver>>>,
+    /// By name and address.
+    pageservers: Mutex<BTreeMap<(String, String), Arc<Pageserver>>>,
     claims: Mutex<Vec<Weak<Claim>>>,
     /// Holds that end at a time, and not when they are dropped.
     graces: Mutex<BTreeMap<Lsn, Instant>>,
 }
 
 struct Pageserver {
+    shard: u32,
     connection: Connection,
     oldest: Mutex<Lsn>,
 }
@@ -137,9 +138,9 @@ impl Shared {
         let cluster = if self.shard.is_some() { &self.cluster } else { &*in_service };
         let is_told = |member: &&Member| self.shard.is_none_or(|shard| member.shard == shard);
         for member in cluster.with_role(Role::Pageserver).filter(is_told) {
-            known.entry(member.name.clone()).or_insert_with(|| {
-                let connection = Connection::new(&member.address, cluster);
-                Arc::new(Pageserver { connection, oldest: Mutex::default() })
+            known.entry((member.name.clone(), member.address.clone())).or_insert_with(|| {
+                let connection = Connection::new(member, cluster);
+                Arc::new(Pageserver { shard: member.shard, connection, oldest: Mutex::default() })
             });
         }
         known.values().cloned().collect()
@@ -159,10 +160,15 @@ impl Shared {
 
     async fn confirm(&self, shards: u32) -> Lsn {
         let pageservers = self.pageservers();
-        let renewals = pageservers.iter().map(|pageserver| self.renew(pageserver));
-        let from_uploaders =
-            FuturesUnordered::from_iter(renewals).filter(|it| std::future::ready(*it));
-        from_uploaders.take(if self.shard.is_some() { 1 } else { shards as usize }).count().await;
+        let renewals =
+            pageservers.iter().map(|it| async { self.renew(it).await.then_some(it.shard) });
+        let (mut renewals, mut told) = (FuturesUnordered::from_iter(renewals), BTreeSet::new());
+        let wanted = if self.shard.is_some() { 1 } else { shards as usize };
+        while told.len() < wanted
+            && let Some(uploader_of) = renewals.next().await
+        {
+            told.extend(uploader_of);
+        }
         pageservers.iter().map(|pageserver| *pageserver.oldest.lock()).max().unwrap_or_default()
     }
 

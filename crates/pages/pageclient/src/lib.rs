@@ -218,10 +218,9 @@ impl PageClient {
 
 /// Fails if the first pageserver to answer speaks another version. A client would wait for its upgrade.
 pub async fn require_same_release(cluster: &ClusterConfig) -> Result<(), wire::Error> {
-    let credentials = cluster.credentials();
     let greet = |it: &'_ node::Member| {
-        let (address, credentials) = (it.address.clone(), &credentials);
-        async move { wire::connect(&address, credentials, protocol::PROTOCOL).await.map(drop) }
+        let (address, credentials) = (it.address.clone(), cluster.credentials_at(it));
+        async move { wire::connect(&address, &credentials, protocol::PROTOCOL).await.map(drop) }
     };
     let mut answers =
         FuturesUnordered::from_iter(cluster.with_role(node::Role::Pageserver).map(greet));

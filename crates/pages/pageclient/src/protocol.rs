@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 const PART_BYTES: usize = 64 << 10;
 
 pub const PROTOCOL: wire::Protocol =
-    wire::Protocol { name: "pages", version: 4, frame_bytes_max: 1 << 30 };
+    wire::Protocol { name: "pages", version: 5, frame_bytes_max: 1 << 30 };
 
 pub const PAGES_PER_REQUEST_MAX: u32 = 128;
 

@@ -38,8 +38,8 @@ impl Replicas {
         let members = cluster.with_role(Role::Pageserver).filter(|member| member.shard == shard);
         let replicas = members.map(|member| Replica {
             name: member.name.clone(),
-            pages: Connection::new(&member.address, cluster),
-            others: Connection::new(&member.address, cluster),
+            pages: Connection::new(member, cluster),
+            others: Connection::new(member, cluster),
         });
         Replicas { shard, replicas: replicas.collect(), preferred: AtomicUsize::new(0) }
     }

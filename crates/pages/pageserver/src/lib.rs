@@ -93,7 +93,7 @@ pub async fn run(mut config: NodeConfig) -> Result<()> {
         _ => feed::converse(served.clone(), sender, receiver).right_future(),
     };
     let protocols = [PROTOCOL, ::feed::protocol::PROTOCOL];
-    tokio::spawn(wire::serve_any(listener, config.cluster.credentials(), protocols, converse));
+    tokio::spawn(wire::serve_any(listener, config.cluster.credentials_at(me), protocols, converse));
 
     let mut source = Source::Disk;
     loop {

@@ -256,11 +256,11 @@ async fn the_sessions_role_and_settings_hold_on_every_node_and_strangers_get_no_
     assert_eq!(answer(&reader, now).await, "t");
     assert_eq!(shares(&cluster, NODES[0], "taken_back").await, taken_back + 2.0);
 
-    let protocol = wire::Protocol { name: "shares", version: 1, frame_bytes_max: 1 << 20 };
+    let protocol = wire::Protocol { name: "shares", version: 2, frame_bytes_max: 1 << 20 };
     let ask = async |credentials| {
         wire::connect_after(b"\0\0\0\x08TMSH", &address(&cluster), &credentials, protocol).await
     };
-    let own = cluster.config().credentials();
+    let own = cluster.config().credentials_at(cluster.config().member(NODES[0]).unwrap());
     let monitors =
         wire::Credentials { secret: node::admin::token(&cluster.config()), ..own.clone() };
     assert!(ask(own).await.is_ok() && ask(monitors).await.is_err());

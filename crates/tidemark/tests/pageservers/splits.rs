@@ -205,3 +205,55 @@ async fn restores_and_backups_reach_to_before_during_and_after_a_split() {
     lose_the_log().await;
     assert_sum(&cluster, &after.1).await;
 }
+
+/// The rows of every table, and every page, as a node with this file reads them.
+async fn read_by(config: &node::ClusterConfig, at: Lsn) -> (Vec<(u32, u64)>, Fingerprint) {
+    let request = Request::new(Default::default(), ReadAt::exactly(at));
+    let mut diff = patiently("an opening", FeedClient::new(config).diff(request)).await.unwrap();
+    let mut rows = Vec::new();
+    while let Some(changes) = patiently("a piece", diff.next()).await.unwrap() {
+        let addresses = changes.born.addresses.values().iter();
+        rows.extend(addresses.map(|address| (changes.table.oid, *address as u64)));
+    }
+    rows.sort();
+    (rows, Fingerprint::take(&PageClient::new(config), at).await.unwrap())
+}
+
+#[tokio::test]
+async fn a_file_with_other_pageservers_at_its_addresses_gives_the_same_rows_and_pages() {
+    let cluster = Cluster::start_with(&["--primaries=1", "--query-nodes=0"]).await;
+    for table in 1..=12 {
+        cluster.psql(&format!("CREATE TABLE t{table} AS SELECT generate_series(1, 10)")).await;
+    }
+    reshard(&cluster, 3).await;
+    let text = fs::read_to_string(cluster.dir().join("cluster.toml")).unwrap();
+    let with_exchanged = |pairs: &[[u32; 2]]| {
+        let mut config: node::ClusterConfig = toml::from_str(&text).unwrap();
+        for pair in pairs {
+            let place =
+                |it| config.members.iter().position(|m| m.name == format!("pageserver-{it}"));
+            let places = pair.map(|it| place(it).unwrap());
+            let [one, other] = config.members.get_disjoint_mut(places).unwrap();
+            std::mem::swap(&mut one.address, &mut other.address);
+            std::mem::swap(&mut one.admin_address, &mut other.admin_address);
+        }
+        config
+    };
+    let at = cluster.position().await;
+    let expected = read_by(&with_exchanged(&[]), at).await;
+    assert_eq!(expected.0.len(), 120);
+
+    let moved = with_exchanged(&[[1, 3]]);
+    assert_eq!(read_by(&moved, at).await, expected);
+    let request = node::admin::request(
+        &moved,
+        moved.member("pageserver-1").unwrap(),
+        Default::default(),
+        "/metrics",
+    );
+    assert_eq!(request.send().await.unwrap().status(), 421);
+
+    let of_a_split_given_up =
+        node::ClusterConfig { shards: 1, ..with_exchanged(&[[3, 5], [4, 6]]) };
+    assert_eq!(read_by(&of_a_split_given_up, at).await, expected);
+}

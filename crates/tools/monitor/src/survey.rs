@@ -69,8 +69,14 @@ impl Survey {
         }
         answers.iter().filter_map(|it| it.1.in_service.clone()).for_each(|it| cluster.hear_of(it));
         let split_off = after_splits.insert(cluster.in_service()).members.iter();
-        let split_off = split_off.filter(|it| cluster.member(&it.name).is_err());
-        answers.extend(join_all(split_off.map(ask)).await);
+        let split_off = split_off.filter(|it| !cluster.members.contains(it));
+        for answer in join_all(split_off.map(ask)).await {
+            match answers.iter_mut().find(|it| it.0.name == answer.0.name) {
+                Some(listed) if listed.1.state == State::Down => *listed = answer,
+                Some(_) => {}
+                None => answers.push(answer),
+            }
+        }
         let is_added = |name: &str| cluster.member(name).is_err();
         let census = directory.census_of(|seat| is_added(&seat.name), deadline).await;
         let seats = census.roster.seats().iter().map(|(seat, _)| seat);

@@ -69,7 +69,7 @@ impl Helpers for Asking {
     fn ask(&self, errand: Arc<Errand>, share: Share) -> BoxStream<'static, Result<RecordBatch>> {
         let Member { name, address, .. } = self.members[share.node].clone();
         let request = Request { statement: self.statement().into(), errand, share };
-        let credentials = self.server.cluster.credentials();
+        let credentials = self.server.cluster.credentials_at(&self.members[request.share.node]);
         let open = async move {
             let (mut sender, receiver) =
                 wire::connect_after(SHARE_PACKET, &address, &credentials, PROTOCOL).await?;

@@ -33,11 +33,11 @@ const REPLY_BYTES_MAX: usize = 1 << 20;
 static OPEN_SHARES: Semaphore = Semaphore::const_new(1024);
 
 pub async fn serve(server: Arc<Server>, socket: TcpStream, visitor: Visitor) {
-    let (mut sender, mut receiver) =
-        match wire::accept(socket, &server.cluster.credentials(), PROTOCOL).await {
-            Ok(connection) => connection,
-            Err(error) => return visitor.refuse(error),
-        };
+    let (mut sender, mut receiver) = match wire::accept(socket, &server.credentials, PROTOCOL).await
+    {
+        Ok(connection) => connection,
+        Err(error) => return visitor.refuse(error),
+    };
     visitor.admit();
     let (Ok(_open), Some(memory)) = (OPEN_SHARES.try_acquire(), Holder::new()) else { return };
     let serving = async {

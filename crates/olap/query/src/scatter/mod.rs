@@ -24,7 +24,7 @@ pub use peers::Peers;
 
 /// Its version must change with any kernel's or fold's form of its results, such as a sort key's.
 const PROTOCOL: wire::Protocol =
-    wire::Protocol { name: "shares", version: 1, frame_bytes_max: 16 << 20 };
+    wire::Protocol { name: "shares", version: 2, frame_bytes_max: 16 << 20 };
 
 /// The node that asks sends an empty frame this often. One that is silent for much longer is taken to be gone.
 const PULSE: Duration = Duration::from_secs(1);

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use base::Lsn;
-use futures::future::join_all;
-use node::{ClusterConfig, Member, Role, Shards, State};
+use futures::FutureExt;
+use futures::future::{join_all, select_ok, try_join_all};
+use node::{ClusterConfig, Member, Shards, State};
 use pageclient::protocol::Refusal;
 use pageclient::{Error, PageClient};
 use tokio::time::{sleep, timeout};
@@ -197,8 +198,16 @@ async fn check_ready(shard: &Shard, first: &Manifest, split: &Split) -> Result<(
             Ok(())
         }
     };
-    let new = cluster.with_role(Role::Pageserver).filter(|it| it.shard >= split.from);
-    join_all(new.map(check)).await.into_iter().collect()
+    let at_any_address = |new: &Member| {
+        let listed = cluster.members.iter().filter(|it| it.as_server() == new.as_server());
+        select_ok(Vec::from_iter(listed.map(|it| check(it).boxed())))
+    };
+    let new = split
+        .into
+        .pageservers
+        .iter()
+        .filter(|it| (split.from..split.into.count).contains(&it.shard));
+    try_join_all(new.map(at_any_address)).await.map(drop)
 }
 
 /// Tells this process, and so its clients, what a manifest says of the shards.

@@ -55,10 +55,12 @@ impl Manifest {
     pub fn with_plan(&self, into: Shards, id: u64) -> Result<Manifest, String> {
         let planned = self.planned().map(|split| split.into.count);
         into.check_after(self.shards, planned)?;
-        if planned.unwrap_or(self.shards) == into.count {
-            return Ok(self.clone());
-        }
-        let split = Split { id, from: self.shards, into, since: self.position, shard: 0 };
+        let split = match self.planned() {
+            None if into.count == self.shards => return Ok(self.clone()),
+            // A new pageserver may have moved.
+            Some(split) if into.count == split.into.count => Split { into, ..split.clone() },
+            _ => Split { id, from: self.shards, into, since: self.position, shard: 0 },
+        };
         Ok(Manifest { split: Some(split), ..self.clone() })
     }
 

@@ -56,10 +56,17 @@ impl Machines {
             let [address, admin_address] = [port, port + 1].map(|it| format!("127.0.0.1:{it}"));
             config.members.push(Member { name, role, address, admin_address, shard });
         }
-        let operators = NodeConfig {
+        let mut operators = NodeConfig {
             cluster: config.clone(),
             ..NodeConfig::load(&cluster.config_file("gateway-1"))?
         };
+        // A split tells every node of these addresses.
+        let mut network = Network::default();
+        for new in operators.cluster.members.iter_mut().filter(|it| it.shard >= config.shards) {
+            for address in [&mut new.address, &mut new.admin_address] {
+                *address = network.route(Link::new(Link::ANYONE, &new.name), address).await?;
+            }
+        }
         fs::write(cluster.dir().join(OPERATORS_FILE), toml::to_string(&operators)?)?;
         let mut spares = Vec::new();
         for number in (0..spare_count).rev() {
@@ -72,7 +79,7 @@ impl Machines {
         let mut machines = Machines {
             config,
             cluster,
-            network: Network::default(),
+            network,
             hardware: Hardware::new()?,
             spares: Mutex::new(spares),
             retired: Mutex::default(),

@@ -29,6 +29,14 @@ pub struct Link {
 }
 
 impl Link {
+    /// The end of a route that every node may dial. It has the troubles of them all, so it is no way round any.
+    pub const ANYONE: &str = "anyone";
+
+    fn stands_for(&self, other: &Link) -> bool {
+        let fits = |end: &str, other: &str| end == other || end == Link::ANYONE;
+        fits(&self.from, &other.from) && fits(&self.to, &other.to)
+    }
+
     pub fn new(from: &str, to: &str) -> Link {
         Link { from: from.to_owned(), to: to.to_owned() }
     }
@@ -61,7 +69,8 @@ struct Troubles {
 
 impl Troubles {
     fn on<'a>(&'a self, link: &'a Link) -> impl Iterator<Item = Trouble> + 'a {
-        self.by_id.values().filter(|(links, _)| links.contains(link)).map(|(_, trouble)| *trouble)
+        let is_struck = |links: &BTreeSet<Link>| links.iter().any(|it| link.stands_for(it));
+        self.by_id.values().filter(move |(links, _)| is_struck(links)).map(|(_, trouble)| *trouble)
     }
 }
 
