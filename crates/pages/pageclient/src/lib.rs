@@ -198,12 +198,26 @@ impl PageClient {
 
     /// Deletes what retention no longer needs. If it is about to let go of all before `at`, that is
     /// waited for. Gives the position of a reader that has kept it from doing so.
+    /// Fails if the bucket is left without an object that the newest pages need.
     pub async fn reclaim(&self, at: Lsn) -> Result<Option<Lsn>, Error> {
         let answers = self.ask_every_shard(&Question::Expire { at }).await?;
         // Only now, because the first shard deletes what all of them share.
-        self.ask_every_shard(&Question::Sweep).await?;
+        if self.sweep().await?.is_some() {
+            // A table's image is made anew once it is known to be lost.
+            self.checkpoint(at, true).await?;
+            if let Some(loss) = self.sweep().await? {
+                let advice =
+                    "no pageserver has mended it, so put it back, and keep their directories";
+                return Err(Error::Failed(format!("{loss}; {advice}")));
+            }
+        }
         let held_at = |answer| if let Answer::Expired(held_at) = answer { held_at } else { None };
         Ok(answers.into_iter().filter_map(held_at).min())
+    }
+
+    async fn sweep(&self) -> Result<Option<String>, Error> {
+        let loss = |answer| if let Answer::Swept { loss } = answer { loss } else { None };
+        Ok(self.ask_every_shard(&Question::Sweep).await?.into_iter().find_map(loss))
     }
 
     async fn ask_every_shard(&self, question: &Question) -> Result<Vec<Answer>, Error> {

@@ -164,7 +164,10 @@ pub enum Answer {
     },
     /// The position of the hold that stood in the way, if one did.
     Expired(Option<Lsn>),
-    Swept,
+    Swept {
+        /// What is wrong with an object that the newest pages need.
+        loss: Option<String>,
+    },
     Changed(Vec<(RelFile, Vec<BlockNumber>)>),
     /// `None` if none is known yet.
     Safe(Option<Lsn>),

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use pageclient::Error;
@@ -205,8 +206,13 @@ async fn copy_from_peer(shard: &Arc<Shard>, layer: &Arc<Layer>, peers: &Peers) {
     }
     eviction::until_room(shard).await;
     let Some(file) = peers.file_of(shard, layer).await else { return };
-    let (turn, layer) = (shard.fetches.turn(layer.id), layer.clone());
+    let turn = shard.fetches.turn(layer.id);
     let _turn = turn.lock().await;
+    keep_peers_file(shard, layer.clone(), file).await
+}
+
+/// Unless it is damaged.
+pub async fn keep_peers_file(shard: &Arc<Shard>, layer: Arc<Layer>, file: Bytes) {
     let keep = move |shard: &Shard| {
         let store_and_check = || {
             shard.disk.store_fetched(&layer, &file)?;
@@ -294,12 +300,20 @@ async fn rebuild(shard: &Arc<Shard>, layer: &Arc<Layer>, part: &TablePart) -> Fe
 }
 
 async fn download(shard: &Arc<Shard>, published: &Published) -> Fetched {
-    let (bytes, layer) = (repair::read_object(shard, published).await?, published.layer.clone());
+    let bytes = repair::read_object(shard, published).await?;
+    Ok(keep_object(shard, published.layer.clone(), bytes).await)
+}
+
+pub async fn keep_object(
+    shard: &Arc<Shard>,
+    layer: Arc<Layer>,
+    bytes: Bytes,
+) -> anyhow::Result<()> {
     let keep = move |shard: &Shard| match layer.kind {
         LayerKind::Images => shard.disk.store_unpacked(&layer, &bytes),
         _ => Ok(shard.disk.store_fetched(&layer, &bytes)?),
     };
-    Ok(shard.blocking(keep).await)
+    shard.blocking(keep).await
 }
 
 async fn do_without(

@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -39,7 +39,8 @@ pub struct Disk {
     files: Mutex<Files>,
     /// By the layer that each is of. Their files are among the others.
     excerpts: Mutex<HashMap<LayerId, Arc<Layer>>>,
-    aside_bytes: AtomicU64,
+    /// By directory.
+    aside_bytes: Mutex<HashMap<PathBuf, u64>>,
 }
 
 struct LocalFile {
@@ -95,7 +96,7 @@ impl Disk {
         Ok(Disk {
             catalog: CatalogFiles::new(dir, &layers_dir, owner),
             slices: Slices::new(),
-            aside_bytes: AtomicU64::new(0),
+            aside_bytes: Mutex::default(),
             layers_dir,
             files: Mutex::new(files),
             excerpts: Mutex::default(),
@@ -211,11 +212,14 @@ impl Disk {
 
     /// Of all the layers that are here, also those that are set aside.
     pub fn bytes(&self) -> u64 {
-        self.files.lock().bytes + self.aside_bytes.load(Ordering::Relaxed)
+        self.files.lock().bytes + self.aside_bytes.lock().values().sum::<u64>()
     }
 
-    pub fn set_aside_bytes(&self, bytes: u64) {
-        self.aside_bytes.store(bytes, Ordering::Relaxed);
+    /// Those files of a directory beside the layers' that have no other name count towards the bound.
+    pub fn count_aside(&self, dir: &Path, names: &[String]) {
+        let files = names.iter().filter_map(|name| dir.join(name).metadata().ok());
+        let bytes = files.filter(|it| it.nlink() == 1).map(|it| it.len()).sum();
+        self.aside_bytes.lock().insert(dir.to_owned(), bytes);
     }
 
     pub fn residents(&self) -> Vec<Residence> {

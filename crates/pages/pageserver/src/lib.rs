@@ -81,7 +81,7 @@ pub async fn run(mut config: NodeConfig) -> Result<()> {
     let reported = health.clone();
     let routes =
         witness::start(config.cluster.clone(), config.me()?.shard, bucket.clone(), health.clone());
-    let routes = routes.merge(peers::routes(config.dir.join("layers")));
+    let routes = routes.merge(peers::routes(config.dir.clone()));
     node::admin::serve_with(&config, move || reported.status(), routes).await?;
 
     let serving = Serving::default();

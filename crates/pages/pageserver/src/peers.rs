@@ -15,6 +15,7 @@ use axum::extract::Path;
 use axum::http::StatusCode;
 use axum::routing::get;
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::join_all;
 use node::admin::Method;
 use node::{Member, Role, State};
@@ -25,6 +26,7 @@ use tokio_util::io::ReaderStream;
 use crate::layer::{Layer, LayerKind};
 use crate::remote::status_of;
 use crate::shard::Shard;
+use crate::split::handover;
 
 const PATH: &str = "/layers/1";
 const CHUNK_BYTES: usize = 256 << 10;
@@ -35,12 +37,13 @@ const COPIES_MAX: usize = 4;
 /// For the answer to begin, and for each further piece of it.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 
-pub fn routes(layers_dir: PathBuf) -> Router {
+pub fn routes(dir: PathBuf) -> Router {
     let send = async move |Path(name): Path<String>| {
         if !name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-') {
             return Err(StatusCode::BAD_REQUEST);
         }
-        let file = tokio::fs::File::open(layers_dir.join(name)).await;
+        let open = |within| tokio::fs::File::open(dir.join(within).join(&name));
+        let file = open("layers").or_else(|_| open(handover::DIRECTORY)).await;
         let file = file.map_err(|_| StatusCode::NOT_FOUND)?;
         Ok(Body::from_stream(ReaderStream::with_capacity(file, CHUNK_BYTES)))
     };
@@ -71,6 +74,17 @@ impl Peers {
         let members = shard.config.cluster.with_role(Role::Pageserver).filter(is_peer);
         let members = join_all(members.map(if_warm)).await.into_iter().flatten().collect();
         Peers { members, turns: Semaphore::new(COPIES_MAX) }
+    }
+
+    /// Each by itself, since one may have a damaged file.
+    pub fn of_other_shards(shard: &Shard) -> Vec<Peers> {
+        let cluster = shard.config.cluster.in_service();
+        let others = cluster.with_role(Role::Pageserver).filter(|it| it.shard != shard.number);
+        let alone = |it: &Member| Peers {
+            members: vec![(it.clone(), false.into())],
+            turns: Semaphore::new(1),
+        };
+        others.map(alone).collect()
     }
 
     /// An image's file may have been rebuilt, and then has no checksum of the whole. The caller checks its blocks.

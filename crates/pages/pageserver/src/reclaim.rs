@@ -49,7 +49,8 @@ pub async fn expire(replica: &Replica, at: Lsn) -> Result<Option<Lsn>, Refusal> 
     Ok(Some(shard.retention.limits().held()).filter(|held| *held < goal))
 }
 
-pub async fn sweep(replica: &Replica) -> Result<(), Refusal> {
+/// Also reads every layer, and says what is wrong with one that the newest pages still need.
+pub async fn sweep(replica: &Replica) -> Result<Option<String>, Refusal> {
     let mut tenure = replica.remote.tenure();
     let ours = tenure.borrow_and_update().as_ref().ok_or_else(not_the_uploader)?.generation;
     let shard = &replica.shard;
@@ -68,5 +69,6 @@ pub async fn sweep(replica: &Replica) -> Result<(), Refusal> {
     };
     let (swept, (), mended) =
         tokio::join!(sweep, repair::look_for_losses(shard), replica.transcoder.mend_metadata());
-    swept.map_err(|error| Refusal::Unavailable(format!("{error:#}"))).and(mended)
+    swept.map_err(|error| Refusal::Unavailable(format!("{error:#}"))).and(mended)?;
+    Ok(repair::vital_loss(shard).await)
 }

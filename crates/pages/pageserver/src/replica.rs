@@ -179,6 +179,7 @@ async fn rebuilt_catalog(
         return Ok((old, Source::Disk, Vec::new()));
     }
     let old = LayerMap::new(old.unwrap_or_default());
+    let before = old.catalog.manifest.clone();
     let leftovers = Leftover::all(disk, &old, &manifest).context("cannot list the local layers")?;
     let lost = repair::lost_heirs(bucket, shard, lake, disk, &old, &leftovers, &manifest).await;
     let (lost, faults): (Vec<_>, Vec<_>) = lost.into_iter().unzip();
@@ -199,6 +200,8 @@ async fn rebuilt_catalog(
             return Ok((old, Source::Disk, lost));
         }
     }
+    split::handover::keep(disk, &config.dir, &before, &manifest)
+        .context("cannot keep the layers of stripes that have moved")?;
     health.clear(Concern::LastCopy);
     METRICS.rebuilds.inc();
     let mut own = Vec::new();
@@ -377,6 +380,7 @@ async fn work(
         () = eviction::run(shard) => {}
         () = capacity::watch(shard) => {}
         () = split::run(&replica) => {}
+        () = chores::run(split::handover::run(shard)) => {}
         () = chores::run(repair::run(shard, || replica.remote.is_uploader())) => {}
         () = warm_up => {}
         () = serve => {}

@@ -128,9 +128,9 @@ async fn answer(
         Question::Split(shards) => {
             split::plan(replica, shards).boxed().await.map(|()| Answer::Checkpointed)
         }
-        Question::Sweep => {
-            compacting(replica, reclaim::sweep(replica).boxed()).await.map(|()| Answer::Swept)
-        }
+        Question::Sweep => compacting(replica, reclaim::sweep(replica).boxed())
+            .await
+            .map(|loss| Answer::Swept { loss }),
         Question::Image { at } => {
             compacting(replica, image(replica, at).boxed()).await.map(|()| Answer::Checkpointed)
         }

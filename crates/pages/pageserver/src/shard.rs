@@ -31,6 +31,7 @@ use crate::read::{ReadError, Reader, View};
 use crate::relations::Lifetimes;
 use crate::remote::Bucket;
 use crate::retention::Retention;
+use crate::split::handover;
 use crate::unmarked::Stamps;
 use crate::workers::Workers;
 
@@ -227,7 +228,9 @@ impl Shard {
         let shards = catalog.manifest.shards_in(&self.config.cluster);
         assert!(shards.is_multiple_of(self.shards()), "a replica never gains stripes in one life");
         let forget = |_: &io::Error| written.iter().for_each(|layer| self.disk.remove(layer));
-        self.disk.catalog.save(&catalog).inspect_err(forget)?;
+        handover::keep(&self.disk, &self.config.dir, &old.catalog.manifest, &catalog.manifest)
+            .and_then(|()| self.disk.catalog.save(&catalog))
+            .inspect_err(forget)?;
 
         let new = Arc::new(old.with(catalog));
         // First, so that no view has given up stripes to shards that this process does not ask.

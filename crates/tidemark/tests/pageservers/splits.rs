@@ -257,3 +257,81 @@ async fn a_file_with_other_pageservers_at_its_addresses_gives_the_same_rows_and_
         node::ClusterConfig { shards: 1, ..with_exchanged(&[[3, 5], [4, 6]]) };
     assert_eq!(read_by(&of_a_split_given_up, at).await, expected);
 }
+
+#[tokio::test]
+async fn a_split_keeps_the_last_copy_of_a_table_and_compaction_fails_once_there_is_none() {
+    let cluster =
+        Cluster::start_with(&["--replicas=1", "--query-nodes=0", "--cut-interval=1h"]).await;
+    let mut sum = "SELECT 0".to_owned();
+    for table in 1..=12 {
+        cluster.psql(&format!("CREATE TABLE t{table} AS SELECT generate_series(1, 10)")).await;
+        sum += &format!(" + (SELECT count(*) FROM t{table})");
+    }
+    cluster.compact().await;
+    let lake = bucket_dir(&cluster).await.join("lake");
+    let damage_skeletons = || {
+        for (path, bytes) in files(&lake, "") {
+            if path.extension().is_some_and(|it| it == "skeleton") {
+                fs::write(path, vec![0; bytes as usize]).unwrap();
+            }
+        }
+    };
+    // The new shard is left with none of what it has warmed up with, as if it had had no room.
+    begin_split(&cluster).await;
+    cluster.wipe("pageserver-3").await;
+    cluster.stop_node("pageserver-1").await;
+    let (disk, old_disk) = (cluster.node_dir("pageserver-1"), cluster.dir().join("old-disk"));
+    run(Command::new("cp").arg("--archive").args([&disk, &old_disk])).await;
+    cluster.start_node("pageserver-1").await;
+    cluster.wait_for_state("pageserver-1", State::Up).await;
+    reshard(&cluster, 2).await;
+    let pageservers = ["pageserver-1", "pageserver-3", "pageserver-4"];
+    for name in pageservers {
+        cluster.wipe(name).await;
+    }
+    damage_skeletons();
+    fs::rename(old_disk, disk).unwrap();
+    cluster.start_node("pageserver-1").await;
+    let has_let_go = async || cluster.status_of("pageserver-1").await.shards == Some(2);
+    wait_until("the old disk to learn of the split", has_let_go).await;
+    cluster.up(&[]).await;
+    cluster.compact().await;
+    for name in pageservers {
+        cluster.wipe(name).await;
+    }
+    cluster.up(&[]).await;
+    assert_eq!(cluster.rows_at(cluster.position().await).await.psql(&sum).await, "120");
+
+    for name in pageservers {
+        cluster.wipe(name).await;
+    }
+    damage_skeletons();
+    cluster.up(&[]).await;
+    let complaint = cluster.try_tidemark(&["checkpoint", "--compact"]).await.unwrap_err();
+    assert!(complaint.contains(".skeleton"), "{complaint}");
+}
+
+#[tokio::test]
+async fn a_shard_gets_the_layers_that_it_has_lost_from_the_one_that_it_was_split_from_or_into() {
+    let cluster = start(&["--replicas=1"]).await;
+    cluster.compact().await;
+    let (_, sum) = change_accounts(&cluster).await;
+    cluster.checkpoint().await;
+    reshard(&cluster, 2).await;
+    cluster.wipe("pageserver-1").await;
+    cluster.wipe("pageserver-2").await;
+    let pages = bucket_dir(&cluster).await.join("pages");
+    let layers =
+        |shard| ["images-", "changes-"].map(|it| files(&pages.join(shard), it).into_keys());
+    let [first, second] = ["0", "1"].map(|it| Vec::from_iter(layers(it).into_iter().flatten()));
+    let pairs = first.iter().filter_map(|one| {
+        Some([one, second.iter().find(|other| other.file_name() == one.file_name())?])
+    });
+    let lost = Vec::from_iter(pairs.enumerate().map(|(index, pair)| pair[index % 2]));
+    assert!(lost.len() > 2);
+    lost.into_iter().for_each(|path| fs::remove_file(path).unwrap());
+    cluster.up(&[]).await;
+    cluster.failover().await;
+    cluster.compact().await;
+    assert_sum(&cluster, &sum).await;
+}

@@ -10,7 +10,6 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -113,8 +112,7 @@ pub fn keep(
 pub async fn run(shard: &Arc<Shard>) {
     let aside = shard.config.dir.join(DIRECTORY);
     while let Ok(names) = names_in(&aside) {
-        let files = names.iter().filter_map(|name| aside.join(name).metadata().ok());
-        shard.disk.set_aside_bytes(files.filter(|it| it.nlink() == 1).map(|it| it.len()).sum());
+        shard.disk.count_aside(&aside, &names);
         if are_losses_over(shard, &names).await {
             let aside = aside.clone();
             if let Err(error) = shard.blocking(move |_| fs::remove_dir_all(aside)).await {
@@ -123,7 +121,7 @@ pub async fn run(shard: &Arc<Shard>) {
         }
         sleep(POLL_INTERVAL).await;
     }
-    shard.disk.set_aside_bytes(0);
+    shard.disk.count_aside(&aside, &[]);
 }
 
 async fn are_losses_over(shard: &Arc<Shard>, names: &[String]) -> bool {
@@ -150,6 +148,6 @@ fn seen(name: &str) -> Option<(u64, Lsn)> {
     Some((revision.parse().ok()?, Lsn(position.parse().ok()?)))
 }
 
-fn names_in(dir: &Path) -> io::Result<Vec<String>> {
+pub fn names_in(dir: &Path) -> io::Result<Vec<String>> {
     fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
 }

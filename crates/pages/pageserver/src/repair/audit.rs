@@ -11,12 +11,15 @@ use object_store::path::Path;
 use tokio::time::{sleep, timeout};
 
 use super::{CHECKS_MAX, aside, confirm, log, paths, remake, unconfirmed, upload};
-use crate::layer::LayerId;
+use crate::layer::{Layer, LayerId, LayerKind};
 use crate::manifest::Published;
 use crate::shard::Shard;
 use crate::{cache, imaging};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// For another replica to hear of a loss and put the object back, and for this one to see that.
+const POLLS_TO_MEND: usize = 3;
 
 /// Each may have the pages of a layer in memory.
 const MENDED_AT_ONCE: usize = 8;
@@ -53,6 +56,26 @@ pub async fn look_for_losses(shard: &Arc<Shard>) {
         }
     };
     futures::stream::iter(layers).for_each_concurrent(CHECKS_MAX, read).await
+}
+
+/// A loss that the newest pages depend on, and that nobody is about to mend.
+pub async fn vital_loss(shard: &Arc<Shard>) -> Option<String> {
+    let find = |shard: &Shard| {
+        let view = shard.view();
+        let (current, losses) =
+            (view.layers.current(&view.lifetimes), shard.health.losses.own.lock());
+        // A snapshot that was made again with other bytes cannot be put back, and can be made once more.
+        let is_spare =
+            |it: &Layer| it.kind == LayerKind::Snapshot && it.span.end > view.layers.oldest();
+        let vital =
+            losses.iter().find(|(id, it)| current.contains(id) && !is_spare(&it.published.layer));
+        vital.map(|(_, loss)| loss.fault.problem.clone())
+    };
+    for _ in 0..POLLS_TO_MEND {
+        shard.blocking(find).await?;
+        sleep(POLL_INTERVAL).await;
+    }
+    shard.blocking(find).await
 }
 
 async fn keep_listing<F: Future<Output = usize>>(
@@ -141,7 +164,7 @@ async fn keep_mending(shard: &Arc<Shard>) {
         let find = move |shard: &Shard| {
             let (view, losses) = (shard.view(), &shard.health.losses);
             let current = view.layers.current(&view.lifetimes);
-            for (id, loss) in losses.0.lock().iter_mut() {
+            for (id, loss) in losses.own.lock().iter_mut() {
                 loss.is_replaced = loss.published.layer.table_part().is_some()
                     && view.layers.contains(*id)
                     && !current.contains(id);

@@ -6,6 +6,7 @@
 pub mod aside;
 mod audit;
 mod log;
+mod relatives;
 mod remake;
 mod survey;
 
@@ -19,10 +20,10 @@ use futures::future::try_join_all;
 use object_store::path::Path;
 use parking_lot::Mutex;
 
-pub use audit::{look_for_losses, run};
+pub use audit::{look_for_losses, run, vital_loss};
 pub use log::confirm_log;
 pub use remake::{remake, remake_unchanged, stand_in};
-pub use survey::{BucketLoss, Headway, lost_heirs, lost_object};
+pub use survey::{BucketLoss, Headway, lost_heirs, lost_object, read_all_of};
 
 use crate::cache;
 use crate::layer::{Layer, LayerId, LayerKind, packed};
@@ -41,7 +42,11 @@ const RECHECK_PAUSE_MAX: Duration = Duration::from_secs(60);
 
 /// The layers that the newest manifest names and the bucket was found to lack.
 #[derive(Default)]
-pub struct Losses(Mutex<HashMap<LayerId, Loss>>);
+pub struct Losses {
+    own: Mutex<HashMap<LayerId, Loss>>,
+    /// Other shards', of which this replica has kept the files since a split.
+    of_relatives: Mutex<Vec<Fault>>,
+}
 
 struct Loss {
     published: Published,
@@ -79,33 +84,39 @@ impl From<lake::Lost> for Fault {
 
 impl Losses {
     pub fn contains(&self, id: LayerId) -> bool {
-        self.0.lock().contains_key(&id)
+        self.own.lock().contains_key(&id)
     }
 
     pub fn keys(&self) -> Vec<String> {
-        self.0.lock().values().map(|loss| loss.fault.key.clone()).collect()
+        let mut keys = Vec::from_iter(self.own.lock().values().map(|loss| loss.fault.key.clone()));
+        keys.extend(self.of_relatives.lock().iter().map(|fault| fault.key.clone()));
+        keys
+    }
+
+    pub fn set_of_relatives(&self, faults: Vec<Fault>) {
+        *self.of_relatives.lock() = faults;
     }
 
     pub fn problem(&self) -> Option<String> {
-        let losses = self.0.lock();
+        let losses = self.own.lock();
         let first = losses.values().filter(|it| !it.is_replaced).min_by_key(|it| it.found)?;
         Some(format!("{}; keep the pageservers' directories", first.fault.problem))
     }
 
     fn add(&self, published: &Published, fault: Fault) {
         let now = Instant::now();
-        self.0.lock().entry(published.layer.id).or_insert_with(|| {
+        self.own.lock().entry(published.layer.id).or_insert_with(|| {
             tracing::error!("{}", fault.problem);
             Loss { published: published.clone(), fault, found: now, due: now, is_replaced: false }
         });
     }
 
     fn remove(&self, id: LayerId) {
-        self.0.lock().remove(&id);
+        self.own.lock().remove(&id);
     }
 
     fn take_due(&self) -> Vec<Published> {
-        let (mut losses, now) = (self.0.lock(), Instant::now());
+        let (mut losses, now) = (self.own.lock(), Instant::now());
         let postpone = |loss: &mut Loss| {
             loss.due = now + (loss.found.elapsed() / 4).clamp(RECHECK_PAUSE_MIN, RECHECK_PAUSE_MAX);
             loss.published.clone()
@@ -153,9 +164,17 @@ async fn read_back(shard: &Arc<Shard>, published: &Published) -> Result<(), Faul
 
 /// The checked object of a layer that has one of its own.
 pub async fn read_object(shard: &Arc<Shard>, published: &Published) -> Result<Bytes, Fault> {
-    let path = shard.bucket.layer_path(published);
+    read_object_in(shard, &shard.bucket, published).await
+}
+
+async fn read_object_in(
+    shard: &Arc<Shard>,
+    bucket: &Bucket,
+    published: &Published,
+) -> Result<Bytes, Fault> {
+    let path = bucket.layer_path(published);
     for _ in 0..READ_ATTEMPTS {
-        let bytes = shard.bucket.get(&path).await.ok_or_else(|| Fault::missing(&path))?;
+        let bytes = bucket.get(&path).await.ok_or_else(|| Fault::missing(&path))?;
         let (layer, object) = (published.layer.clone(), bytes.clone());
         if shard.blocking(move |_| is_object_of(&layer, &object)).await {
             return Ok(bytes);

@@ -16,7 +16,7 @@ use crate::read::{self, Page, ReadError, Reader, View};
 use crate::shard::Shard;
 use crate::{cache, eviction, merging};
 
-/// Writes the local file of a layer from those that it was made of. False if they are
+/// Writes the local file of a layer from another shard's copy, or from those that it was made of. False if they are
 /// gone, as for a round's they always are. It is boxed since it may fetch those layers, and a fetch may lead here.
 pub fn remake<'a>(
     shard: &'a Arc<Shard>,
@@ -37,7 +37,9 @@ pub fn remake<'a>(
         Ok(Some(shard.disk.store_rebuilt(&image, pages.iter().map(Vec::as_slice))))
     };
     async move {
-        if layer.kind == LayerKind::Changes || !is_all_held(shard, layer) {
+        if super::relatives::borrow(shard, layer).await {
+            return Ok(true);
+        } else if layer.kind == LayerKind::Changes || !is_all_held(shard, layer) {
             return Ok(false);
         }
         let again = layer.clone();

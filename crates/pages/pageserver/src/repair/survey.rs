@@ -100,7 +100,7 @@ pub async fn lost_object(cluster: &ClusterConfig, headway: &Headway) -> Result<O
     let (first, published) = (shards[0].0.clone(), shards[0].1.manifest.position);
     let survey = |(number, (bucket, stored)): (u32, (Bucket, Stored))| async move {
         let bucket = &bucket;
-        let check = |it: Published| async move { read(bucket, lake, &it).await };
+        let check = |it: Published| async move { read_all_of(bucket, lake, &it).await };
         let faults = headway.check(needed(stored), |it| object_bytes(&it.layer), check).await;
         if faults.is_empty() {
             return anyhow::Ok(None);
@@ -195,7 +195,7 @@ pub async fn lost_heirs(
     let check = |it: Published| async move {
         let bytes = object_bytes(&it.layer).min(IN_MEMORY_BYTES_MAX.into());
         let _room = room.acquire_many(bytes as u32).await;
-        let fault = read(bucket, lake, &it).await.err()?;
+        let fault = read_all_of(bucket, lake, &it).await.err()?;
         Some((it, fault))
     };
     let checks = futures::stream::iter(heirs).map(check).buffer_unordered(CHECKS_MAX);
@@ -209,7 +209,8 @@ pub async fn lost_heirs(
     lost
 }
 
-async fn read(bucket: &Bucket, lake: &Lake, published: &Published) -> Result<(), Fault> {
+/// Also what only analysts need of a table's image.
+pub async fn read_all_of(bucket: &Bucket, lake: &Lake, published: &Published) -> Result<(), Fault> {
     if let Some(part) = published.layer.table_part() {
         try_join_all(part.all_extents().map(|extent| lake.fetch_uncached(extent))).await?;
         return Ok(());

@@ -1,6 +1,7 @@
 //! Splits shards while they serve. The README beside this module has the argument.
 
 mod birth;
+pub mod handover;
 mod rules;
 
 use std::sync::Arc;
