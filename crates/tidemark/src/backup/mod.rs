@@ -214,13 +214,16 @@ async fn update(
     holder.release().await;
 
     let mut index = Index::empty(&survey.cluster);
+    // Some may have been replaced while they were copied.
+    let there =
+        Vec::from_iter(earlier.objects.into_keys().chain(sizes.keys().map(|it| Path::from(&**it))));
     sizes.retain(|key, _| image.contents.contains_key(&Path::from(&**key)));
     (index.position, index.sizes) = (Some(survey.reach), sizes);
     index
         .records
         .extend(image.records.iter().map(|(path, it)| (path.to_string(), hex::encode(it))));
     let is_old = |path: &Path| earlier.index.owns(path) && !index.owns(path);
-    let old = HashSet::from_iter(earlier.objects.into_keys().filter(is_old));
+    let old = HashSet::from_iter(there.into_iter().filter(is_old));
     index.loose.extend(old.iter().map(Path::to_string));
     let rehearse = async { index.survey(to.store.clone()).await?.rehearse(survey.reach).await };
     rehearse.await.context("the backup could not be restored")?;
@@ -229,8 +232,14 @@ async fn update(
     // With these, the backup can also take the bucket's place.
     let write = |(path, bytes): (_, &bytes::Bytes)| to.put(path, bytes.clone());
     stream::iter(&image.records).map(Ok).try_for_each_concurrent(TRANSFERS_MAX, write).await?;
-    let deleted = node::bucket::delete_all(&*to.store, old).await;
-    deleted.context("the backup is complete, but what it has replaced cannot be deleted")?;
+    if to.is_being_read()? {
+        progress(
+            "A restore is reading the last backup, so its objects are left for the next one to delete.",
+        );
+    } else {
+        let deleted = node::bucket::delete_all(&*to.store, old).await;
+        deleted.context("the backup is complete, but what it has replaced cannot be deleted")?;
+    }
     let bytes = ByteSize(index.sizes.values().sum());
     progress(format_args!("The backup holds the database up to {}, in {bytes}.", survey.reach));
     Ok(survey.reach)

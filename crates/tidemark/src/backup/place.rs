@@ -55,6 +55,20 @@ impl Place {
             }
         }
     }
+
+    /// No backup deletes from a directory until the answer is dropped.
+    pub fn keep_for_reading(&self) -> Result<Option<File>> {
+        let lock = self.readers_lock()?;
+        lock.iter().try_for_each(File::lock_shared)?;
+        Ok(lock)
+    }
+
+    /// A directory that every complete backup has, since the writer locks the one above.
+    fn readers_lock(&self) -> Result<Option<File>> {
+        let Place::Directory(path) = self else { return Ok(None) };
+        let pages = path.join("pages");
+        Ok(pages.is_dir().then(|| File::open(pages)).transpose()?)
+    }
 }
 
 /// A place that is being written to.
@@ -75,6 +89,11 @@ impl Destination {
         };
         let _lock = if let Place::Directory(path) = place { Some(lock(path)?) } else { None };
         Ok(Destination { place: place.clone(), store: place.open()?, _lock })
+    }
+
+    /// A restore that begins later reads the index as it is now.
+    pub fn is_being_read(&self) -> Result<bool> {
+        Ok(self.place.readers_lock()?.is_some_and(|lock| lock.try_lock().is_err()))
     }
 
     /// With their sizes.

@@ -1,5 +1,6 @@
 //! `tidemark restore --to` and `--from`: a new cluster with the database as it was. The old one is left as it is.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -7,7 +8,7 @@ use base::{Lsn, Owner};
 use clap::{ArgGroup, Args, value_parser};
 use node::{ClusterConfig, Secret};
 use pageclient::Holder;
-use pageserver::restore::{Survey, Target};
+use pageserver::restore::{Copier, Lost, Survey, Target};
 use pgformat::state::Timestamp;
 use types::time::Zone;
 use types::{PgType, Value};
@@ -46,23 +47,41 @@ impl CopyOptions {
     }
 }
 
-enum Source {
-    /// It may be running, and deleting what has expired.
-    Cluster(ClusterConfig),
-    Backup(Survey),
+/// Either may be written meanwhile, and then deletes the objects that it has replaced.
+struct Source {
+    cluster: ClusterConfig,
+    /// With none, it is the cluster's bucket.
+    backup: Option<Place>,
 }
 
 impl Source {
     async fn survey(&self) -> Result<Survey> {
-        match self {
-            Source::Cluster(cluster) => Survey::take_with_deleted(cluster).await,
-            Source::Backup(survey) => Ok(survey.clone()),
+        match &self.backup {
+            None => Survey::take_with_deleted(&self.cluster).await,
+            Some(place) => backup::survey(place).await,
         }
     }
 
-    fn cluster(&self) -> &ClusterConfig {
-        match self {
-            Source::Cluster(cluster) | Source::Backup(Survey { cluster, .. }) => cluster,
+    /// Tries again with a new survey if the last one was out of date. So an object counts as lost only
+    /// if a survey from after it was missed still names it.
+    async fn read<T>(&self, mut attempt: impl AsyncFnMut(&Survey) -> Result<T>) -> Result<T> {
+        let (mut survey, mut missed) = (self.survey().await?, HashSet::new());
+        loop {
+            ensure!(
+                survey.cluster.identity() == self.cluster.identity(),
+                "the source has been restored or exchanged while it was read; run this again"
+            );
+            let error = match attempt(&survey).await {
+                Ok(outcome) => return Ok(outcome),
+                Err(error) => error,
+            };
+            let last = std::mem::replace(&mut survey, self.survey().await?);
+            let is_news =
+                error.downcast_ref().is_some_and(|Lost(path)| missed.insert(path.clone()));
+            let is_next_backup = self.backup.is_some() && survey.reach != last.reach;
+            if !is_news && !is_next_backup {
+                return Err(error);
+            }
         }
     }
 }
@@ -89,29 +108,29 @@ pub(super) async fn run(
     let into = ClusterDir::at(options.into.as_deref().or(default).context("--to needs --into")?)?;
     let (mut old_store, mut new_store) = (Vec::new(), Vec::new());
     let copy = async {
-        let source = match (&options.from, old) {
+        let _reading = options.from.as_ref().map(Place::keep_for_reading).transpose()?;
+        let cluster = match (&options.from, old) {
             (Some(place), old) => {
                 let mut survey = backup::survey(place).await?;
                 let old = old.or_else(|| dir.load().ok()).filter(|it| it.id == survey.cluster.id);
                 if let Some(old) = old {
                     survey.cluster.postgres.password = old.postgres.password;
                 }
-                Source::Backup(survey)
+                survey.cluster
             }
-            (None, Some(old)) => Source::Cluster(old),
+            (None, Some(old)) => Survey::take_with_deleted(&old).await?.cluster,
             (None, None) => {
                 let (old, _lock) = (dir.load()?, dir.lock().await?);
                 start_store(dir, &old, &mut old_store).await?;
-                Source::Cluster(old)
+                Survey::take_with_deleted(&old).await?.cluster
             }
         };
-        let survey = source.survey().await?;
+        let source = Source { cluster, backup: options.from.clone() };
         let position = match options.to {
-            Some(target) => survey.position_of(target).await?,
-            None => survey.reach,
+            Some(target) => Some(source.read(async |it| it.position_of(target).await).await?),
+            None => None,
         };
-        make_cluster(&into, &source, position, options, manner, &mut new_store).await?;
-        Ok(position)
+        make_cluster(&into, &source, position, options, manner, &mut new_store).await
     };
     let outcome = copy.await;
     nodes::give_back(dir, &mut old_store).await?;
@@ -119,14 +138,15 @@ pub(super) async fn run(
     outcome
 }
 
+/// Without a `position`, it is where the source ends.
 async fn make_cluster(
     dir: &ClusterDir,
     source: &Source,
-    position: Lsn,
+    position: Option<Lsn>,
     options: CopyOptions,
     manner: Manner,
     started: &mut Vec<Started>,
-) -> Result<()> {
+) -> Result<Lsn> {
     let name = dir.root().display();
     let check_vacancy = || {
         ensure!(
@@ -139,14 +159,14 @@ async fn make_cluster(
         check_vacancy()?;
         if let Some(url) = options.store {
             let owner =
-                create::saved_mark(dir)?.map(|mark| Owner { cluster: source.cluster().id, mark });
+                create::saved_mark(dir)?.map(|mark| Owner { cluster: source.cluster.id, mark });
             node::deed::check_claim(&url.into(), owner).await?;
         }
-        return match source {
-            Source::Backup(survey) if options.to.is_none() && !manner.accept_losses => {
-                backup::check(survey).await
+        return match position {
+            None if !manner.accept_losses => {
+                source.read(async |it| backup::check(it).await.map(|()| it.reach)).await
             }
-            _ => copy(source, position, None, manner).await,
+            _ => Ok(copy(source, position, None, manner).await?.0),
         };
     }
     ensure_dir(dir.root(), PASSABLE)?;
@@ -154,8 +174,7 @@ async fn make_cluster(
     check_vacancy()?;
     create::begin(dir).await?;
     let port = options.port.or(Some(PORT_BASE));
-    let mut cluster =
-        UpOptions::cluster_like(&source.survey().await?.cluster, dir, port, options.store)?;
+    let mut cluster = UpOptions::cluster_like(&source.cluster, dir, port, options.store.clone())?;
     // A backup has none.
     if cluster.postgres.password.reveal().is_empty() {
         cluster.postgres.password = Secret::generate();
@@ -163,7 +182,14 @@ async fn make_cluster(
         progress("The superuser gets a new password, which \"tidemark status\" shows.");
     }
     start_store(dir, &cluster, started).await?;
-    copy(source, position, Some(&cluster), manner).await?;
+    let (position, shards) = copy(source, position, Some(&cluster), manner).await?;
+    if shards != cluster.shards {
+        // The source has been split meanwhile.
+        nodes::abandon(dir, started).await?;
+        cluster.shards = shards;
+        cluster = UpOptions::cluster_like(&cluster, dir, port, options.store)?;
+        start_store(dir, &cluster, started).await?;
+    }
 
     let survey = Survey::take(&cluster).await?;
     begin_epoch(dir, &mut cluster, survey).await?;
@@ -171,24 +197,49 @@ async fn make_cluster(
     progress(format_args!(
         "Restored to {position}. \"tidemark up --dir {name}\" starts the new cluster."
     ));
-    Ok(())
+    Ok(position)
 }
 
+/// Gives the position and the count of shards of what it has copied.
 async fn copy(
     source: &Source,
-    position: Lsn,
+    asked_for: Option<Lsn>,
     to: Option<&ClusterConfig>,
     manner: Manner,
-) -> Result<()> {
-    let holder = Holder::start(source.cluster());
-    let _hold = holder.lasting(position);
+) -> Result<(Lsn, u32)> {
+    let holder = Holder::start(&source.cluster);
+    let _hold = asked_for.map(|position| holder.lasting(position));
     holder.confirm().await;
     let verb = if to.is_some() { "Copying" } else { "Reading" };
-    progress(format_args!("{verb} the database at {position}."));
-    let mut meter = Meter::start();
-    let report = |copied, all| meter.show(copied, all);
-    let lost = |lost| checks::decide(lost, manner.accept_losses);
-    source.survey().await?.copy(position, to, lost, report).await?;
+    let (mut copier, mut meter) = (Copier::begin(to).await?, Meter::start());
+    let (mut last, mut missed) = (None, HashSet::new());
+    let attempt = async |survey: &Survey| {
+        let position = asked_for.or(last.filter(|it| survey.retains(*it))).unwrap_or(survey.reach);
+        ensure!(
+            survey.retains(position),
+            "{position} has expired while it was read; give a later one"
+        );
+        if last.replace(position) != Some(position) {
+            progress(format_args!("{verb} the database at {position}."));
+        }
+        let (original, mut lost) = (survey.at(position).await?, Vec::new());
+        let note = |it: Lost| {
+            lost.push(it.0.clone());
+            manner.accept_losses.then_some(()).ok_or(it.into())
+        };
+        match copier.copy_objects(&original, note, |copied, all| meter.show(copied, all)).await {
+            Err(error) if !error.is::<Lost>() => return Err(error),
+            _ => {}
+        }
+        // These may only have been replaced.
+        if let Some(path) = lost.iter().find(|it| !missed.contains(*it)).cloned() {
+            missed.extend(lost);
+            return Err(Lost(path).into());
+        }
+        lost.into_iter().try_for_each(|it| checks::decide(Lost(it), manner.accept_losses))?;
+        copier.finish(original).await.map(|()| (position, survey.cluster.shards))
+    };
+    let copied = source.read(attempt).await?;
     holder.release().await;
-    Ok(())
+    Ok(copied)
 }

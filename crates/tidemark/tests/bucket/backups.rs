@@ -7,8 +7,10 @@ use std::path::Path;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use base::Lsn;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use object_store::ObjectStoreExt;
-use testkit::{Cluster, wait_until};
+use testkit::{Cluster, patiently, wait_until};
 
 use crate::seaweed::{Seaweed, done};
 use crate::support::*;
@@ -375,4 +377,44 @@ async fn a_table_that_is_held_back_is_backed_up_all_the_same() {
     let copy = cluster.prepare_another();
     restore(backup.to_str().unwrap(), &copy, &[]).await;
     assert_eq!(copy.psql("SELECT length(long) FROM t").await, "70400000");
+}
+
+#[tokio::test]
+async fn a_restore_goes_on_when_a_backup_from_after_a_split_replaces_the_one_that_it_reads() {
+    let (store, cluster) =
+        Seaweed::with_cluster(&["--retention=1s", "--cut-interval=1s", "--lake-grace=1s"]).await;
+    let place = "s3://lake/backup";
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    cluster.compact().await;
+    cluster.tidemark(&["backup", place]).await;
+
+    let mut copy = cluster.prepare_another();
+    store.introduce(&mut copy);
+    let mut command =
+        copy.command(&["restore", "--from", place, "--port", &copy.port().to_string()]);
+    let mut restore = command.kill_on_drop(true).spawn().unwrap();
+    let process = Pid::from_raw(restore.id().unwrap() as i32);
+    let (tell, wanted) = tokio::sync::oneshot::channel();
+    let mut tell = Some(tell);
+    store.meddle(move |it| {
+        let key =
+            it.uri.path().strip_prefix("/lake/backup/").filter(|it| it.ends_with(".skeleton"))?;
+        tell.take()?.send(key.to_owned()).unwrap();
+        kill(process, Signal::SIGSTOP).unwrap();
+        Some(StatusCode::SERVICE_UNAVAILABLE.into_response())
+    });
+    let wanted = patiently("the restore to read the table", wanted).await.unwrap().into();
+    cluster.psql("INSERT INTO t VALUES (1)").await;
+    cluster.tidemark(&["reshard", "2"]).await;
+    wait_until("a backup that deletes what the restore wants", async || {
+        cluster.compact().await;
+        cluster.tidemark(&["backup", place]).await;
+        store.client_at("backup").head(&wanted).await.is_err()
+    })
+    .await;
+    kill(process, Signal::SIGCONT).unwrap();
+    assert!(patiently("the restore", restore.wait()).await.unwrap().success());
+    copy.up(&[]).await;
+    assert_eq!([copy.psql(COUNT).await, copy.olap(COUNT).await], ["2"; 2]);
+    copy.verify().await;
 }

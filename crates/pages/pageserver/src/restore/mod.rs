@@ -12,6 +12,7 @@ mod image;
 mod receipts;
 mod record;
 mod room;
+mod target;
 mod undelete;
 mod view;
 
@@ -37,12 +38,13 @@ use crate::sealed::seal_manifest;
 use crate::{archive, witness};
 pub use checks::Missing;
 pub use contents::{Content, Lost};
-pub use copy::Target;
+pub use copy::Copier;
 pub use image::{BACKUP_INDEX, Image};
 pub use receipts::Receipts;
 pub use record::{Restore, Restores, get as get_versioned, put as put_if, take_founders_ticket};
 pub(crate) use record::{expiries, note_expiry};
 pub use room::{COPIES_MAX, room_for};
+pub use target::Target;
 
 /// Of objects whose sizes are not counted, though each is held in memory on its way.
 pub const TRANSFERS_MAX: usize = 16;
