@@ -21,7 +21,7 @@ use crate::messages::{Offer, Orders, Published, Report};
 use crate::pace::Pace;
 use crate::parent::SUSPECT_REST_MIN;
 use crate::ties::{Inbox, Ties};
-use crate::{Hold, Shares, Step, TICK};
+use crate::{Hold, Shares, Step, TICK, as_spoiled, spoiled_in};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(500);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(30);
@@ -158,7 +158,9 @@ impl Cuts {
             let is_worth_trying = |(table, lag): (&TableId, &Lag)| {
                 self.jobs.may_start(*table) && lag.failure.is_none()
             };
-            let has_outdated = outdated.iter().any(|table| self.jobs.may_start(*table));
+            let spoiled = orders.spoiled.iter().filter_map(|it| spoiled_in(newest, it));
+            let has_outdated =
+                outdated.iter().copied().chain(spoiled).any(|it| self.jobs.may_start(it));
             let has_tables = has_outdated
                 || publisher.has_new_export()
                 || self.jobs.is_any_done()
@@ -248,6 +250,8 @@ impl Cuts {
         draft.defer_export_if_dear(&bases, ending);
         let mut tables: BTreeSet<_> = draft.untidy_tables();
         tables.extend(changes.keys().chain(&reset).chain(images.keys()).chain(bases.keys()));
+        let spoiled = self.around.orders.borrow().spoiled.clone();
+        tables.extend(spoiled.iter().filter_map(|it| spoiled_in(&newest, it)));
         // A tied table stays with its round even if its rows have come out the same.
         tables.extend(self.cursor.behind().keys().chain(tied.flatten()));
         tables.retain(|id| target.catalog.table(*id).is_some_and(|table| table.file().is_some()));
@@ -267,6 +271,8 @@ impl Cuts {
             if self.jobs.may_start(table) {
                 let lane = if rank < TABLES_FIRST { lane } else { Lane::Many };
                 let base = bases.get(&table).or(newest.tables.get(&table)).cloned();
+                let is_spoiled = base.iter().any(|it| spoiled.contains(&as_spoiled(table, it)));
+                let source = if is_spoiled { Source::Stream(Cursor::default()) } else { source };
                 let writer =
                     draft.writer(table, base, images.remove(&table).unwrap_or_default(), lane)?;
                 self.jobs.start(table, writer, source, lane, &target);

@@ -14,6 +14,7 @@ mod messages;
 mod pace;
 mod parent;
 mod rounds;
+mod spoiled;
 mod ties;
 
 use std::time::Duration;
@@ -23,6 +24,7 @@ pub use commits::{CommitNews, Commits};
 pub use hold::{Hold, Step};
 pub use messages::{Offer, Orders, Report};
 pub use parent::{COMMAND, supervise};
+pub use spoiled::{as_spoiled, spoiled_in};
 
 const TICK: Duration = Duration::from_millis(50);
 

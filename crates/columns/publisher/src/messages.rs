@@ -50,6 +50,7 @@ pub struct Orders {
     /// Some of its images would replace a file that the bucket has lost.
     pub mends_a_loss: bool,
     pub lost_metadata: LostMetadata,
+    pub spoiled: Vec<node::admin::SpoiledTable>,
     /// The last [`Report::doubt`] after which the bucket had this uploader's own manifest.
     pub vouched: Option<u64>,
     /// Each is told once.

@@ -5,7 +5,7 @@
 
 use std::fmt;
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use axum::extract::Request;
@@ -120,6 +120,9 @@ pub struct Status {
     /// Keys of the lake that the node has lately found missing or damaged, for their writers to mend.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_objects: Vec<String>,
+    /// From a pageserver: the tables whose rows in the lake differ from its pages, for the publisher to write anew.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub spoiled_tables: Vec<SpoiledTable>,
     /// From the publisher: a sentence for each table that the newest cut has at an earlier position.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub held_back: Vec<String>,
@@ -127,6 +130,14 @@ pub struct Status {
     /// A safekeeper's, by which a lag in bytes can be told in seconds.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeline: Option<Timeline>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpoiledTable {
+    pub database: u32,
+    pub oid: u32,
+    /// When the lake last had it written anew, so that one find has that done once.
+    pub rewritten: SystemTime,
 }
 
 impl Status {

@@ -126,43 +126,56 @@ async fn a_table_that_was_slow_to_publish_is_imaged_too() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_image_that_differs_from_the_lake_is_not_published() {
+    let with_first_value = |changes: &Changes, row| {
+        let addresses = changes.born.addresses.slice(row, 1);
+        Changes { born: Batch { addresses, ..changes.born.slice(0, 1) }, ..changes.clone() }
+    };
+    spoil_and_mend(100, |_, all| {
+        (0..all.born.len()).map(|it| with_first_value(&all, it)).collect()
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_whose_rows_the_lake_lacks_is_written_anew() {
+    spoil_and_mend(0, |_, _| Vec::new()).await;
+}
+
+async fn spoil_and_mend(rows_in_lake: u32, falsify: impl Fn(&Table, Changes) -> Vec<Changes>) {
     let cluster = Cluster::start_with(&OFTEN).await;
     cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 100) AS n").await;
     cluster.checkpoint().await;
     cluster.hold_transcoder();
     cluster.psql("SELECT txid_current()").await;
     let publisher = cluster.held_transcoder().await;
-    publish_wrong_values(&cluster, &publisher).await;
+    publish_wrong_rows(&cluster, &publisher, falsify).await;
     cluster.release_transcoder();
-    let wrong = files(&cluster, "t").await.remove(0).contents;
 
     let complaint = cluster.try_tidemark(&["checkpoint", "--compact"]).await.unwrap_err();
-    let difference = "was not published: its 100 rows differ from the lake's 100";
+    let difference =
+        &format!("was not published: its 100 rows differ from the lake's {rows_in_lake},");
     assert!(complaint.contains("public.t") && complaint.contains(difference), "{complaint}");
     assert!(cluster.tidemark(&["status", "--json"]).await.contains(difference));
     assert!(total(&cluster, "pageserver_image_mismatches_total").await > 0);
-    assert_eq!(files(&cluster, "t").await[0].contents, wrong);
 
-    // The pages are safe meanwhile, and the table can be made anew from them.
+    // The pages are safe meanwhile, and the table is made anew from them even if the find is forgotten.
     cluster.checkpoint().await;
     forget(&cluster, &pageservers(&cluster)).await;
     cluster.failover().await;
-    cluster.psql("VACUUM FULL t").await;
-    cluster.compact().await;
+    let passes = async || cluster.try_tidemark(&["checkpoint", "--compact"]).await.is_ok();
+    wait_until("the table to be written anew", passes).await;
     assert_is_tidy(&cluster, "t").await;
+    cluster.verify().await;
     assert_eq!(cluster.olap("SELECT count(DISTINCT n) FROM t").await, "100");
 }
 
-/// Publishes, in the name of `publisher`, a cut in which every row has the first one's value.
-async fn publish_wrong_values(cluster: &Cluster, publisher: &str) {
+/// Publishes, in the name of `publisher`, a cut with what `falsify` makes of the rows.
+async fn publish_wrong_rows(
+    cluster: &Cluster,
+    publisher: &str,
+    falsify: impl Fn(&Table, Changes) -> Vec<Changes>,
+) {
     let generation = cluster.metric(publisher, "tidemark_pageserver_generation").await as u64;
-    let falsify = |_: &Table, changes: Changes| {
-        let with_first_value = |row| {
-            let addresses = changes.born.addresses.slice(row, 1);
-            Changes { born: Batch { addresses, ..changes.born.slice(0, 1) }, ..changes.clone() }
-        };
-        (0..changes.born.len()).map(with_first_value).collect()
-    };
     cluster.forge_cut(generation, falsify).await;
     // It goes on from that cut in its next life.
     cluster.kill(publisher).await;

@@ -100,7 +100,7 @@ pub struct Candidate {
     untidy: Option<Untidy>,
     /// The bucket has lost a file that has rows of it.
     pub is_lost: bool,
-    /// It is a TOAST relation's, and the table has been imaged since.
+    /// It is a TOAST relation's, and the table has been imaged since. Or it is a table's, imaged as pages.
     is_outdated: bool,
     /// It has no image, and reads through to the database that it was copied from.
     pub is_copy: bool,

@@ -1,4 +1,4 @@
-//! Finds out which of the lake's objects the bucket has lost.
+//! Finds out which of the lake's objects the bucket has lost, and which of its tables differ from the pages.
 //!
 //! A replica that has a stripe's pages never reads its image, so it would not notice. It asks the
 //! other nodes what they have found, and reads its own images again, slowly and in turn.
@@ -7,7 +7,8 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use node::Role;
+use node::admin::SpoiledTable;
+use node::{Role, Status};
 
 use crate::layer::LayerId;
 use crate::shard::Shard;
@@ -15,10 +16,18 @@ use crate::shard::Shard;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn reported(shard: &Shard) -> HashSet<String> {
+    statuses(shard).await.flat_map(|status| status.lost_objects).collect()
+}
+
+pub async fn spoiled_tables(shard: &Shard) -> Vec<SpoiledTable> {
+    statuses(shard).await.flat_map(|status| status.spoiled_tables).collect()
+}
+
+async fn statuses(shard: &Shard) -> impl Iterator<Item = Status> {
     let cluster = &*shard.config.cluster.in_service();
     let readers = cluster.with_role(Role::Pageserver).chain(cluster.with_role(Role::Query));
     let statuses = join_all(readers.map(|it| node::admin::status_of(cluster, it, STATUS_TIMEOUT)));
-    statuses.await.into_iter().flatten().flat_map(|status| status.lost_objects).collect()
+    statuses.await.into_iter().flatten()
 }
 
 /// Reads one part of an image in each interval between cuts. The lake remembers what is lost.

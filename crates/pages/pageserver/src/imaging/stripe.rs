@@ -55,7 +55,7 @@ pub struct Job {
 /// The form in which the stripe was imaged.
 pub enum Outcome {
     Rows,
-    /// For this reason. The lake is left as it is, so neither side of a difference is destroyed.
+    /// For this reason.
     Pages(String),
 }
 
@@ -228,7 +228,16 @@ impl Job {
             Ok((in_lake, on_pages)) if in_lake != on_pages => {
                 METRICS.image_mismatches.inc();
                 let (on_pages, in_lake) = (on_pages.rows, in_lake.rows);
-                Ok(Some(format!("its {on_pages} rows differ from the lake's {in_lake}")))
+                let spoiled =
+                    publisher::as_spoiled(self.table.id, &self.cut.tables[&self.table.id]);
+                self.shard.health.update(|status| {
+                    status.spoiled_tables.retain(|it| *it != spoiled);
+                    status.spoiled_tables.push(spoiled);
+                });
+                Ok(Some(format!(
+                    "its {on_pages} rows differ from the lake's {in_lake}, so the table is written \
+                     anew from its pages"
+                )))
             }
             Ok(_) => Ok(None),
             Err(error) if error.is::<Lost>() => Ok(None),

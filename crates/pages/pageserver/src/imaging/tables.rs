@@ -226,6 +226,9 @@ impl TableImager {
                 Ok((0, cut))
             };
         }
+        shard
+            .health
+            .update(|it| it.spoiled_tables.retain(|it| publisher::spoiled_in(&cut, it).is_some()));
         let tables = tables_by_file(&cut);
         credit.earn(&view.layers, |stripe| tables.has(stripe));
 

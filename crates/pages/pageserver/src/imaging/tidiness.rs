@@ -65,6 +65,18 @@ pub fn candidates(
             found.entry(stripe).or_insert(new).outdate(layer.span.ended_by);
         }
     }
+    // Nothing else would have its rows compared with the lake's, if that has none of them.
+    for (stripe, _) in
+        view.layers.stripes().filter(|(it, _)| tables.has(*it) && !tables.is_toast(*it))
+    {
+        if let Some((layer, share)) = image_of(stripe).flatten().map(Image::last_part)
+            && layer.table_part().is_none()
+            && share.bytes > 0
+        {
+            let new = Candidate::untouched(stripe, share.blocks_end, layer.span.ended_by);
+            found.entry(stripe).or_insert(new).outdate(layer.span.ended_by);
+        }
+    }
     if !lost.is_empty() {
         let stripes = view.layers.stripes().map(|(stripe, _)| stripe).filter(|it| tables.has(*it));
         for stripe in stripes.filter(|it| image_of(*it).flatten().is_some_and(is_lost)) {

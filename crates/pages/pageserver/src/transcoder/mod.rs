@@ -184,6 +184,8 @@ impl Transcoder {
             let offer = self.survey.borrow().offer.clone();
             let mends_a_loss = survey::mends_a_loss(&self.shard, &offer).await;
             self.order(|orders| orders.mends_a_loss = mends_a_loss);
+            let spoiled = crate::imaging::losses::spoiled_tables(&self.shard).await;
+            self.order(|orders| orders.spoiled = spoiled);
             sleep(POLL_INTERVAL).await;
         }
     }
