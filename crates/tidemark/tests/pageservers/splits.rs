@@ -260,14 +260,19 @@ async fn a_file_with_other_pageservers_at_its_addresses_gives_the_same_rows_and_
 
 #[tokio::test]
 async fn a_split_keeps_the_last_copy_of_a_table_and_compaction_fails_once_there_is_none() {
-    let cluster =
-        Cluster::start_with(&["--replicas=1", "--query-nodes=0", "--cut-interval=1h"]).await;
+    let cluster = Cluster::start_with(&[
+        "--replicas=1",
+        "--retention=1s",
+        "--cut-interval=1s",
+        "--lake-grace=1s",
+    ])
+    .await;
     let mut sum = "SELECT 0".to_owned();
     for table in 1..=12 {
         cluster.psql(&format!("CREATE TABLE t{table} AS SELECT generate_series(1, 10)")).await;
         sum += &format!(" + (SELECT count(*) FROM t{table})");
     }
-    cluster.compact().await;
+    cluster.compact_until_expired().await;
     let lake = bucket_dir(&cluster).await.join("lake");
     let damage_skeletons = || {
         for (path, bytes) in files(&lake, "") {
@@ -300,7 +305,8 @@ async fn a_split_keeps_the_last_copy_of_a_table_and_compaction_fails_once_there_
         cluster.wipe(name).await;
     }
     cluster.up(&[]).await;
-    assert_eq!(cluster.rows_at(cluster.position().await).await.psql(&sum).await, "120");
+    cluster.failover().await;
+    assert_eq!(cluster.psql(&sum).await, "120");
 
     for name in pageservers {
         cluster.wipe(name).await;

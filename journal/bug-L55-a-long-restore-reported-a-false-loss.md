@@ -1,0 +1,24 @@
+# L55: a long restore reported a false loss
+
+**Found by** independent testing of the operator's tools.
+
+**How it showed.** `restore --to` beside a running cluster, and `restore --from` beside the next backup, failed with "merged-… is missing or damaged" in a source that was whole.
+With `--accept-losses`, as the message advised, they exited with 0, and the new cluster could not read its table.
+
+**Cause.** The copy listed its objects once. A hold keeps a position readable, but not the objects that it is read from: merges, splits and backups replace those.
+
+**Fix.** When an object is missed, the source is surveyed again, and the copy goes on with what it has. An object is lost only if it is missed again under a survey from after the first time.
+That holds with `--accept-losses`, in dry runs, and while the position of a time is sought. What only earlier surveys named is deleted from the copy.
+The new cluster gets the count of shards of the last survey.
+
+The next backup may no longer retain the position. So a restore from a directory takes a shared lock, and a backup that finds it leaves the old objects to its successor.
+From a bucket, a restore without `--to` then moves on to the new backup's end.
+
+**Options that were dropped.** Holding objects: a restore of hours would stop all sweeps, and still need this for a hold that lapses. A lease in a backup's bucket: a restore would need the right to write there.
+
+**Cost.** Replaced layers are copied twice. A real loss costs one more survey.
+
+**Not covered.** `restore --from s3://… --to POSITION` fails, and says so, if a backup to that place lets the position expire meanwhile.
+
+**Tests.** `tests/bugs/operator/restore_to_loses_merged_layers_under_it.sh`, `restore_to_fails_beside_a_split.sh` and `tests/bugs/leads/restore_from_fails_beside_the_next_backup.sh`, which fail without the fix.
+`backups::a_restore_goes_on_when_a_backup_from_after_a_split_replaces_the_one_that_it_reads`.

@@ -1,0 +1,33 @@
+# W112: one shard's rows were taken for another's
+
+**Found by** independent testing of the storage.
+
+**How it showed.** Two pageservers of different shards exchanged machines, by the manual's steps. Four of eight tables then had their new rows twice,
+and four lacked them, in the lake too. The same followed a split that was given up and run again, if a node had started in between. Or that split never ended.
+
+**Cause.** A connection proved the cluster, the epoch and the protocol, and not who was listening. Whichever pageserver had the address sent its own stripes.
+And a node preferred its file's addresses to those that a split announced, even for shards that the file did not count.
+
+**Fix.**
+
+- In the handshake the client names the node and the shard that it means, and the server names itself. Both refuse a difference. That covers pages, the feed and a query's shares.
+  Safekeepers already had such a check in their first call, and their protocol is unchanged.
+- Each request to a node's HTTP endpoint names the node, the shard and the epoch, and any other answers 421. That covers testimony, leases on roles, the gate's streams and layers' files. A status names its sender instead, now with its shard.
+- For a shard that its file does not count, a node tries both the file's addresses and the split's.
+- A shard that finds a stripe to differ from the lake names the table in its status, and the publisher writes it anew from the pages. A table's stripe that was imaged as pages
+  is always imaged again as rows. Before, one of which the lake had no row was never compared a second time.
+
+**Options that were dropped.**
+
+- Letting the split's addresses win. A deployment that was split with `--config` keeps the old count in its files, and then a later move would never be seen.
+- Numbering the layouts. It does nothing for files that were written by hand.
+- Leaving a spoiled table to `VACUUM FULL`. That locks it, and nobody is made to run it. The reason for leaving the lake alone was to keep the evidence, which earlier cuts do.
+
+**Cost.** Three protocols have new versions, so nodes of the last release cannot read from upgraded pageservers. The handshake has one more frame, and no more round trips.
+The chaos tests' nodes would have got round their proxies by the split's addresses, so those now lead through a proxy that has the troubles of all links to that node.
+
+**Not covered.** Earlier positions keep the wrong rows until they expire. The gateway's connection to a query node is PostgreSQL's protocol, and names no node.
+
+**Tests.** `tests/bugs/storage/moved_pageservers_spoil_the_lake.sh` and the three `second_split_*.sh`, which fail without the fix.
+`splits::a_file_with_other_pageservers_at_its_addresses_gives_the_same_rows_and_pages`, `compaction::a_table_whose_rows_the_lake_lacks_is_written_anew`,
+and `both_ends_refuse_a_connection_that_is_meant_for_another_node_or_shard` in `wire`.
