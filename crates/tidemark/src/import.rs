@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use clap::{Args, value_parser};
+use futures::FutureExt;
 use import::{Import, Imported};
 use node::Role;
 
@@ -31,10 +32,15 @@ pub enum Step {
 pub async fn import(dir: &ClusterDir, options: ImportOptions, step: Step) -> Result<()> {
     let cluster = dir.load()?;
     ensure_dir(&dir.scratch(), PASSABLE)?;
-    let leader = async || anyhow::Ok(operator::url(&operator::on_leader(&cluster).await?));
+    let leader = || {
+        let cluster = cluster.clone();
+        async move { Ok(operator::url(&operator::on_leader(&cluster).await?)) }.boxed_local()
+    };
     let import = Import {
         source_url: &options.url,
         cluster_url: &leader().await?,
+        leader: &leader,
+        mark: cluster.owner().mark,
         version: pgformat::Version::of(cluster.id)?,
         database: options.database.as_deref(),
         jobs: options.jobs.into(),
@@ -43,27 +49,21 @@ pub async fn import(dir: &ClusterDir, options: ImportOptions, step: Step) -> Res
     };
     let Imported { database, tables, rows } = match step {
         Step::Copy => import.run(interruption()?).await?,
-        Step::CutOver => match import.cut_over(leader).await? {
-            Some(imported) => imported,
-            None => {
-                return output(
-                    "The slot is removed. An earlier cutover let writers in, so the rows cannot be compared now.",
-                );
-            }
-        },
+        Step::CutOver => import.cut_over().await?,
         Step::Follow => {
             let mut interrupted = std::pin::pin!(interruption()?);
             import.begin_following(&mut interrupted).await?;
             return output(tokio::select! {
-                ended = import.follow(leader) => ended.map(|()| "The copy has been cut over.")?,
+                ended = import.follow() => ended.map(|()| "The copy has been cut over.")?,
                 () = interrupted => "The source keeps its WAL until you follow it again, cut over, or run \"tidemark import --abandon\".",
             });
         }
         Step::Abandon => {
-            let database = import.abandon().await?;
-            return output(format_args!(
-                "The source's slot and publication are removed. {database} stays read-only until you drop it."
-            ));
+            let copy = import.abandon().await?;
+            let rest = copy
+                .map(|it| format!(" {it} stays read-only until you drop it."))
+                .unwrap_or_default();
+            return output(format_args!("The source's slot and publication are removed.{rest}"));
         }
     };
     output(format_args!(

@@ -115,9 +115,10 @@ impl<'a> Draft<'a> {
         self.cluster.execute(&String::from_iter(clauses.map(alter))).await.map(drop)
     }
 
-    pub async fn discard(&self) -> Result<()> {
+    /// The `cluster` may have another primary by now.
+    pub async fn discard(&self, cluster: &Server) -> Result<()> {
         let discard = format!("DROP DATABASE IF EXISTS {} WITH (FORCE)", self.name);
-        self.cluster.execute(&discard).await.map(drop)
+        cluster.execute(&discard).await.map(drop)
     }
 
     /// Drops the drafts of imports that were killed.

@@ -8,6 +8,7 @@ mod draft;
 mod extensions;
 mod follow;
 mod indexes;
+mod locks;
 mod precautions;
 mod roles;
 mod rows;
@@ -17,15 +18,20 @@ mod snapshot;
 mod values;
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::LocalBoxFuture;
 use pgformat::Version;
 use serde::Deserialize;
 
 use crate::draft::{Draft, Properties, require_empty};
+use crate::locks::{GiveWay, giving_way};
 use crate::precautions::Precautions;
 use crate::server::{Server, finish, quoted};
 use crate::snapshot::{Snapshot, Table};
+
+const LEADER_CHECK_EVERY: Duration = Duration::from_secs(10);
 
 const VIEWS: &str = "SELECT format('%I.%I', schemaname, matviewname) AS name FROM pg_matviews";
 
@@ -41,6 +47,10 @@ pub struct Import<'a> {
     pub source_url: &'a str,
     /// The operator's, for any database of the cluster: its sessions run users' code only as its owner.
     pub cluster_url: &'a str,
+    /// Gives that URL anew.
+    pub leader: &'a dyn Fn() -> LocalBoxFuture<'static, Result<String>>,
+    /// Tells the cluster from those that were restored from it.
+    pub mark: base::Mark,
     /// The cluster's. A source must not be newer.
     pub version: Version,
     /// An empty database for the copy to replace. By default, the one with the source's name, made if need be.
@@ -53,6 +63,7 @@ pub struct Import<'a> {
     pub tell: &'a dyn Fn(&str),
 }
 
+#[derive(Deserialize)]
 pub struct Imported {
     pub database: String,
     pub tables: usize,
@@ -76,8 +87,10 @@ impl Import<'_> {
     pub async fn run(&self, interrupted: impl Future<Output = ()>) -> Result<Imported> {
         let cluster = self.cluster()?;
         let fill = async |draft: &Draft<'_>| {
-            let source = Snapshot::take(self.source()?, self.version, None).await?;
-            self.fill(source, &cluster, draft).await
+            giving_way(&self.source()?, GiveWay::WhileWaiting, async |source| {
+                self.fill(Snapshot::take(source, self.version, None).await?, &cluster, draft).await
+            })
+            .await
         };
         self.make(&cluster, fill, interrupted).await
     }
@@ -88,6 +101,18 @@ impl Import<'_> {
 
     fn cluster(&self) -> Result<Server> {
         Server::at(self.cluster_url, "the cluster", self.version)
+    }
+
+    /// Fails once another primary leads, since one that is frozen closes no connection.
+    async fn while_leading<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let failover = async {
+            loop {
+                tokio::time::sleep(LEADER_CHECK_EVERY).await;
+                let has_changed = (self.leader)().await.is_ok_and(|url| url != self.cluster_url);
+                ensure!(!has_changed, "the cluster's primary has changed");
+            }
+        };
+        tokio::select! { outcome = Box::pin(work) => outcome, outcome = failover => outcome }
     }
 
     async fn make(
@@ -105,8 +130,12 @@ impl Import<'_> {
             draft.publish(&imported.database, &source, replaced.as_ref()).await?;
             Ok(imported)
         };
-        let outcome = outcome.await;
-        if outcome.is_err() && draft.discard().await.is_err() {
+        let outcome = self.while_leading(outcome).await;
+        let discard = async {
+            let import = Import { cluster_url: &(self.leader)().await?, ..*self };
+            import.while_leading(draft.discard(&import.cluster()?)).await
+        };
+        if outcome.is_err() && discard.await.is_err() {
             (self.tell)(&format!("The next import drops what is left of {}.", draft.name));
         }
         outcome
@@ -167,7 +196,7 @@ impl Import<'_> {
         let exists =
             |table: &Table| !table.is_view || views.iter().any(|view| view.name == table.name);
         let (early, late): (Vec<_>, Vec<_>) = source.tables.iter().cloned().partition(exists);
-        let mut copies = vec![rows::copy(&source, early, &target, self.jobs).await?];
+        let mut copies = vec![rows::copy(&source, early, &target, None, self.jobs).await?];
         // Dropping it lets the source vacuum, and change its tables, again.
         let source = Some(source).filter(|_| !late.is_empty());
         (self.tell)("Building indexes and constraints.");
@@ -176,13 +205,13 @@ impl Import<'_> {
         let precautions = precautions.resume_lookups().await?;
         restore(&["--section=post-data", &format!("--jobs={}", self.jobs)]).await?;
         if let Some(source) = source {
-            copies.push(rows::copy(&source, late, &target, self.jobs).await?);
+            copies.push(rows::copy(&source, late, &target, None, self.jobs).await?);
         }
         target.execute(ANALYZE).await?;
         (self.tell)("Reading the rows back.");
         let mut rows = 0;
         for copy in copies {
-            rows += copy.check(&target, None, self.jobs).await?;
+            rows += copy.check(&target, self.jobs).await?;
         }
         precautions.end().await?;
         let imported = Imported { database: name.to_owned(), tables, rows };

@@ -13,7 +13,7 @@ use crate::server::{Server, quoted};
 
 /// Each stored setting, as the end of an `ALTER`. A list's elements must be given one by one.
 pub const SETTINGS: &str = r#"
-    SELECT setdatabase, setrole, n, format('SET %I TO %s', name, CASE
+    SELECT setdatabase, setrole, n, name AS parameter, format('SET %I TO %s', name, CASE
         WHEN name IN ('search_path', 'temp_tablespaces') OR name LIKE '%\_preload\_libraries' THEN (
             SELECT coalesce(string_agg(quote_literal(coalesce(
                 replace(part[1], '""', '"'),
@@ -25,7 +25,7 @@ pub const SETTINGS: &str = r#"
 
 /// Whether the role `r` may be taken for a superuser: it can become one, or is the operator's.
 /// Until 16, `CREATEROLE` was a way to.
-const IS_TRUSTED: &str = "(r.rolname = session_user OR EXISTS (
+pub const IS_TRUSTED: &str = "(r.rolname = session_user OR EXISTS (
     SELECT FROM pg_roles mighty
     WHERE (mighty.rolsuper OR mighty.rolcreaterole AND current_setting('server_version_num')::int < 160000)
       AND pg_has_role(r.oid, mighty.oid, 'MEMBER')))";
@@ -73,6 +73,17 @@ const POWERS: &str = "array(
     FROM pg_roles mighty WHERE pg_has_role(r.oid, mighty.oid, 'MEMBER')
     AND (mighty.rolsuper OR mighty.rolcreaterole OR mighty.rolreplication OR mighty.rolname ~ '^pg_.*_(server_|all_data)'))";
 
+/// The columns of `pg_roles`, and their words in `ALTER ROLE`.
+pub const ATTRIBUTES: [(&str, &str); 7] = [
+    ("rolsuper", "SUPERUSER"),
+    ("rolinherit", "INHERIT"),
+    ("rolcreaterole", "CREATEROLE"),
+    ("rolcreatedb", "CREATEDB"),
+    ("rolcanlogin", "LOGIN"),
+    ("rolreplication", "REPLICATION"),
+    ("rolbypassrls", "BYPASSRLS"),
+];
+
 #[derive(Deserialize)]
 struct Access {
     reads_passwords: bool,
@@ -114,17 +125,8 @@ struct Present {
 fn roles_query(reads_passwords: bool) -> String {
     let (catalog, password) =
         if reads_passwords { ("pg_authid", "rolpassword") } else { ("pg_roles", "NULL::text") };
-    let powers = [
-        ("rolsuper", "SUPERUSER"),
-        ("rolinherit", "INHERIT"),
-        ("rolcreaterole", "CREATEROLE"),
-        ("rolcreatedb", "CREATEDB"),
-        ("rolcanlogin", "LOGIN"),
-        ("rolreplication", "REPLICATION"),
-        ("rolbypassrls", "BYPASSRLS"),
-    ];
     let power = |(column, word)| format!("CASE WHEN {column} THEN '{word}' ELSE 'NO{word}' END");
-    let powers = powers.map(power).join(", ");
+    let powers = ATTRIBUTES.map(power).join(", ");
     format!(
         "SELECT rolname AS name, {IS_TRUSTED} AS is_trusted, {POWERS} AS powers,
                 EXISTS (SELECT FROM pg_shdepend JOIN pg_database d ON d.oid = dbid

@@ -40,31 +40,24 @@ impl Digest {
     }
 }
 
+/// With `replacing`, each table loses its rows first, in one transaction that begins with those statements.
 pub async fn copy(
     source: &Snapshot,
     tables: Vec<Table>,
     target: &Server,
+    replacing: Option<&str>,
     jobs: usize,
 ) -> Result<Copy> {
     let (hasher, bar, encoding) = (RandomState::new(), bar(&tables), source.encoding.clone());
-    let pieces = pieces(&tables, |table| source.scans_page_ranges && table.is_safe_to_plan);
+    let pieces = pieces(&tables, |table| {
+        replacing.is_none() && source.scans_page_ranges && table.is_safe_to_plan
+    });
     let copy_piece = async |(index, table, condition, bytes): Piece<'_>| {
         let reader = open(source, table, &table.values, &condition)?;
         let destination = table.with_columns(table.destination());
         let write = format!("COPY {destination} FROM STDIN ENCODING '{encoding}'");
-        let mut writer = if table.is_view {
-            // Nothing fills a view but its query, so it is a table for the length of this transaction.
-            let make = |kind| {
-                let name = literal(&table.name);
-                format!(
-                    "UPDATE pg_class SET relkind = '{kind}', relispopulated = true WHERE oid = {name}::regclass"
-                )
-            };
-            // It may have its indexes already.
-            target.psql(&[AS_STORED, "BEGIN", &make('r'), &write, &make('m'), "COMMIT"])?
-        } else {
-            target.psql(&[&write])?
-        };
+        let statements = around(write, table, replacing);
+        let mut writer = target.psql(&Vec::from_iter(statements.iter().map(String::as_str)))?;
         let input = writer.stdin.take().expect("it is a pipe");
         let passed = tokio::spawn(pass(reader, input, hasher.clone(), bar.clone(), bytes)).await?;
         // When the writer refuses a row, all that the reader knows is that a pipe broke.
@@ -80,6 +73,27 @@ pub async fn copy(
     };
     let digests = totals(pieces.map(copy_piece), tables.len(), jobs).await?;
     Ok(Copy { hasher, encoding, tables, digests })
+}
+
+/// The transaction in which `write` fills the table. Checks and indexes go by the database's own settings.
+fn around(write: String, table: &Table, replacing: Option<&str>) -> Vec<String> {
+    let name = &table.name;
+    // Nothing fills a view but its query, so it is a table for the length of this transaction.
+    let make = |kind| {
+        let view = literal(name);
+        table.is_view.then(|| {
+            format!("UPDATE pg_class SET relkind = '{kind}', relispopulated = true WHERE oid = {view}::regclass")
+        })
+    };
+    let empty = replacing.map(|_| match table.is_view {
+        true => format!("TRUNCATE {name}"),
+        false => {
+            format!("DELETE FROM ONLY {name} WHERE ctid IN ({})", select(table, "ctid", ALL_ROWS))
+        }
+    });
+    let begin = [AS_STORED, "BEGIN"].into_iter().chain(replacing).map(str::to_owned);
+    let rest = [make('r'), empty, Some(write), make('m'), Some("COMMIT".to_owned())];
+    begin.chain(rest.into_iter().flatten()).collect()
 }
 
 /// As [`copy`], for tables that the cluster should have already.
@@ -112,14 +126,36 @@ async fn totals(
 
 impl Copy {
     /// Gives the number of rows, if each destination has just those that were read from the source.
-    pub async fn check(&self, target: &Server, snapshot: Option<&str>, jobs: usize) -> Result<u64> {
+    pub async fn check(&self, target: &Server, jobs: usize) -> Result<u64> {
+        let totals = self.read_back(target, jobs).await?;
+        for (name, (sent, found)) in &totals {
+            ensure!(
+                found == sent,
+                "the copy of {name} differs from the source: it has {} rows, and the source {}",
+                found.rows,
+                sent.rows
+            );
+        }
+        Ok(totals.values().map(|(_, found)| found.rows).sum())
+    }
+
+    /// The destinations that would pass [`Copy::check`].
+    pub async fn equal(&self, target: &Server, jobs: usize) -> Result<Vec<&str>> {
+        let totals = self.read_back(target, jobs).await?.into_iter();
+        Ok(totals.filter(|(_, (sent, found))| sent == found).map(|(name, _)| name).collect())
+    }
+
+    /// What was sent to each destination, and what it has.
+    async fn read_back(
+        &self,
+        target: &Server,
+        jobs: usize,
+    ) -> Result<BTreeMap<&str, (Digest, Digest)>> {
         let bar = bar(&self.tables);
-        let enter = snapshot.map(|id| format!("SET TRANSACTION SNAPSHOT {}", literal(id)));
-        let enter = format!("{BEGIN}; {}", enter.unwrap_or_default());
         let check = async |(index, table, condition, bytes): Piece<'_>| {
             let query = select(table, checked_columns(table), &condition);
             let copy = format!("COPY ({query}) TO STDOUT ENCODING '{}'", self.encoding);
-            let reader = target.psql(&[&enter, &copy])?;
+            let reader = target.psql(&[BEGIN, &copy])?;
             let read = pass(reader, tokio::io::sink(), self.hasher.clone(), bar.clone(), bytes);
             let found = tokio::spawn(read).await?;
             let found = found.with_context(|| format!("cannot read {} back", table.name))?;
@@ -133,15 +169,7 @@ impl Copy {
             sent.add(self.digests[index]);
             found.add(digest);
         }
-        for (name, (sent, found)) in &totals {
-            ensure!(
-                found == sent,
-                "the copy of {name} differs from the source: it has {} rows, and the source {}",
-                found.rows,
-                sent.rows
-            );
-        }
-        Ok(totals.values().map(|(_, found)| found.rows).sum())
+        Ok(totals)
     }
 }
 
@@ -162,7 +190,7 @@ fn pieces(
 /// One for each piece of the table. Together they select every row once.
 fn conditions(table: &Table, scans_page_ranges: bool) -> Vec<String> {
     // A view cannot be locked from one piece to the next, and a refresh shows in every snapshot.
-    let has_pieces = scans_page_ranges && !table.is_view;
+    let has_pieces = scans_page_ranges && !table.is_view && table.extensions_filter.is_none();
     let count = table.bytes.div_ceil(PIECE_BYTES);
     if !has_pieces || count <= 1 {
         return vec![ALL_ROWS.to_owned()];
@@ -183,14 +211,17 @@ fn checked_columns(table: &Table) -> &str {
 
 /// Takes a query only where a plain `COPY` would not do.
 fn open(source: &Snapshot, table: &Table, values: &str, condition: &str) -> Result<Child> {
-    match !table.is_view && values == table.columns && condition == ALL_ROWS {
-        true => source.read(table),
-        false => source.select(table, &select(table, values, condition)),
+    let is_whole =
+        condition == ALL_ROWS && table.extensions_filter.as_deref().is_none_or(str::is_empty);
+    if !table.is_view && values == table.columns && is_whole {
+        return source.read(table);
     }
+    source.select(table, &select(table, values, condition))
 }
 
 fn select(table: &Table, columns: &str, condition: &str) -> String {
-    format!("SELECT {columns} FROM ONLY {} WHERE {condition}", table.name)
+    let filter = table.extensions_filter.clone().unwrap_or_else(|| format!("WHERE {condition}"));
+    format!("SELECT {columns} FROM ONLY {} {filter}", table.name)
 }
 
 /// Passes the reader's lines on, and moves the bar by `bytes` in all.

@@ -58,7 +58,10 @@ pub async fn read(source: &Server, sequences: &[Sequence]) -> Result<String> {
         for Sequence { oid, name } in some {
             let Position { last_value, is_called, .. } =
                 positions.get(oid).with_context(|| format!("{name} has no value"))?;
-            script += &format!("SELECT setval({}, {last_value}, {is_called});\n", literal(name));
+            script += &format!(
+                "SELECT WHERE setval({}, {last_value}, {is_called}) IS NULL;\n",
+                literal(name)
+            );
         }
     }
     Ok(script)

@@ -38,8 +38,8 @@ const SESSION: &str = "SET xmloption = content; SET row_security = off; \
     SET default_transaction_read_only = off; SET client_min_messages = warning; \
     SET standard_conforming_strings = on; SET array_nulls = on; SET transform_null_equals = off; \
     SET constraint_exclusion = off; \
-    SELECT WHERE CASE WHEN current_setting('server_version_num')::int >= 170000 \
-                      THEN set_config('transaction_timeout', '0', false) = '' END";
+    SELECT FROM unnest('{transaction_timeout,idle_session_timeout}'::text[]) name \
+    WHERE CASE WHEN current_setting(name, true) <> '0' THEN set_config(name, '0', false) = '' END";
 
 #[derive(Clone)]
 pub struct Server {
@@ -93,7 +93,7 @@ impl Server {
         self.with_options(&PRINTING.map(|(name, value)| format!("-c {name}={value}")).join(" "))
     }
 
-    fn with_options(&self, options: &str) -> Server {
+    pub fn with_options(&self, options: &str) -> Server {
         let mut parameters = self.url.query().unwrap_or_default().rsplit('&');
         let given = parameters.find_map(|parameter| parameter.strip_prefix("options="));
         let given = given.map(decoded).or_else(|| std::env::var("PGOPTIONS").ok());

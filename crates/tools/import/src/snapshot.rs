@@ -103,16 +103,17 @@ fn tables_query(version: u32) -> String {
     format!(
         "SELECT c.oid::bigint, format('%I.%I', nspname, relname) AS name, router,
            {columns} AS columns, {values} AS values, {all_values} AS all_values,
-           relkind = 'm' AS is_view,
+           relkind = 'm' AS is_view, extensions_filter,
            c.oid NOT IN ({unsafe_to_plan}) AND ({IS_READERS} OR {CAN_ACT_AS_OWNER}) AS is_safe_to_plan,
            CASE WHEN NOT ({IS_READERS}) THEN quote_ident(pg_get_userbyid(relowner)) END AS planner,
            pg_table_size(c.oid) AS bytes,
            pg_relation_size(c.oid) / current_setting('block_size')::int AS pages
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     LEFT JOIN LATERAL ({router}) its (router_oid, router) ON true
+    LEFT JOIN (SELECT objid, extcondition[array_position(extconfig, objid)] FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+               WHERE classid = 'pg_class'::regclass AND deptype = 'e') members (member, extensions_filter) ON member = c.oid
     WHERE relkind IN ('r', 'm') AND relispopulated AND relpersistence <> 't' AND c.oid >= 16384 AND nspname <> 'information_schema'
-      AND NOT EXISTS (SELECT FROM pg_depend
-                      WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
+      AND (member IS NULL OR relkind = 'r' AND extensions_filter IS NOT NULL)
     ORDER BY bytes DESC"
     )
 }
@@ -159,6 +160,8 @@ pub struct Table {
     pub all_values: String,
     /// A materialized one, whose rows need not be those that its query would give now.
     pub is_view: bool,
+    /// Only of an extension's table: the end of a query for the rows that are its users', which is empty if all are.
+    pub extensions_filter: Option<String>,
     /// The planner may call what an index or a statistics object names, as whoever runs the query.
     pub is_safe_to_plan: bool,
     /// Its owner, as whom a query must be planned if a user can add such a thing, or put another under its name.
@@ -202,6 +205,8 @@ pub struct Snapshot {
     pub server: Server,
     pub database: String,
     pub tables: Vec<Table>,
+    /// They are not locked, and the dump has their rows.
+    pub extensions_tables: Vec<Table>,
     pub sequences: Vec<Sequence>,
     pub indexes: Vec<Index>,
     pub parts: Vec<Part>,
@@ -227,7 +232,8 @@ impl Snapshot {
         let listing = tables_query(version);
         // A table that is truncated or rewritten after a snapshot looks empty to it. So the locks
         // come first, which takes knowing the tables before.
-        let known: Vec<Table> = server.query(&listing).await?;
+        let is_users = |table: &Table| table.extensions_filter.is_none();
+        let known = Vec::from_iter(server.query(&listing).await?.into_iter().filter(is_users));
         let lock = |table: &Table| format!("LOCK ONLY {} IN ACCESS SHARE MODE;\n", table.name);
         let locks = String::from_iter(known.iter().filter(|table| !table.is_view).map(lock));
         let enter = exported
@@ -237,6 +243,7 @@ impl Snapshot {
         let (holder, mut facts) = ask::<Facts>(server.psql(&[])?, &script).await?;
         let facts = facts.pop().context("the source did not describe itself")?;
         let (holder, tables) = ask::<Table>(holder, &as_json(&listing)).await?;
+        let (tables, extensions_tables): (Vec<_>, _) = tables.into_iter().partition(is_users);
         let (holder, sequences) = ask(holder, &as_json(sequences::LISTING)).await?;
         let (holder, indexes) = ask(holder, &as_json(indexes::LISTING)).await?;
         let (holder, parts) = ask(holder, &as_json(&values::listing(version))).await?;
@@ -267,6 +274,7 @@ impl Snapshot {
             server,
             database,
             tables,
+            extensions_tables,
             sequences,
             indexes,
             parts,

@@ -2,22 +2,24 @@
 
 use std::cell::Cell;
 use std::convert::Infallible;
-use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use base::Lsn;
 use futures::{Stream, TryStreamExt, stream};
 use indicatif::HumanBytes;
+use serde::Deserialize;
 use tokio::io::BufReader;
 use tokio::process::Child;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::messages::{Message, Messages};
 use super::progress::{AS_REPLICA, Origin, Progress};
+use super::slot::Reader;
 use super::statements::Script;
-use super::{Sides, tables};
+use super::{Sides, Stopped, tables};
 use crate::Name;
+use crate::locks::{GiveWay, giving_way};
 use crate::server::{AS_STORED, as_json, ask, finish, send};
 
 const BATCH_MIN: Duration = Duration::from_millis(100);
@@ -30,6 +32,25 @@ const REST_FACTOR: u32 = 10;
 const BY_INDEX: &str =
     "SET enable_seqscan = off; SET jit = off; SET plan_cache_mode = force_generic_plan;";
 
+/// See [`error_code`].
+const WITH_CODES: &str = "\\set VERBOSITY verbose\n";
+/// The classes of errors that come from a change itself: a value, a constraint, a name or right, a limit, a `RAISE`.
+const REFUSALS: [&str; 5] = ["22", "23", "42", "54", "P0"];
+const LOCK_NOT_AVAILABLE: &str = "55P03";
+/// The source keeps its WAL from where a reader has started.
+const READER_LIFE: Duration = Duration::from_secs(30);
+const HORIZON: &str =
+    "SELECT pg_current_wal_insert_lsn() AS position, extract(epoch FROM clock_timestamp()) AS time";
+const CLOCK_LEAD_MAX_S: u32 = 10;
+
+/// A moment of the source's. A batch has only what was committed before one, and begins after it.
+/// So a check finds no row that was made later than `now()`.
+#[derive(Deserialize)]
+struct Horizon {
+    position: Lsn,
+    time: f64,
+}
+
 pub struct Follower<'a> {
     pub sides: &'a Sides,
     pub applied: Cell<Lsn>,
@@ -40,56 +61,101 @@ pub struct Follower<'a> {
 impl Follower<'_> {
     pub async fn run(&self) -> Result<Infallible> {
         let Sides { slot, copy, .. } = self.sides;
-        let reader = slot.stream(self.applied.get()).await?;
         let origin = Origin::of(copy).await?;
-        self.sides.require_unchanged(&origin).await?;
-        tokio::select! {
-            failure = self.apply(reader, &origin.shape) => failure,
+        if slot.shape().await? != origin.shape {
+            self.look_at_schema(&origin).await?;
+            anyhow::bail!(Stopped::Shape);
+        }
+        let apply = async {
+            loop {
+                let Reader { program, start, slot: name } = slot.stream(self.applied.get()).await?;
+                self.apply(program, start, &origin.shape).await?;
+                slot.drop_readers_slot(&name).await?;
+            }
+        };
+        let Err(error): Result<Infallible> = tokio::select! {
+            failure = apply => failure,
             failure = self.report() => failure,
             failure = self.watch(&origin) => failure,
+        };
+        let complaint = error.root_cause().to_string();
+        match error_code(&complaint) {
+            Some(LOCK_NOT_AVAILABLE) => Err(self.sides.naming_lock_holders(error).await),
+            Some(code) if REFUSALS.contains(&&code[..2]) => {
+                let progress = Progress::of(copy).await?.filter(|it| !it.is_cut_over);
+                let is_alone = progress.is_some_and(|it| it.applied == self.applied.get());
+                ensure!(is_alone, "another command has changed the copy");
+                self.look_at_schema(&origin).await?;
+                Err(Stopped::Refused(complaint).into())
+            }
+            _ => Err(error),
         }
     }
 
-    async fn apply(&self, reader: Child, shape: &str) -> Result<Infallible> {
+    /// Ends well when it is time for a new reader.
+    async fn apply(&self, reader: Child, start: Lsn, shape: &str) -> Result<()> {
         let Sides { slot, copy, .. } = self.sides;
+        let began = Instant::now();
         let describe = as_json(&tables::descriptions(&slot.name));
         let (mut source, tables) = ask(slot.source.psql(&[])?, &describe).await?;
         let (mut script, ask_shape) = (Script::new(tables), as_json(&tables::shape(&slot.name)));
-        let mut session =
-            send(copy.psql(&[])?, &format!("{AS_REPLICA} {AS_STORED} {BY_INDEX}\n")).await?;
-        let mut messages = pin!(messages(reader));
-        let mut length = BATCH_MIN;
-        loop {
-            let mut next = messages.try_next().await?;
-            session = send(session, "BEGIN;\n").await?;
-            let (deadline, mut changes) = (Instant::now() + length, 0);
-            // Only between two of the source's transactions.
-            let mut whole_to = Some(self.applied.get());
-            let end = loop {
+        let settings = format!("{WITH_CODES}{AS_REPLICA} {AS_STORED} {BY_INDEX}\n");
+        let mut session = send(copy.psql(&[])?, &settings).await?;
+        let mut messages = Box::pin(messages(reader));
+        pass_over(&mut messages, start, self.applied.get()).await?;
+        let mut next = messages.try_next().await?;
+        let renew_at = Instant::now() + READER_LIFE.max(began.elapsed() * REST_FACTOR);
+        let (mut length, mut deadline, mut horizon) = (BATCH_MIN, began, start);
+        while Instant::now() < renew_at {
+            let commit = loop {
                 match next.context("the source has stopped sending")? {
-                    Message::Other => {}
-                    Message::Begin => whole_to = None,
-                    Message::Commit { end } => whole_to = Some(end),
-                    Message::Change(change) => {
-                        script.change(&change)?;
+                    Message::Begin { commit } => break commit,
+                    Message::Other => next = messages.try_next().await?,
+                    _ => anyhow::bail!("the source sent a change outside a transaction"),
+                }
+            };
+            if commit >= horizon {
+                sleep_until(deadline).await;
+                let mut now: Vec<Horizon>;
+                (source, now) = ask(source, &as_json(HORIZON)).await?;
+                let Horizon { position, time } =
+                    now.pop().context("the source gave no position")?;
+                let await_clock = format!(
+                    "SELECT FROM (SELECT {time} - extract(epoch FROM clock_timestamp())) its (lead)
+                     WHERE CASE WHEN lead BETWEEN 0 AND {CLOCK_LEAD_MAX_S} THEN pg_sleep(lead) IS NULL END;\n"
+                );
+                (session, horizon) = (send(session, &await_clock).await?, position);
+            }
+            session = send(session, "BEGIN;\n").await?;
+            deadline = Instant::now() + length;
+            // It ends only between two of the source's transactions.
+            let (mut whole_to, mut changes) = (None, 0);
+            let end = loop {
+                next = match whole_to {
+                    None => messages.try_next().await?,
+                    Some(_) => {
+                        let in_time = timeout_at(deadline, messages.try_next()).await;
+                        in_time.unwrap_or(Ok(Some(Message::Other)))?
+                    }
+                };
+                match (next.as_ref().context("the source has stopped sending")?, whole_to) {
+                    (_, Some(end)) if Instant::now() >= deadline => break end,
+                    (Message::Begin { commit }, Some(end)) if *commit >= horizon => break end,
+                    (Message::Other, _) => {}
+                    (Message::Begin { .. }, _) => whole_to = None,
+                    (Message::Commit { end }, _) => whole_to = Some(*end),
+                    (Message::Change(change), _) => {
+                        script.change(change)?;
                         changes += 1;
                     }
-                    Message::Truncate(tables) => {
-                        script.truncate(&tables)?;
+                    (Message::Truncate(tables), _) => {
+                        script.truncate(tables)?;
                         changes += 1;
                     }
                 }
                 if script.bytes >= STATEMENT_BYTES {
                     session = send(session, &script.take()).await?;
                 }
-                next = match whole_to {
-                    None => messages.try_next().await?,
-                    Some(end) if Instant::now() >= deadline => break end,
-                    Some(end) => match timeout_at(deadline, messages.try_next()).await {
-                        Ok(next) => next?,
-                        Err(_) => break end,
-                    },
-                };
             };
             let step = Progress::step(self.applied.get(), end, changes);
             session = send(session, &format!("{}{step}\n", script.take())).await?;
@@ -105,6 +171,7 @@ impl Follower<'_> {
             self.applied.set(end);
             self.worked_at.set(Instant::now());
         }
+        Ok(())
     }
 
     /// The marks also move the slot past the WAL of the source's other databases, when this one is idle.
@@ -120,14 +187,44 @@ impl Follower<'_> {
 
     /// So that the cutover, with the writers stopped, is not the first to notice a new index or function.
     async fn watch(&self, origin: &Origin) -> Result<Infallible> {
-        let mut rest = REPORT_EVERY;
         loop {
-            sleep(rest).await;
             let asked_at = Instant::now();
-            self.sides.require_unchanged(origin).await?;
-            rest = REPORT_EVERY + asked_at.elapsed() * REST_FACTOR;
+            self.look_at_schema(origin).await?;
+            sleep(REPORT_EVERY + asked_at.elapsed() * REST_FACTOR).await;
         }
     }
+
+    /// Fails only if it sees a change. The source's locks may keep it from looking, and the cutover looks again.
+    async fn look_at_schema(&self, origin: &Origin) -> Result<()> {
+        let look = async |source| origin.schema.require_unchanged(&source).await;
+        match giving_way(&self.sides.slot.source, GiveWay::ToAnyWaiter, look).await {
+            Err(error) if error.is::<Stopped>() => Err(error),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Reads up to the last transaction that the copy has. A source that was put back to an earlier state has none that ends there.
+async fn pass_over(
+    messages: &mut (impl Stream<Item = Result<Message>> + Unpin),
+    mut position: Lsn,
+    applied: Lsn,
+) -> Result<()> {
+    while position < applied {
+        if let Message::Commit { end } =
+            messages.try_next().await?.context("the source has stopped sending")?
+        {
+            position = end;
+        }
+    }
+    ensure!(position == applied, Stopped::WentBack);
+    Ok(())
+}
+
+/// The SQLSTATE in a complaint of the applying session, which alone prints it: `ERROR:  23505: duplicate key`.
+fn error_code(complaint: &str) -> Option<&str> {
+    let (code, _) = complaint.split_once(":  ")?.1.split_once(": ")?;
+    Some(code).filter(|it| it.len() == 5 && it.is_ascii())
 }
 
 /// A stream keeps a message that is half read when a wait for it is given up.

@@ -1,15 +1,15 @@
-//! Ends following. Writers are let in as soon as the copy is whole, and every row is then compared as of that moment.
+//! Ends following. Writers are let in only once the copy has been found equal to the source.
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use backon::{ExponentialBuilder, Retryable};
 
-use super::progress::{Origin, Progress};
-use super::{Sides, tables};
+use super::progress::{AS_REPLICA, Comparison, Origin, Progress, WHILE_READ_ONLY};
+use super::{Sides, Stopped, rights, tables, unfollowed};
 use crate::server::{as_json, ask};
-use crate::snapshot::{self, Snapshot};
-use crate::{Import, Imported, Name, indexes, roles, rows, sequences, values};
+use crate::snapshot::Snapshot;
+use crate::{Import, Imported, Name, indexes, rows, sequences, values};
 
 const POLL_EVERY: Duration = Duration::from_millis(50);
 /// The source's writers are waiting.
@@ -19,114 +19,161 @@ const STILL_WRITTEN: &str = "the source is still being written; stop its writers
 /// The transactions that have written and not ended, prepared ones too.
 const WRITERS: &str = "
     SELECT virtualtransaction AS name FROM pg_locks
-    WHERE mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relation IN (SELECT prrelid FROM pg_publication_rel)
+    WHERE mode IN ('RowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
+      AND relation IN (SELECT oid FROM pg_class WHERE relkind IN ('r', 'm') AND relpersistence <> 't' AND oid >= 16384)
       AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
     INTERSECT SELECT virtualtransaction FROM pg_locks WHERE locktype = 'transactionid'";
 
 impl Import<'_> {
     /// For when the source's writers have stopped. It applies what is left, unless another command is following.
-    ///
-    /// Gives nothing if it only cleared up after an earlier cutover.
-    pub async fn cut_over(
-        &self,
-        leader: impl AsyncFn() -> Result<String>,
-    ) -> Result<Option<Imported>> {
-        let sides = self.sides().await?;
-        let progress = sides.progress().await?.context("that database follows no source")?;
-        let imported = match progress.is_cut_over {
-            true => None,
-            false => {
-                let (source, progress) = tokio::select! {
-                    drained = self.drain(&sides) => drained?,
-                    ended = self.follow_for(leader, FAILING_MAX, &|_| {}) => {
-                        ended?;
-                        anyhow::bail!("another command has cut over")
-                    }
+    pub async fn cut_over(&self) -> Result<Imported> {
+        self.while_leading(async {
+            let sides = self.sides().await?;
+            let progress = sides.progress().await?.context("that database follows no source")?;
+            if !progress.is_cut_over {
+                let origin = Origin::of(&sides.copy).await?;
+                let opening = tokio::select! {
+                    opening = sides.giving_way(async |it| self.compare(it, &origin).await) => opening?,
+                    ended = self.follow_for(FAILING_MAX, &|_| {}) => return Err(match ended {
+                        Ok(()) => anyhow!("another command has cut over"),
+                        Err(error) => sides.naming_lock_holders(error).await,
+                    }),
                 };
-                Some(self.open_and_compare(&sides, source, progress).await?)
+                if let Err(error) = self.open(&sides, &origin, &opening).await {
+                    return Err(sides.naming_lock_holders(error).await.context("cannot let writers in"));
+                }
+            }
+            self.release_source(&sides).await
+        })
+        .await
+    }
+
+    /// Gives the statements that let writers in, if the copy equals the source, and that was not written meanwhile.
+    async fn compare(&self, sides: &Sides, origin: &Origin) -> Result<String> {
+        let Sides { slot, copy, database, .. } = sides;
+        (self.tell)("Applying the source's last changes.");
+        let before = sides.at_rest().await?;
+        // What is quickly seen must not keep the writers waiting for the rows' comparison.
+        let check_rights = async {
+            let rights = rights::of_source(&slot.source, database, self.version).await?;
+            rights.changes(origin.rights.as_ref(), copy.psql(&[])?).await
+        };
+        let (source, ..) = tokio::try_join!(
+            Snapshot::take(slot.source.clone(), self.version, None),
+            sides.require_unchanged(origin),
+            tables::require_followable(&slot.source),
+            check_rights
+        )?;
+        (self.tell)("Comparing every row with the source's.");
+        let imported = match self.compare_rows(source, sides).await {
+            Ok(imported) => imported,
+            Err(error) => {
+                ensure!(sides.at_rest().await?.changes == before.changes, STILL_WRITTEN);
+                return Err(error.context(format!(
+                    "{database} stays read-only, so let the writers use the source"
+                )));
             }
         };
-        sides.slot.remove().await?;
-        Progress::remove(&sides.copy).await?;
-        Ok(imported)
-    }
-
-    /// Gives the source at a moment when the copy had all of it.
-    async fn drain(&self, sides: &Sides) -> Result<(Snapshot, Progress)> {
-        let Sides { slot, cluster, copy, .. } = sides;
-        (self.tell)("Applying the source's last changes.");
-        let before = sides.caught_up().await?;
-        // One that is in the WAL, and not yet in snapshots, still has its locks.
-        ensure!(slot.source.query::<Name>(WRITERS).await?.is_empty(), STILL_WRITTEN);
-        let origin = Origin::of(copy).await?;
-        let (source, (), ()) = tokio::try_join!(
+        // The slot shows no change of these, so they come last.
+        let (source, ..) = tokio::try_join!(
             Snapshot::take(slot.source.clone(), self.version, None),
-            sides.require_unchanged(&origin),
+            sides.require_unchanged(origin),
             tables::require_followable(&slot.source)
         )?;
-        let set_sequences = async {
-            copy.execute(&sequences::read(&source.server, &source.sequences).await?).await
-        };
-        tokio::try_join!(set_sequences, roles::copy(&source.server, cluster, &|_| {}))?;
-        let after = sides.caught_up().await?;
+        unfollowed::copy_again(&source, copy, self.jobs, self.tell).await?;
+        let set_sequences = sequences::read(&source.server, &source.sequences).await?;
+        let after = sides.at_rest().await?;
         ensure!(after.changes == before.changes, STILL_WRITTEN);
-        Ok((source, after))
+        // No rollback undoes `setval`, so it follows all that can fail.
+        Ok(after.cut_over(&imported) + &set_sequences)
     }
 
-    async fn open_and_compare(
-        &self,
-        sides: &Sides,
-        source: Snapshot,
-        progress: Progress,
-    ) -> Result<Imported> {
-        let Sides { slot, copy, database, .. } = sides;
-        let export = as_json("SELECT pg_export_snapshot() AS name");
-        let (_holder, exported) =
-            ask::<Name>(copy.psql(&[])?, &format!("{}; {export}", snapshot::BEGIN)).await?;
-        let exported = &exported.first().context("the copy gave no snapshot")?.name;
-        progress.cut_over(copy).await.context("cannot let writers in; try again")?;
-        (self.tell)(&format!(
-            "Writers may now use {database}. Comparing every row with the source's, as of this moment."
-        ));
-
+    async fn compare_rows(&self, source: Snapshot, sides: &Sides) -> Result<Imported> {
+        let Sides { copy, database, .. } = sides;
         let followed = Vec::from_iter(source.tables.iter().filter(|it| !it.is_view).cloned());
         let tables = followed.len();
-        let compare = async {
-            let read = rows::read(&source, followed, self.jobs).await?;
-            let rows = read.check(copy, Some(exported), self.jobs).await?;
-            // The first copy has vouched only for the rows that there were then.
-            values::require_exact(&source, self.jobs).await?;
-            indexes::compare(&source, copy, self.jobs, self.tell).await?;
-            // A command that follows may have the slot for a moment yet.
-            let is_written = || slot.has_changes_after(progress.applied);
-            ensure!(
-                !is_written.retry(ExponentialBuilder::new()).await?,
-                "the source was written after the cutover, and the copy lacks that"
-            );
-            Ok(rows)
+        let rows = rows::read(&source, followed, self.jobs).await?.check(copy, self.jobs).await?;
+        // The first copy has vouched only for the rows that there were then.
+        values::require_exact(&source, self.jobs).await?;
+        indexes::compare(&source, copy, self.jobs, self.tell).await?;
+        Ok(Imported { database: database.clone(), tables, rows })
+    }
+
+    /// Changes the roles and lets writers in, in one transaction.
+    async fn open(&self, sides: &Sides, origin: &Origin, opening: &str) -> Result<()> {
+        let Sides { slot, copy, database, .. } = sides;
+        let run = async |session, script: &str| {
+            let script = format!("{script}\n{}", as_json("SELECT 'done' AS name"));
+            anyhow::Ok(ask::<Name>(session, &script).await?.0)
         };
-        let rows = compare.await.with_context(|| {
+        let rights = rights::of_source(&slot.source, database, self.version).await?;
+        let session =
+            run(copy.psql(&[])?, &format!("{AS_REPLICA} BEGIN; {WHILE_READ_ONLY}")).await?;
+        let (session, changes) = rights.changes(origin.rights.as_ref(), session).await?;
+        let session = run(session, &changes.script).await.context("cannot change the roles")?;
+        let (session, left) = rights.changes(origin.rights.as_ref(), session).await?;
+        ensure!(
+            left.names.is_empty(),
+            "make these the same as at the source: {}",
+            left.names.join("; ")
+        );
+        run(session, &format!("{opening} COMMIT;")).await?;
+        for name in left.kept {
+            (self.tell)(&format!("This was changed in the cluster, and stays as it is: {name}."));
+        }
+        (self.tell)(&format!("Writers may now use {database}."));
+        Ok(())
+    }
+
+    /// The slot is the only witness of a writer that was left at the source, so it stays if there was one.
+    async fn release_source(&self, sides: &Sides) -> Result<Imported> {
+        let Sides { slot, copy, database, .. } = sides;
+        let check = async {
+            let progress = Progress::of(copy).await?.context("another command has cut over")?;
+            let comparison = Comparison::of(copy)
+                .await?
+                .context("an earlier release let writers in before it compared")?;
+            if !comparison.is_final {
+                // A command that follows may have the slot for a moment yet.
+                let is_written = || slot.has_changes_after(progress.applied);
+                ensure!(
+                    !is_written.retry(ExponentialBuilder::new()).await?,
+                    "the source was written after the cutover, and the copy lacks that"
+                );
+                Comparison::make_final(copy).await?;
+            }
+            Ok(comparison.imported)
+        };
+        let imported = check.await.with_context(|| {
             format!(
-                "{database} takes writes, but is not shown to equal its source; \
-                 the source keeps the slot {} until you run this command again",
+                "{database} takes writes, but is not shown to equal its source, \
+                 which keeps the slot {} until you run \"tidemark import --abandon\"",
                 slot.name
             )
         })?;
-        Ok(Imported { database: database.clone(), tables, rows })
+        // A command that follows may be replacing its reader's slot.
+        (|| slot.remove()).retry(ExponentialBuilder::new()).await?;
+        Progress::remove(copy).await?;
+        Ok(imported)
     }
 }
 
 impl Sides {
-    /// Waits until the copy has all that the source has committed by now.
-    async fn caught_up(&self) -> Result<Progress> {
+    /// Waits until the copy has all that the source has committed by now. Fails if more is on its way.
+    async fn at_rest(&self) -> Result<Progress> {
+        let read = async || {
+            let progress = Progress::of(&self.copy).await?.filter(|it| !it.is_cut_over);
+            progress.context("another command has cut over")
+        };
+        let mut progress = read().await?;
         let end = self.slot.mark().await?;
-        loop {
-            let progress =
-                Progress::of(&self.copy).await?.context("another command has cut over")?;
-            if progress.applied >= end {
-                return Ok(progress);
-            }
+        ensure!(end >= progress.applied, Stopped::WentBack);
+        while progress.applied < end {
             tokio::time::sleep(POLL_EVERY).await;
+            progress = read().await?;
         }
+        // One that is in the WAL, and not yet in snapshots, still has its locks.
+        ensure!(self.slot.source.query::<Name>(WRITERS).await?.is_empty(), STILL_WRITTEN);
+        Ok(progress)
     }
 }

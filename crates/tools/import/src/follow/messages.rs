@@ -5,7 +5,9 @@ use base::Lsn;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
 
 pub enum Message {
-    Begin,
+    Begin {
+        commit: Lsn,
+    },
     Commit {
         end: Lsn,
     },
@@ -45,8 +47,8 @@ impl<Input: AsyncBufRead + Unpin> Messages<Input> {
         let mut message = Message::Other;
         match self.0.read_u8().await? {
             b'B' => {
-                let _position_time_and_xid = self.bytes(20).await?;
-                message = Message::Begin;
+                message = Message::Begin { commit: Lsn(self.0.read_u64().await?) };
+                let _time_and_xid = self.bytes(12).await?;
             }
             b'C' => {
                 let _flags_and_start = self.bytes(9).await?;

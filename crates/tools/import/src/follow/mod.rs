@@ -8,18 +8,21 @@ mod apply;
 mod cutover;
 mod messages;
 mod progress;
+mod rights;
 mod schema;
 mod slot;
 mod statements;
 mod tables;
+mod unfollowed;
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep};
 
 use crate::draft::{Draft, Properties};
+use crate::locks::{GiveWay, giving_way};
 use crate::server::Server;
 use crate::snapshot::Snapshot;
 use crate::{Filled, Import, Name};
@@ -30,15 +33,23 @@ use slot::{Slot, Taken};
 
 const VERSION_MIN: u32 = 150000;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-const LEADER_CHECK_EVERY: Duration = Duration::from_secs(10);
 /// Long enough for either side to restart or fail over.
 const FAILING_MAX: Duration = Duration::from_secs(600);
 
 const NOT_FOLLOWED: &str = "
-    SELECT format('The materialized view %s keeps the rows of the first copy, until you refresh it.', oid::regclass) AS name
+    SELECT format('The materialized view %s keeps the rows of the first copy, until the cutover.', oid::regclass) AS name
     FROM pg_class WHERE relkind = 'm'
-    UNION ALL SELECT format('The table %s is an extension''s, and keeps the rows of the first copy.', c.oid::regclass)
+    UNION ALL SELECT format('The table %s is an extension''s, and keeps the rows of the first copy until the cutover.', c.oid::regclass)
     FROM pg_extension JOIN pg_class c ON c.oid = ANY (extconfig) WHERE relkind = 'r'";
+
+const OWN_OID: &str =
+    "SELECT oid::text AS name FROM pg_database WHERE datname = current_database()";
+
+const LOCK_HOLDERS: &str = "
+    SELECT format('process %s of %I, %s', pid, usename, state) AS name FROM pg_stat_activity
+    WHERE datname = current_database() AND xact_start < now() - interval '5s' AND usename IS NOT NULL
+      AND application_name <> current_setting('application_name') AND pid IN (SELECT pid FROM pg_locks WHERE granted AND relation >= 16384)
+    ORDER BY xact_start LIMIT 5";
 
 /// What trying again does not mend.
 #[derive(Debug, thiserror::Error)]
@@ -51,8 +62,24 @@ enum Stopped {
     NoSlot(String),
     #[error("the source's slot {0} is ahead of the copy, as it is after a restore")]
     SlotAhead(String),
+    #[error(
+        "the source has gone back to an earlier state, and lacks commits that the copy has; drop the copy and start anew"
+    )]
+    WentBack,
+    #[error(
+        "the copy refuses one of the source's changes. If the source's schema has changed and was put back, \
+         or a superuser cannot mend the cause in the copy, drop the copy and start anew. {0}"
+    )]
+    Refused(String),
+    #[error(
+        "a row of {0} takes a gigabyte as text, and cannot be applied; shorten it, drop the copy and start anew"
+    )]
+    LongRow(String),
+    #[error("the copy was dropped, and nobody has cut over")]
+    Dropped,
 }
 
+#[derive(Clone)]
 struct Sides {
     slot: Slot,
     cluster: Server,
@@ -65,6 +92,23 @@ impl Sides {
         match Properties::of(&self.cluster, &self.database, &self.database).await? {
             Some(_) => Progress::of(&self.copy).await,
             None => Ok(None),
+        }
+    }
+
+    /// Runs `work` with these sides, but so that the source's transactions cannot deadlock with it.
+    async fn giving_way<T>(&self, work: impl AsyncFnOnce(&Sides) -> Result<T>) -> Result<T> {
+        giving_way(&self.slot.source, GiveWay::WhileWaiting, async |source| {
+            work(&Sides { slot: Slot { source, ..self.slot.clone() }, ..self.clone() }).await
+        })
+        .await
+    }
+
+    async fn naming_lock_holders(&self, error: anyhow::Error) -> anyhow::Error {
+        let holders = self.copy.query::<Name>(LOCK_HOLDERS).await.unwrap_or_default();
+        match Vec::from_iter(holders.into_iter().map(|it| it.name)).join("; ") {
+            holders if holders.is_empty() => error,
+            holders => error
+                .context(format!("end the transactions that hold a lock in the copy ({holders})")),
         }
     }
 
@@ -81,7 +125,7 @@ impl Import<'_> {
         ensure!(version >= VERSION_MIN, "only PostgreSQL 15 and later can be followed");
         let own_name = source.text("SELECT current_database() AS name").await?;
         let (cluster, database) = (self.cluster()?, self.database.map_or(own_name, str::to_owned));
-        let slot = Slot::named(source, &cluster, &database).await?;
+        let slot = Slot::named(source, &cluster, self.mark, &database).await?;
         Ok(Sides { slot, copy: cluster.database(&database), cluster, database })
     }
 
@@ -93,17 +137,27 @@ impl Import<'_> {
             return Ok(());
         }
         ensure!(!slot.is_opened().await?, Taken);
-        tables::require_followable(&slot.source).await?;
+        sides.giving_way(async |it| tables::require_followable(&it.slot.source).await).await?;
         for Name { name: news } in slot.source.query(NOT_FOLLOWED).await? {
             (self.tell)(&news);
         }
-        let fill = async |draft: &Draft<'_>| self.fill_to_follow(&sides, draft).await;
+        let fill = async |draft: &Draft<'_>| {
+            sides.giving_way(async |it| self.fill_to_follow(it, draft).await).await
+        };
         let outcome = self.make(&sides.cluster, fill, interrupted).await;
-        if outcome.is_err() && matches!(sides.progress().await, Ok(None)) {
+        if outcome.is_err() {
             // The next attempt removes what this cannot.
-            let _ = slot.remove().await;
+            let _ = self.remove_unused_slot().await;
         }
         outcome.map(drop)
+    }
+
+    async fn remove_unused_slot(&self) -> Result<()> {
+        let sides = Import { cluster_url: &(self.leader)().await?, ..*self }.sides().await?;
+        match sides.progress().await? {
+            Some(_) => Ok(()),
+            None => sides.slot.remove().await,
+        }
     }
 
     async fn fill_to_follow(&self, sides: &Sides, draft: &Draft<'_>) -> Result<Filled> {
@@ -116,36 +170,37 @@ impl Import<'_> {
         let tables = source.tables.iter().filter(|table| !table.is_view);
         ensure!(tables.count() == published.len(), Stopped::Shape);
         let schema = Schema::of(&slot.source, snapshot).await?;
+        let rights = rights::of_source(&slot.source, &sides.database, self.version).await?;
         let filled = self.fill(source, cluster, draft).await?;
-        let origin = Origin { shape: opened.shape.clone(), schema };
+        let rights = Some(rights.baseline(cluster, self.tell).await?);
+        let origin = Origin { shape: opened.shape.clone(), schema, rights };
         ensure!(slot.shape().await? == origin.shape, Stopped::Shape);
         origin.record(opened.start, &cluster.database(&draft.name)).await?;
         slot.keep(opened).await?;
         Ok(filled)
     }
 
-    /// Ends once another command has cut over. `leader` gives the cluster's URL anew.
-    pub async fn follow(&self, leader: impl AsyncFn() -> Result<String>) -> Result<()> {
+    /// Ends once another command has cut over.
+    pub async fn follow(&self) -> Result<()> {
         (self.tell)(
             "Following the source. The copy can be read, and is read-only until the cutover.",
         );
-        self.follow_for(leader, FAILING_MAX, self.tell).await
+        self.follow_for(FAILING_MAX, self.tell).await
     }
 
-    async fn follow_for(
-        &self,
-        leader: impl AsyncFn() -> Result<String>,
-        failing_max: Duration,
-        tell: &dyn Fn(&str),
-    ) -> Result<()> {
+    async fn follow_for(&self, failing_max: Duration, tell: &dyn Fn(&str)) -> Result<()> {
         let (worked_at, mut said) = (&Cell::new(Instant::now()), String::new());
-        let seen = Cell::new(None);
+        let (seen, copys_oid) = (Cell::new(None), OnceCell::new());
         let attempt = async || {
-            let url = leader().await?;
+            let import = Import { cluster_url: &(self.leader)().await?, ..*self };
             let follow = async {
-                let sides = &Import { cluster_url: &url, ..*self }.sides().await?;
+                let sides = &import.sides().await?;
                 let progress = async || {
-                    anyhow::Ok(Progress::of(&sides.copy).await?.filter(|it| !it.is_cut_over))
+                    let progress = Progress::of(&sides.copy).await?;
+                    // A cutover leaves no trace in the end, but it leaves the same database.
+                    let oid = sides.copy.text(OWN_OID).await?;
+                    ensure!(*copys_oid.get_or_init(|| oid.clone()) == oid, Stopped::Dropped);
+                    Ok(progress.filter(|it| !it.is_cut_over))
                 };
                 let Some(Progress { applied, .. }) = progress().await? else { return Ok(()) };
                 // Another command may be doing the work.
@@ -156,14 +211,7 @@ impl Import<'_> {
                     Follower { sides, applied: applied.into(), worked_at, tell }.run().await;
                 if let Ok(None) = progress().await { Ok(()) } else { Err(error) }
             };
-            // A primary that is frozen closes no connection.
-            let failover = async {
-                loop {
-                    sleep(LEADER_CHECK_EVERY).await;
-                    ensure!(!leader().await.is_ok_and(|it| it != url), "the primary has changed");
-                }
-            };
-            tokio::select! { outcome = follow => outcome, outcome = failover => outcome }
+            import.while_leading(follow).await
         };
         while let Err(error) = attempt().await {
             if error.is::<Stopped>() || worked_at.get().elapsed() > failing_max {
@@ -181,9 +229,10 @@ impl Import<'_> {
         Ok(())
     }
 
-    /// Removes what following keeps at the source. Gives the name of the copy, which stays read-only.
-    pub async fn abandon(&self) -> Result<String> {
-        let Sides { slot, database, .. } = self.sides().await?;
+    /// Removes what following keeps at the source. Gives the name of the copy, if that stays read-only.
+    pub async fn abandon(&self) -> Result<Option<String>> {
+        let sides = self.sides().await?;
+        let Sides { slot, database, copy, .. } = &sides;
         let published = format!(
             "SELECT pubname AS name FROM pg_publication WHERE pubname = '{0}'
                      UNION SELECT slot_name FROM pg_replication_slots
@@ -191,7 +240,14 @@ impl Import<'_> {
             slot.name
         );
         let kept = slot.source.query::<Name>(&published).await?;
-        ensure!(!kept.is_empty(), "the source keeps nothing for this cluster's {database}");
-        slot.remove().await.map(|()| database)
+        ensure!(
+            !kept.is_empty(),
+            "the source keeps nothing for this cluster's {database}; one that it was restored from has its own slots"
+        );
+        slot.remove().await?;
+        match sides.progress().await? {
+            Some(Progress { is_cut_over: true, .. }) => Progress::remove(copy).await.map(|()| None),
+            _ => Ok(Some(database.clone())),
+        }
     }
 }

@@ -3,13 +3,21 @@
 use anyhow::Result;
 use base::Lsn;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
+use super::rights::Baseline;
 use super::schema::Schema;
-use crate::Name;
 use crate::server::{Server, literal};
+use crate::{Imported, Name};
 
 /// Triggers and foreign keys have done their work at the source.
-pub const AS_REPLICA: &str = "SET session_replication_role = replica; SET synchronous_commit = on; SET client_min_messages = error;";
+pub const AS_REPLICA: &str = "SET session_replication_role = replica; SET synchronous_commit = on; SET client_min_messages = error; \
+    SET lock_timeout = '10s';";
+
+/// Fails once writers have been let in, and keeps them out until its transaction ends.
+pub const WHILE_READ_ONLY: &str = "
+    SELECT FROM (SELECT is_cut_over FROM tidemark_import.progress OFFSET 0 FOR KEY SHARE) it
+    WHERE CASE WHEN is_cut_over THEN 'another command has cut over' END::int > 0;";
 
 /// Nor may a user put another thing under a table's name, for its owner to run.
 const KEEP_WRITERS_OUT: &str = r#"
@@ -42,6 +50,40 @@ pub struct Origin {
     /// See [`super::tables::shape`].
     pub shape: String,
     pub schema: Schema,
+    /// A copy that an earlier release made has none.
+    pub rights: Option<Baseline>,
+}
+
+/// What a cutover leaves as it lets writers in, for a command that must finish its work.
+#[derive(Deserialize)]
+pub struct Comparison {
+    #[serde(flatten)]
+    pub imported: Imported,
+    /// The source was then seen to have no later commit, so its slot may go.
+    pub is_final: bool,
+}
+
+impl Comparison {
+    pub async fn of(copy: &Server) -> Result<Option<Comparison>> {
+        row_of("comparison", copy).await
+    }
+
+    pub async fn make_final(copy: &Server) -> Result<()> {
+        let update = format!("{AS_REPLICA} UPDATE tidemark_import.comparison SET is_final = true");
+        copy.execute(&update).await.map(drop)
+    }
+}
+
+/// Only a superuser's table counts.
+async fn row_of<Row: DeserializeOwned>(table: &str, copy: &Server) -> Result<Option<Row>> {
+    let exists = format!(
+        "SELECT relname AS name FROM pg_class c JOIN pg_roles r ON r.oid = relowner
+         WHERE c.oid = to_regclass('tidemark_import.{table}') AND rolsuper"
+    );
+    match copy.query::<Name>(&exists).await?.is_empty() {
+        true => Ok(None),
+        false => copy.one(&format!("TABLE tidemark_import.{table}")).await,
+    }
 }
 
 impl Origin {
@@ -52,26 +94,21 @@ impl Origin {
     pub async fn record(&self, start: Lsn, draft: &Server) -> Result<()> {
         let create = format!(
             "{AS_REPLICA} CREATE SCHEMA tidemark_import;
-             CREATE TABLE tidemark_import.origin (shape text, schema json);
-             INSERT INTO tidemark_import.origin VALUES ({}, {});
+             CREATE TABLE tidemark_import.origin (shape text, schema json, rights json);
+             INSERT INTO tidemark_import.origin VALUES ({}, {}, {});
              CREATE TABLE tidemark_import.progress (applied text NOT NULL, changes bigint, is_cut_over bool);
              INSERT INTO tidemark_import.progress VALUES ('{start}', 0, false); {KEEP_WRITERS_OUT}",
             literal(&self.shape),
-            literal(&serde_json::to_string(&self.schema)?)
+            literal(&serde_json::to_string(&self.schema)?),
+            literal(&serde_json::to_string(&self.rights)?)
         );
         draft.execute(&create).await.map(drop)
     }
 }
 
 impl Progress {
-    /// Only a superuser's table counts.
     pub async fn of(copy: &Server) -> Result<Option<Progress>> {
-        let exists = "SELECT relname AS name FROM pg_class c JOIN pg_roles r ON r.oid = relowner
-                      WHERE c.oid = to_regclass('tidemark_import.progress') AND rolsuper";
-        match copy.query::<Name>(exists).await?.is_empty() {
-            true => Ok(None),
-            false => copy.one("TABLE tidemark_import.progress").await,
-        }
+        row_of("progress", copy).await
     }
 
     /// A statement that fails unless the copy still stands at `from`.
@@ -82,16 +119,18 @@ impl Progress {
         )
     }
 
-    /// Lets writers in, unless a change has been applied since this was read.
-    pub async fn cut_over(&self, copy: &Server) -> Result<()> {
-        let script = format!(
-            "{AS_REPLICA} SET lock_timeout = '10s'; BEGIN;
-             DROP FUNCTION tidemark_import.refuse_rows, tidemark_import.refuse_definitions CASCADE;
-             UPDATE tidemark_import.progress SET is_cut_over = true, applied = CASE WHEN changes = {} THEN applied END;
-             COMMIT",
-            self.changes
-        );
-        copy.execute(&script).await.map(drop)
+    /// Statements that let writers in. They fail if that is done, or a change has been applied since this was read.
+    pub fn cut_over(&self, Imported { database, tables, rows }: &Imported) -> String {
+        format!(
+            "DROP FUNCTION tidemark_import.refuse_rows, tidemark_import.refuse_definitions CASCADE;
+             SELECT FROM (SELECT changes FROM tidemark_import.progress OFFSET 0 FOR UPDATE) it
+             WHERE CASE WHEN changes <> {} THEN 'the source is still being written' END::int > 0;
+             UPDATE tidemark_import.progress SET is_cut_over = true;
+             CREATE TABLE tidemark_import.comparison (database text, tables bigint, rows bigint, is_final bool);
+             INSERT INTO tidemark_import.comparison VALUES ({}, {tables}, {rows}, false);",
+            self.changes,
+            literal(database)
+        )
     }
 
     pub async fn remove(copy: &Server) -> Result<()> {

@@ -1,10 +1,11 @@
 //! What following keeps at the source: a publication and a replication slot of one name, and a reader's slot.
 //!
-//! `pg_recvlogical` lets the source forget whatever it has printed, applied or not. So each run reads a copy
-//! of the slot, which is never used again, and the slot itself moves only as far as the copy has committed.
+//! `pg_recvlogical` would confirm whatever it has printed, applied or not. The source would forget that, and might
+//! take it for a synchronous standby's word. So it confirms nothing, and reads a copy of the slot, which is soon
+//! dropped for a newer one. The slot itself moves only as far as the copy has committed.
 
 use anyhow::{Context, Result, ensure};
-use base::Lsn;
+use base::{Lsn, Mark};
 use serde::Deserialize;
 use tokio::process::Child;
 
@@ -12,6 +13,11 @@ use super::{Stopped, tables};
 use crate::Name;
 use crate::server::{Server, first_line, literal};
 
+/// With a timeout the source asks for answers, each of which confirms, and cuts off a reader that waits for the copy.
+/// TCP notices a machine that is gone.
+const NEVER_ASKED: &str = "-c wal_sender_timeout=0 -c tcp_keepalives_idle=30 -c tcp_keepalives_interval=10 -c tcp_keepalives_count=3";
+
+#[derive(Clone)]
 pub struct Slot {
     pub source: Server,
     pub name: String,
@@ -26,6 +32,13 @@ pub struct Opened {
     _session: Child,
 }
 
+/// A program that prints the transactions which commit after `start`.
+pub struct Reader {
+    pub program: Child,
+    pub start: Lsn,
+    pub slot: String,
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("another command is following the source")]
 pub struct Taken;
@@ -37,12 +50,22 @@ struct Position {
 
 impl Slot {
     /// Each cluster's `database` has a name of its own, which a later attempt finds again.
-    pub async fn named(source: Server, cluster: &Server, database: &str) -> Result<Slot> {
-        let name = format!(
+    /// A move that an earlier release began keeps its name, which lacks the mark.
+    pub async fn named(
+        source: Server,
+        cluster: &Server,
+        Mark(mark): Mark,
+        database: &str,
+    ) -> Result<Slot> {
+        let unmarked = format!(
             "SELECT 'tidemark_' || md5(system_identifier || {}) AS name FROM pg_control_system()",
             literal(database)
         );
-        Ok(Slot { source, name: cluster.text(&name).await? })
+        let name = format!(
+            "SELECT coalesce(min(pubname), 'tidemark_' || md5('{0} {mark}')) AS name FROM pg_publication WHERE pubname = '{0}'",
+            cluster.text(&unmarked).await?
+        );
+        Ok(Slot { name: source.text(&name).await?, source })
     }
 
     pub async fn open(&self) -> Result<Opened> {
@@ -86,11 +109,11 @@ impl Slot {
         Ok(self.source.one::<Position>(mark).await?.position)
     }
 
-    /// A program that prints the transactions which commit after `applied`.
-    pub async fn stream(&self, applied: Lsn) -> Result<Child> {
+    /// It starts no later than `applied`.
+    pub async fn stream(&self, applied: Lsn) -> Result<Reader> {
         let Slot { source, name } = self;
         // The reader of a command that was killed ends when it next has something to print.
-        self.mark().await?;
+        ensure!(self.mark().await? >= applied, Stopped::WentBack);
         let readers = format!("starts_with(slot_name, '{name}_')");
         ensure!(self.position(&format!("{readers} AND active")).await?.is_none(), Taken);
         let kept = self.position(&format!("slot_name = '{name}' AND wal_status <> 'lost'")).await?;
@@ -103,13 +126,21 @@ impl Slot {
         let start = self.position(&format!("slot_name = '{reader}'")).await?.ok_or(Taken)?;
         ensure!(start <= applied, Stopped::SlotAhead(name.clone()));
 
-        let mut stream = source.with_plain_values().command("pg_recvlogical");
+        let mut stream =
+            source.with_plain_values().with_options(NEVER_ASKED).command("pg_recvlogical");
         stream.env("PGCLIENTENCODING", source.text("SELECT getdatabaseencoding() AS name").await?);
-        stream.args(["--start", "--no-loop", "--file=-", "--slot", &reader]);
+        stream.args(["--start", "--no-loop", "--status-interval=0", "--file=-", "--slot", &reader]);
         stream.args(["--option=proto_version=1", "--option=messages=true"]);
-        stream
-            .args([format!("--option=publication_names={name}"), format!("--startpos={applied}")]);
-        stream.spawn().context("cannot run pg_recvlogical")
+        stream.arg(format!("--option=publication_names={name}"));
+        Ok(Reader {
+            program: stream.spawn().context("cannot run pg_recvlogical")?,
+            start,
+            slot: reader,
+        })
+    }
+
+    pub async fn drop_readers_slot(&self, name: &str) -> Result<()> {
+        self.drop_slots(&format!("slot_name = '{name}'")).await
     }
 
     /// Lets the source forget what is `applied`.

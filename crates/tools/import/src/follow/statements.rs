@@ -6,8 +6,9 @@
 use std::collections::{BTreeSet, HashMap};
 use std::mem::take;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
+use super::Stopped;
 use super::messages::{Change, Value, Verb};
 use super::tables::{Column, Key, Table};
 use crate::server::{AS_STORED, literal, printing};
@@ -18,6 +19,12 @@ const RAW_TYPE: &str = "
     CREATE FUNCTION pg_temp.raw_in(cstring) RETURNS pg_temp.raw IMMUTABLE STRICT LANGUAGE internal AS 'textin';
     CREATE FUNCTION pg_temp.raw_out(pg_temp.raw) RETURNS cstring IMMUTABLE STRICT LANGUAGE internal AS 'textout';
     CREATE TYPE pg_temp.raw (INPUT = pg_temp.raw_in, OUTPUT = pg_temp.raw_out, LIKE = text, CATEGORY = 'S');\n";
+
+/// A longer row is sent in pieces, since its hexadecimal might not fit in a statement.
+const CALL_BYTES_MAX: usize = 16 << 20;
+const PIECE_BYTES: usize = 1 << 20;
+/// A row becomes one value, and PostgreSQL has none of a gigabyte.
+const ROW_BYTES_MAX: usize = 1023 << 20;
 
 /// For one session.
 #[derive(Default)]
@@ -45,31 +52,60 @@ impl Script {
         let table = self.tables.get(&change.table).context("a change is of an unknown table")?;
         let mut arguments = Arguments::default();
         let body = body(table, change, &mut arguments);
-        let next = self.functions.len();
-        let function = *self.functions.entry(body).or_insert_with_key(|body| {
-            self.statements += &format!(
-                "CREATE FUNCTION pg_temp.change{next}(pg_temp.raw[]) RETURNS bool SECURITY DEFINER LANGUAGE plpgsql AS {};
-                 ALTER FUNCTION pg_temp.change{next} OWNER TO {};
-                 REVOKE ALL ON FUNCTION pg_temp.change{next} FROM PUBLIC;\n",
-                literal(body),
-                table.owner
-            );
-            next
-        });
-        let call = format!("({function},'{}')", hex::encode(arguments.elements));
-        self.bytes += call.len();
-        self.calls.push(call);
-        self.called.insert(function);
+        let elements = arguments.elements;
+        ensure!(elements.len() <= ROW_BYTES_MAX, Stopped::LongRow(table.name.clone()));
+        let function = self.function(body, &table.owner.clone());
+        self.call(function, &elements);
         Ok(())
     }
 
-    /// The source has emptied every table that refers to these, but names no partitioned one.
+    /// By `DELETE`, since `TRUNCATE` would wait for every reader, and could not leave out a table that refers to these.
     pub fn truncate(&mut self, tables: &[u32]) -> Result<()> {
-        self.end_calls();
-        let names = tables.iter().map(|oid| Some(&*self.tables.get(oid)?.name));
-        let names = names.collect::<Option<Vec<_>>>().context("an unknown table is truncated")?;
-        self.statements += &format!("TRUNCATE ONLY {} CASCADE;\n", names.join(", ONLY "));
+        for oid in tables {
+            let table = self.tables.get(oid).context("an unknown table is truncated")?;
+            let body = format!("BEGIN DELETE FROM ONLY {}; RETURN false; END", table.name);
+            let function = self.function(body, &table.owner.clone());
+            self.call(function, &[]);
+        }
         Ok(())
+    }
+
+    fn function(&mut self, body: String, owner: &str) -> usize {
+        let next = self.functions.len();
+        *self.functions.entry(body).or_insert_with_key(|body| {
+            self.statements += &format!(
+                "CREATE FUNCTION pg_temp.change{next}(pg_temp.raw[]) RETURNS bool SECURITY DEFINER LANGUAGE plpgsql AS {};
+                 ALTER FUNCTION pg_temp.change{next} OWNER TO {owner};
+                 REVOKE ALL ON FUNCTION pg_temp.change{next} FROM PUBLIC;\n",
+                literal(body)
+            );
+            next
+        })
+    }
+
+    fn call(&mut self, function: usize, elements: &[u8]) {
+        if elements.len() > CALL_BYTES_MAX {
+            return self.call_in_pieces(function, elements);
+        }
+        let call = format!("({function},'{}')", hexadecimal(elements));
+        self.bytes += call.len();
+        self.calls.push(call);
+        self.called.insert(function);
+    }
+
+    fn call_in_pieces(&mut self, function: usize, elements: &[u8]) {
+        self.end_calls();
+        self.statements +=
+            "CREATE TEMP TABLE pieces (place int, piece bytea); COPY pg_temp.pieces FROM STDIN;\n";
+        for (place, piece) in elements.chunks(PIECE_BYTES).enumerate() {
+            self.statements += &format!("{place}\t\\\\x{}\n", hexadecimal(piece));
+        }
+        self.statements += "\\.\n";
+        self.bytes += 2 * elements.len();
+        self.statements += &format!(
+            "SELECT FROM pg_temp.pieces HAVING pg_temp.change{function}({}); DROP TABLE pg_temp.pieces;\n",
+            as_array("string_agg(piece, '' ORDER BY place)")
+        );
     }
 
     pub fn take(&mut self) -> String {
@@ -85,13 +121,25 @@ impl Script {
         }
         let branch = |number| format!(" WHEN {number} THEN pg_temp.change{number}(arguments)");
         self.statements += &format!(
-            "SELECT FROM (SELECT number, ('{{' || convert_from(decode(elements, 'hex'), getdatabaseencoding()) || '}}')::pg_temp.raw[]
+            "SELECT FROM (SELECT number, {}
                           FROM (VALUES {}) sent (number, elements)) calls (number, arguments)
              WHERE CASE number{} END;\n",
+            as_array("decode(elements, 'hex')"),
             take(&mut self.calls).join(","),
             String::from_iter(take(&mut self.called).into_iter().map(branch))
         );
     }
+}
+
+/// `hex::encode` builds its string a character at a time.
+fn hexadecimal(bytes: &[u8]) -> String {
+    let mut digits = vec![0; 2 * bytes.len()];
+    hex::encode_to_slice(bytes, &mut digits).expect("each byte has two digits");
+    String::from_utf8(digits).expect("digits are ASCII")
+}
+
+fn as_array(elements: &str) -> String {
+    format!("('{{' || convert_from({elements}, getdatabaseencoding()) || '}}')::pg_temp.raw[]")
 }
 
 /// An array of text, without its braces.
@@ -163,13 +211,15 @@ fn body(table: &Table, change: &Change, arguments: &mut Arguments) -> String {
             Vec::from_iter((!settings.is_empty()).then_some(update).into_iter().chain([replace]))
         }
     };
-    let attempt = |it| format!("{it}; IF FOUND THEN RETURN false; END IF;\n");
+    let (name, count) = (literal(name), "tidemark_change.touched");
+    let attempt =
+        |it| format!("IF {count} = 0 THEN {it}; GET DIAGNOSTICS {count} = ROW_COUNT; END IF;\n");
     format!(
         "#variable_conflict use_column
-         <<tidemark_change>> DECLARE place tid;
-         BEGIN {find} {} RAISE 'the copy of % lacks a row that the source has changed', {}; END",
-        String::from_iter(attempts.iter().map(attempt)),
-        literal(name)
+         <<tidemark_change>> DECLARE place tid; touched bigint := 0;
+         BEGIN {find} {} IF {count} = 1 THEN RETURN false; END IF;
+               RAISE 'the copy of % has % rows for one that the source has changed', {name}, {count}; END",
+        String::from_iter(attempts.iter().map(attempt))
     )
 }
 

@@ -14,6 +14,26 @@ const USERS_TABLES: &str = "
     AND relnamespace <> 'information_schema'::regnamespace AND NOT EXISTS (
         SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')";
 
+/// For `FROM`: how each `key.column` of the table `c` is compared, which is as its index does. The path would not find that.
+///
+/// A key `WITHOUT OVERLAPS` has no B-tree, and only its constraint's operators single a row out.
+/// An enum's operators take no domain, so that is cast away.
+const KEYS: &str = "(
+    SELECT indkey[place] AS column, oprnamespace, oprname, oprcode, nullif(indcollation[place], 0) AS collation,
+           CASE WHEN input.typtype <> 'p' THEN opcintype WHEN opcintype = 'anyenum'::regtype THEN (
+               WITH RECURSIVE bases (oid) AS (
+                   SELECT atttypid FROM pg_attribute WHERE (attrelid, attnum) = (c.oid, indkey[place])
+                   UNION ALL SELECT typbasetype FROM bases JOIN pg_type USING (oid))
+               SELECT oid FROM bases JOIN pg_type base USING (oid) WHERE base.typtype = 'e') END AS type
+    FROM pg_index CROSS JOIN generate_subscripts(indclass, 1) place JOIN pg_opclass class ON class.oid = indclass[place]
+    JOIN pg_type input ON input.oid = opcintype
+    JOIN pg_operator o ON o.oid = CASE WHEN indisexclusion
+        THEN (SELECT conexclop[place + 1] FROM pg_constraint WHERE (conrelid, conindid) = (c.oid, indexrelid) AND contype <> 'f')
+        ELSE (SELECT amopopr FROM pg_amop
+              WHERE (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)) END
+    WHERE indrelid = c.oid AND indisvalid AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary AND indimmediate END
+      AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (indkey) AND attgenerated <> '')) key";
+
 /// Why the table `c` cannot be followed. Publishing one that lacks an identity would make the source's own updates fail.
 fn obstacle() -> String {
     format!(
@@ -34,7 +54,13 @@ fn obstacle() -> String {
         WHEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgenabled IN ('A', 'R'))
           OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid AND ev_enabled IN ('A', 'R'))
             THEN 'has a trigger or a rule that is enabled for replicas'
-        WHEN EXISTS ({ROUTER}) THEN 'is a partition by the hash of an enum, or of a type that may hold one' END"
+        WHEN EXISTS ({ROUTER}) THEN 'is a partition by the hash of an enum, or of a type that may hold one'
+        ELSE (SELECT 'has an owner that needs USAGE on the schema ' || string_agg(DISTINCT schema::regnamespace::text, ' and ') FROM (
+                SELECT typnamespace FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = c.oid AND attgenerated = ''
+                UNION ALL SELECT unnest(ARRAY[oprnamespace, (SELECT typnamespace FROM pg_type WHERE oid = key.type),
+                                              (SELECT collnamespace FROM pg_collation WHERE oid = key.collation)])
+                          FROM {KEYS}) named (schema)
+              WHERE NOT has_schema_privilege(relowner, schema, 'USAGE')) END"
     )
 }
 
@@ -89,7 +115,7 @@ pub fn shape(publication: &str) -> String {
     )
 }
 
-/// A query for each [`Table`]. A key is compared as its index compares it, which the path would not find.
+/// A query for each [`Table`].
 pub fn descriptions(publication: &str) -> String {
     format!(
         "SELECT c.oid::bigint, format('%I.%I', n.nspname, relname) AS name, quote_ident(pg_get_userbyid(relowner)) AS owner,
@@ -97,18 +123,11 @@ pub fn descriptions(publication: &str) -> String {
                 SELECT attnum, quote_ident(attname) AS name, format_type(atttypid, atttypmod) AS type,
                        attidentity = 'a' AS is_always_identity, (
                     SELECT jsonb_build_object('equals', format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname),
-                               'cast', CASE WHEN typtype = 'p' THEN '' ELSE '::' || format_type(opcintype, -1) END ||
-                                       coalesce(' COLLATE ' || nullif(indcollation[place], 0)::regcollation, ''))
-                    FROM generate_subscripts(indclass, 1) place JOIN pg_opclass class ON class.oid = indclass[place]
-                    JOIN pg_type input ON input.oid = opcintype
-                    JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)
-                    JOIN pg_operator o ON o.oid = amopopr WHERE indkey[place] = attnum LIMIT 1) AS key
+                               'cast', concat('::' || format_type(key.type, -1), ' COLLATE ' || key.collation::regcollation))
+                    FROM {KEYS} WHERE key.column = attnum LIMIT 1) AS key
                 FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') it) AS columns
          FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid AND pubname = '{publication}'
-         JOIN pg_class c ON c.oid = prrelid JOIN pg_namespace n ON n.oid = relnamespace
-         LEFT JOIN pg_index ON indrelid = c.oid AND indisvalid
-              AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary AND indimmediate END
-              AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (indkey) AND attgenerated <> '')"
+         JOIN pg_class c ON c.oid = prrelid JOIN pg_namespace n ON n.oid = relnamespace"
     )
 }
 

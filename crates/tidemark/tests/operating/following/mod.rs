@@ -1,5 +1,9 @@
 //! `tidemark import --follow` and `tidemark cutover`.
 
+mod changes;
+mod cutover;
+mod source;
+
 use std::process::Stdio;
 
 use nix::sys::signal::{Signal, kill};
@@ -60,6 +64,22 @@ impl Move {
         })
         .await;
         (it, follower)
+    }
+
+    /// With more than `followed.sql` has.
+    async fn followed_with(schema: &str) -> (Move, Child) {
+        let mut it = Move::prepare().await;
+        let follower = it.begin_with(schema).await;
+        (it, follower)
+    }
+
+    async fn begin_with(&mut self, schema: &str) -> Child {
+        psql(&self.shop, &format!("{schema}; RESET ROLE; CHECKPOINT")).await;
+        self.crash_source().await;
+        let follower = self.follow();
+        let is_copied = "SELECT count(*) FROM pg_database WHERE datname = 'shop'";
+        wait_until("the first copy", async || self.cluster.psql(is_copied).await == "1").await;
+        follower
     }
 
     async fn crash_source(&mut self) {
@@ -170,16 +190,11 @@ async fn a_change_of_the_schema_stops_it_and_loses_nothing() {
 
 #[tokio::test]
 async fn a_change_is_indexed_under_the_databases_settings_and_a_cutover_reports_any_other() {
-    let mut it = Move::prepare().await;
     let schema = "ALTER DATABASE shop SET TimeZone = 'Asia/Tokyo'; ALTER DATABASE shop SET IntervalStyle = sql_standard;
         SET ROLE app; CREATE TABLE sale (at timestamptz, place float8, span interval); ALTER TABLE sale REPLICA IDENTITY FULL;
         CREATE FUNCTION day(timestamptz) RETURNS date IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::date; END';
-        CREATE INDEX by_day ON sale (day(at)); RESET ROLE; CHECKPOINT";
-    psql(&it.shop, schema).await;
-    it.crash_source().await;
-    let _follower = it.follow();
-    let is_copied = "SELECT count(*) FROM pg_database WHERE datname = 'shop'";
-    wait_until("the first copy", async || it.cluster.psql(is_copied).await == "1").await;
+        CREATE INDEX by_day ON sale (day(at))";
+    let (it, _follower) = Move::followed_with(schema).await;
 
     // The database's own settings print the two numbers alike.
     let sell = "INSERT INTO sale SELECT '2020-01-02 03:00+09', unnest('{0.3,0.30000000000000004}'::float8[]), '-1 day +2 hours'";
@@ -192,33 +207,6 @@ async fn a_change_is_indexed_under_the_databases_settings_and_a_cutover_reports_
     psql(&it.shop, &format!("SET TimeZone = UTC; {sell}")).await;
     let said = it.refusal(&["cutover"]).await;
     assert!(said.contains("in these indexes: public.by_day;"), "{said}");
-}
-
-#[tokio::test]
-async fn a_cutover_reports_a_row_that_differs() {
-    let (it, _follower) = Move::followed().await;
-    it.write_and_wait().await;
-    psql(&it.copy, "SET session_replication_role = replica; UPDATE item SET n = -1").await;
-    let said = it.refusal(&["cutover"]).await;
-    assert!(said.contains("the copy of public.item differs"), "{said}");
-    it.cluster.tidemark(&["cutover", &it.as_mover]).await;
-    assert_eq!(psql(&it.shop, KEPT).await, "0");
-}
-
-#[tokio::test]
-async fn a_cutover_reports_a_writer_that_was_left_at_the_source() {
-    let (it, mut follower) = Move::followed().await;
-    follower.kill().await.unwrap();
-    let reader = connect(&it.copy).await;
-    reader.batch_execute("BEGIN; LOCK event IN ACCESS SHARE MODE").await.unwrap();
-    let write_late = async {
-        let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
-        wait_until("the cutover", async || psql(&it.copy, waiting).await == "1").await;
-        psql(&it.shop, "UPDATE item SET n = 7").await;
-        reader.batch_execute("COMMIT").await.unwrap();
-    };
-    let (said, ()) = tokio::join!(it.refusal(&["cutover"]), write_late);
-    assert!(said.contains("written after the cutover"), "{said}");
 }
 
 #[tokio::test]

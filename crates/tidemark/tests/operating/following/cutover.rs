@@ -1,0 +1,108 @@
+//! What must be equal before writers are let in.
+
+use testkit::{connect, psql, wait_until};
+
+use super::{KEPT, Move};
+
+const ROLES: &str = "
+    SELECT rolname, rolsuper, rolcanlogin, rolpassword, nullif(rolvaliduntil, 'infinity') IS NULL,
+           array(SELECT (roleid::regrole, admin_option)::text FROM pg_auth_members WHERE member = r.oid ORDER BY 1),
+           array(SELECT setconfig::text FROM pg_db_role_setting WHERE setrole = r.oid ORDER BY 1),
+           has_parameter_privilege(oid, 'log_statement', 'SET')
+    FROM pg_authid r WHERE oid >= 16384 ORDER BY 1";
+
+async fn assert_read_only(it: &Move) {
+    let error = connect(&it.copy).await.batch_execute("DELETE FROM cart").await.unwrap_err();
+    assert_eq!(error.code().unwrap().code(), "25006");
+}
+
+#[tokio::test]
+async fn no_cutover_lets_writers_in_while_a_row_differs() {
+    let (it, _follower) = Move::followed().await;
+    it.write_and_wait().await;
+    let shift =
+        |by| format!("SET session_replication_role = replica; UPDATE item SET n = n + {by}");
+    psql(&it.copy, &shift(1)).await;
+    for _ in 0..2 {
+        let said = it.refusal(&["cutover"]).await;
+        assert!(said.contains("the copy of public.item differs"), "{said}");
+        assert_read_only(&it).await;
+    }
+    psql(&it.copy, &shift(-1)).await;
+    it.cut_over().await;
+}
+
+#[tokio::test]
+async fn every_cutover_reports_a_writer_that_was_left_at_the_source() {
+    let (it, mut follower) = Move::followed().await;
+    follower.kill().await.unwrap();
+    let reader = connect(&it.copy).await;
+    reader.batch_execute("BEGIN; LOCK event IN ACCESS SHARE MODE").await.unwrap();
+    let write_late = async {
+        let waiting =
+            "SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'event'::regclass";
+        wait_until("the cutover", async || psql(&it.copy, waiting).await == "1").await;
+        psql(&it.shop, "UPDATE item SET n = 7").await;
+        reader.batch_execute("COMMIT").await.unwrap();
+    };
+    let (first, ()) = tokio::join!(it.refusal(&["cutover"]), write_late);
+    for said in [first, it.refusal(&["cutover"]).await] {
+        assert!(said.contains("written after the cutover"), "{said}");
+    }
+    it.cluster.tidemark(&["import", "--abandon", &it.as_mover]).await;
+    assert_eq!(psql(&it.shop, KEPT).await, "0");
+    assert_eq!(psql(&it.copy, "SELECT to_regnamespace('tidemark_import') IS NULL").await, "t");
+}
+
+#[tokio::test]
+async fn a_cutover_brings_roles_settings_and_views_up_to_date() {
+    let mut it = Move::prepare().await;
+    it.as_mover = it.shop.clone();
+    let before = r#"CREATE ROLE boss SUPERUSER LOGIN PASSWORD 'old'; CREATE ROLE gone LOGIN IN ROLE app;
+        CREATE ROLE "it's ""odd""" PASSWORD 'old' VALID UNTIL '2040-01-01' IN ROLE pg_read_all_data;
+        GRANT app TO boss WITH ADMIN OPTION; GRANT SET ON PARAMETER log_statement TO app, gone;
+        GRANT CREATE ON DATABASE shop TO gone, mover WITH GRANT OPTION; ALTER ROLE app SET work_mem = '8MB';
+        CREATE TABLE memo (id int PRIMARY KEY); ALTER TABLE memo OWNER TO boss; SET ROLE app;
+        CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM item; CREATE UNIQUE INDEX ON total (count);
+        CREATE MATERIALIZED VIEW emptied AS SELECT 1; CREATE MATERIALIZED VIEW filled AS SELECT 1 WITH NO DATA"#;
+    let _follower = it.begin_with(before).await;
+    it.write_and_wait().await;
+    let changes = r#"ALTER ROLE boss NOSUPERUSER PASSWORD 'new'; REVOKE ADMIN OPTION FOR app FROM boss;
+        DROP OWNED BY gone; DROP ROLE gone; REVOKE SET ON PARAMETER log_statement FROM app; ALTER ROLE app RESET ALL;
+        ALTER ROLE "it's ""odd""" PASSWORD NULL VALID UNTIL 'infinity'; REVOKE pg_read_all_data FROM "it's ""odd""";
+        CREATE ROLE late LOGIN PASSWORD 'p' IN ROLE app; ALTER ROLE late IN DATABASE shop SET search_path = "a, b", c;
+        REVOKE CONNECT ON DATABASE shop FROM PUBLIC; REVOKE GRANT OPTION FOR CREATE ON DATABASE shop FROM mover;
+        ALTER DATABASE shop SET TimeZone = 'Asia/Tokyo'; ALTER DATABASE shop RESET DateStyle; ALTER DATABASE shop OWNER TO late;
+        REFRESH MATERIALIZED VIEW total; REFRESH MATERIALIZED VIEW filled; REFRESH MATERIALIZED VIEW emptied WITH NO DATA"#;
+    psql(&it.shop, changes).await;
+    it.cut_over().await;
+    assert_eq!(psql(&it.copy, ROLES).await, psql(&it.shop, ROLES).await);
+    let views = "SELECT * FROM total, filled";
+    assert_eq!(psql(&it.copy, views).await, psql(&it.shop, views).await);
+}
+
+#[tokio::test]
+async fn a_cutover_neither_overwrites_nor_accepts_a_role_that_the_cluster_had() {
+    let mut it = Move::prepare().await;
+    it.cluster.psql("CREATE ROLE clerk BYPASSRLS").await;
+    let _follower = it.begin_with("CREATE ROLE clerk").await;
+    let said = it.refusal(&["cutover"]).await;
+    assert!(said.contains("the role clerk's BYPASSRLS"), "{said}");
+    assert_read_only(&it).await;
+
+    it.cluster.psql("ALTER ROLE clerk NOBYPASSRLS CONNECTION LIMIT 3 PASSWORD 'own'").await;
+    it.cut_over().await;
+    let own = "SELECT rolconnlimit, rolpassword IS NOT NULL FROM pg_authid WHERE rolname = 'clerk'";
+    assert_eq!(it.cluster.psql(own).await, "3|t");
+}
+
+#[tokio::test]
+async fn a_copy_that_has_no_record_of_the_roles_is_cut_over_only_with_equal_ones() {
+    let (it, _follower) = Move::followed_with("CREATE ROLE clerk IN ROLE app").await;
+    psql(&it.copy, "ALTER TABLE tidemark_import.origin DROP IF EXISTS rights").await;
+    psql(&it.shop, "REVOKE app FROM clerk").await;
+    let said = it.refusal(&["cutover"]).await;
+    assert!(said.contains("the role clerk's membership in app"), "{said}");
+    psql(&it.copy, "REVOKE app FROM clerk").await;
+    it.cut_over().await;
+}
