@@ -5,7 +5,7 @@
 //! | `control` | the promise, the term history, the roster, the incarnations | before each vote, new leader or new roster |
 //! | `start` | where the log begins | when it is trimmed |
 //! | `wal/` | the log, as PostgreSQL's segment files | and synced before each acknowledgement |
-//! | `progress` | how far the log was synced and committed, and the peers' marks, twice | after each sync of the log, and synced beside the next |
+//! | `progress` | how far the log was synced and committed, and the peers' marks, twice | after each sync of the log, and synced before the acknowledgement |
 //! | `lock` | which imprint is about this directory | at a start that finds none |
 //! | `epoch-N/` | all of those, from before a restore | never again, and not read |
 //!
@@ -249,12 +249,8 @@ impl Disk {
 
     /// Gives the end of the whole records on disk, and the end of the bytes.
     pub fn sync(&mut self) -> Result<(LogEnd, Lsn)> {
-        if self.writer.pending_bytes() == 0 || self.is_only_voter() {
-            self.syncer.check()?;
-            self.writer.sync()?;
-        } else {
-            self.syncer.sync_beside(|| self.writer.sync())?;
-        }
+        self.syncer.check()?;
+        self.writer.sync()?;
         Ok((self.writer.log_end(), self.writer.received()))
     }
 
@@ -272,15 +268,14 @@ impl Disk {
         self.store.trim(start)
     }
 
-    /// Until this is synced, a loss of power makes damage to the last group look like a torn tail. The
-    /// member is then in doubt, which is enough unless it has no peer.
+    /// Until this is synced, a loss of power would make damage to the last group look like a torn tail.
     pub fn note_progress(&mut self, flushed: LogEnd, commit: Lsn, marks: &Marks) -> Result<()> {
         let noted = &self.progress;
         if (noted.flushed, noted.commit, &noted.marks) != (flushed, commit, marks) {
             let has_grown = flushed != noted.flushed;
             self.progress = Progress { flushed, commit, marks: marks.clone() };
             self.write_progress()?;
-            if has_grown && self.is_only_voter() {
+            if has_grown {
                 self.syncer.sync()?;
             }
         }

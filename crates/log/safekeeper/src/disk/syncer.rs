@@ -1,4 +1,4 @@
-//! Syncs the file `progress` on a thread of its own, so that the log can be synced meanwhile.
+//! Syncs the file `progress` on a thread of its own, when asked and while idle.
 //!
 //! The kernel reports a failed write only once, so nothing else may sync that file.
 
@@ -37,14 +37,8 @@ impl Syncer {
     }
 
     pub fn sync(&self) -> Result<()> {
-        self.sync_beside(|| Ok(()))
-    }
-
-    /// Returns once both are done.
-    pub fn sync_beside(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
         self.requests.send(()).ok();
-        let worked = work();
-        worked.and(self.outcomes.recv().context("an earlier sync has failed")?)
+        self.outcomes.recv().context("an earlier sync has failed")?
     }
 
     /// Fails if a sync has that nobody waited for.

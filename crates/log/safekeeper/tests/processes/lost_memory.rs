@@ -287,3 +287,24 @@ async fn a_lone_member_does_not_cut_a_last_record_that_is_damaged() {
     assert_eq!(flushed, written.end());
     group.wait_for_log(0, "the log is damaged after").await;
 }
+
+#[tokio::test]
+async fn two_members_mend_each_others_last_group_after_a_loss_of_power() {
+    let mut group = Group::start(3).await;
+    (0..2).for_each(|member| group.set_disk_fault(member, "power-will-fail", true));
+    let mut writer = group.lead().await;
+    group.wait_until_all_are_level().await;
+    group.kill(2);
+    writer.commit(2, 1000).await;
+    let written = writer.written();
+    for (member, offset) in [(0, 500), (1, 1500)] {
+        group.shut_down(member);
+        group.lose_power(member);
+        group.flip_bit(member, written.start + offset);
+    }
+    drop(writer);
+    (0..3).for_each(|member| group.run(member));
+    let _successor = group.lead().await;
+    group.wait_until_all_are_level().await;
+    assert!(group.stored(2, written.start, written.end()) == written.bytes);
+}
