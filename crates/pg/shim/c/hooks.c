@@ -151,6 +151,13 @@ static void check_access_method(Oid created)
                 errhint("If it works on a standby, a superuser can add it to tidemark.logging_access_methods."));
 }
 
+/* As pageinspect's do, which can so show a sequence's value. */
+static bool may_read_raw_pages(Oid function)
+{
+    return function >= FirstNormalObjectId && superuser() &&
+           GetSysCacheOid1(PROCOID, Anum_pg_proc_prolang, ObjectIdGetDatum(function)) == ClanguageId;
+}
+
 static void on_object_access(ObjectAccessType access, Oid class, Oid object, int part, void *argument)
 {
     if (next_access_hook)
@@ -160,6 +167,8 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
     if (access != OAT_FUNCTION_EXECUTE)
         return;
     session_note_function(object);
+    if (!channel->read_only && may_read_raw_pages(object))
+        gate_note_sequence();
     switch (object) {
     case F_NEXTVAL:
     case F_CURRVAL:
@@ -199,6 +208,16 @@ static Datum emit_bounded_message(PG_FUNCTION_ARGS)
         ereport(ERROR, errcode(ERRCODE_PROGRAM_LIMIT_EXCEEDED),
                 errmsg("a logical message and its prefix can have at most %d MB", MESSAGE_MB_MAX));
     return pg_logical_emit_message_bytea(fcinfo);
+}
+
+/* If its record just fills a segment, PostgreSQL notes an end beyond the next one's header, to which no flush can come. */
+static Datum switch_segment(PG_FUNCTION_ARGS)
+{
+    Datum result = pg_switch_wal(fcinfo);
+    XLogRecPtr end = ring_flush();
+
+    XactLastRecEnd = Min(XactLastRecEnd, end);
+    return result;
 }
 
 /* No hook sees the arguments of a built-in function. Every call finds it in this table, under whatever name. */
@@ -397,6 +416,7 @@ void hooks_init(void)
                                NULL);
     replace_builtin(F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT, emit_bounded_message);
     replace_builtin(F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA, emit_bounded_message);
+    replace_builtin(F_PG_SWITCH_WAL, switch_segment);
     next_lookup_hook = needs_fmgr_hook;
     needs_fmgr_hook = on_lookup;
     RegisterXactCallback(on_transaction_event, NULL);

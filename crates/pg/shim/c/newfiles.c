@@ -13,6 +13,7 @@
 #include "commands/sequence.h"
 #include "common/hashfn.h"
 #include "storage/bufmgr.h"
+#include "storage/lmgr.h"
 #include "storage/smgr.h"
 #include "utils/rel.h"
 #include RELFILE_MAP_HEADER
@@ -103,10 +104,9 @@ static void log_sequence(Relation sequence)
     UnlockReleaseBuffer(buffer);
 }
 
-static void log_what_was_left_out(PageKey key)
+static void log_relation(Oid oid, PageKey key)
 {
-    Oid oid = key.database == MyDatabaseId ? RelidByRelfilenode(InvalidOid, key.number) : InvalidOid;
-    Relation relation = OidIsValid(oid) ? RelationIdGetRelation(oid) : NULL;
+    Relation relation = RelationIdGetRelation(oid);
 
     /* It has been dropped or replaced again. */
     if (relation == NULL)
@@ -124,6 +124,32 @@ static void log_what_was_left_out(PageKey key)
         }
     }
     RelationClose(relation);
+}
+
+static bool is_locked_by_me(Oid relation)
+{
+    LOCKTAG tag;
+
+    SET_LOCKTAG_RELATION(tag, MyDatabaseId, relation);
+    for (LOCKMODE mode = AccessShareLock; mode <= MaxLockMode; mode++)
+        if (holds_lock_in_mode(&tag, mode))
+            return true;
+    return false;
+}
+
+/* A savepoint that was rolled back has given its lock up, and another session may be dropping the relation. */
+static void log_what_was_left_out(PageKey key)
+{
+    Oid oid = key.database == MyDatabaseId ? RelidByRelfilenode(InvalidOid, key.number) : InvalidOid;
+
+    if (!OidIsValid(oid))
+        return;
+    if (is_locked_by_me(oid)) {
+        log_relation(oid, key);
+    } else if (ConditionalLockRelationOid(oid, AccessShareLock)) {
+        log_relation(oid, key);
+        UnlockRelationOid(oid, AccessShareLock);
+    }
 }
 
 static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())

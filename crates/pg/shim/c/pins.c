@@ -6,6 +6,7 @@
 #include "shim.h"
 
 #include "access/clog.h"
+#include "access/gist.h"
 #include "access/nbtree.h"
 #include "access/transam.h"
 #include "access/xlog.h"
@@ -74,6 +75,15 @@ bool was_never_logged(const char *page)
     return PageGetLSN(page) < DEFAULT_XLOG_SEG_SIZE && PageGetLSN(page) != SizeOfXLogLongPHD;
 }
 
+/* Its build logs it before the commit. 15's sorted build does not write it again with that LSN. */
+static bool is_of_gist_build(const char *page)
+{
+    uint16 id;
+
+    memcpy(&id, page + BLCKSZ - sizeof(id), sizeof(id));
+    return PageGetLSN(page) == GistBuildLSN && special_bytes(page) == MAXALIGN(sizeof(GISTPageOpaqueData)) && id == GIST_PAGE_ID;
+}
+
 /* Core logs a heap page with each change. A bulk build logs each page from its own memory, and writes it at once. */
 static bool is_known_to_be_logged(PageKey key, const char *page)
 {
@@ -90,7 +100,7 @@ Pin pin_of(PageKey key, const char *page, bool is_copy)
     /* Without a log, the only changes to pages are hints. */
     if (channel->read_only)
         return pin;
-    if (is_sequence(page) || (was_never_logged(page) && !is_blank(page)))
+    if (is_sequence(page) || (was_never_logged(page) && !is_blank(page) && !is_of_gist_build(page)))
         return (Pin){.is_only_copy = true};
     pin.is_in_new_file = is_new_file(key) && (is_copy || !is_known_to_be_logged(key, page));
     pin.vacuum_cycle = vacuum_cycle(page);
