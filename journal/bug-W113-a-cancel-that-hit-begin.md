@@ -17,9 +17,12 @@ Transaction control, `SET`, `DISCARD` and `DEALLOCATE` pass it on, since their s
 | Keeping the cancel while any message is left | A client may send its next statement as soon as the cancel returns, and that one would fail |
 | Failing every request that waited | One cancel would stop several statements |
 
+Independent testing of the drivers then found that an early cancel missed a statement that waits for a table's lock, since analysis takes that lock before the executor starts.
+The first version of this fix missed it too. The clock now starts with the request, and also fires on a wait for a lock.
+
 **Cost.** Of several independent requests that wait, the cancel now stops the last and not the first. A `BEGIN` that waits for a page cannot be cancelled.
 The gateway repeats its old, empty message once for each request, so either side still works with the other's last release.
 
 **Remains.** As in PostgreSQL, a signal can hit a running `SET`, a `BEGIN` that follows a comment, or the instant between reading a message and starting on it. The passing on of a signal has no test of its own.
 
-**Tests.** `gateway`, `waiting::a_cancel_passes_over_what_a_driver_puts_before_the_statement`, with eight pipelines. It failed on 2422e60. `tests/bugs/clients/cancelled_and_rolled_back_write_is_committed.sh` passes.
+**Tests.** `gateway`, `waiting::a_cancel_passes_over_what_a_driver_puts_before_the_statement`, with ten pipelines. It failed on 2422e60. `tests/bugs/clients/cancelled_and_rolled_back_write_is_committed.sh` passes.

@@ -110,8 +110,9 @@ impl<'a> Waiting<'a> {
 }
 
 /// Up to the last that runs a statement, as one may of which only a part is here.
+/// The first always counts, since preparing can wait for a lock.
 fn count_requests(mut input: &[u8]) -> usize {
-    let (mut ended, mut count) = (0, 0);
+    let (mut ended, mut count) = (0, 1);
     while let Ok(Some(Header { kind, bytes })) = Header::read(input) {
         if matches!(kind, b'Q' | b'F' | b'E') || bytes > input.len() {
             count = ended + 1;

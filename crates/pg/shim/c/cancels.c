@@ -10,8 +10,10 @@
 #include <signal.h>
 
 #include "executor/executor.h"
+#include "storage/proc.h"
 #include "tcop/tcopprot.h"
 #include "utils/timeout.h"
+#include "utils/timestamp.h"
 
 #define LONG_MS 1000
 
@@ -26,10 +28,21 @@ static volatile sig_atomic_t is_put_off;
 
 static volatile sig_atomic_t is_at_first_statement;
 
+/* This request has begun a statement that can take the cancel. */
+static volatile sig_atomic_t is_at_work;
+
+/* Analysis and planning wait for locks before any statement has begun. */
 static void on_long_run(void)
 {
-    requests_left = 0;
-    raise(SIGINT);
+    if (requests_left > 0 && (is_at_work || MyProc->waitLock != NULL)) {
+        requests_left = 0;
+        raise(SIGINT);
+    }
+}
+
+static void start_clock(void)
+{
+    enable_timeout_every(long_run, TimestampTzPlusMilliseconds(GetCurrentTimestamp(), LONG_MS), LONG_MS);
 }
 
 static bool is_opening_block(void)
@@ -53,7 +66,8 @@ static void on_signal(int number)
 
 void cancels_owe_requests_in_hand(void)
 {
-    requests_left = exchange_requests_in_hand(false);
+    requests_left = Max(exchange_requests_in_hand(false), 1);
+    start_clock();
 }
 
 /* Comes before more is read, since that may have been sent after the cancel. */
@@ -74,18 +88,22 @@ void cancels_between_messages(void)
 {
     count_requests(false);
     is_at_first_statement = true;
+    if (requests_left > 0 && !get_timeout_active(long_run))
+        start_clock();
 }
 
 void cancels_note_reply(char type, bool has_more_input)
 {
     if (type == 'C' || type == 'Z')
         is_at_first_statement = type == 'Z';
-    if (type == 'Z' && requests_left > 0) {
+    if (type != 'Z')
+        return;
+    if (get_timeout_active(long_run))
         disable_timeout(long_run, false);
-        requests_left = Max(requests_left - 1, 0);
-    }
+    is_at_work = false;
+    requests_left = Max(requests_left - 1, 0);
     /* Not every request is answered, so the count alone could leave the cancel to a later one. */
-    if (type == 'Z' && !has_more_input)
+    if (!has_more_input)
         requests_left = is_put_off = 0;
 }
 
@@ -94,8 +112,10 @@ static void before_statement(void)
     if (QueryCancelHoldoffCount > 0)
         return;
     count_requests(true);
-    if (requests_left > 1 && !get_timeout_active(long_run))
-        enable_timeout_after(long_run, LONG_MS);
+    if (requests_left > 1 && !is_at_work) {
+        start_clock();
+        is_at_work = true;
+    }
     if (requests_left == 1) {
         requests_left = 0;
         QueryCancelPending = InterruptPending = true;

@@ -86,8 +86,12 @@ async fn a_cancel_passes_over_what_a_driver_puts_before_the_statement() {
         (&["Q BEGIN", write, "C s", "S"], 1, 3),
         (&["Q BEGIN", write, "Q COMMIT"], 1, 3),
         (&[write, "Q SELECT 1"], 0, 2),
+        (&["Q BEGIN", "Q TABLE locked"], 1, 2),
+        (&["P _ TABLE locked", "B _", "E", "S"], 0, 1),
     ];
-    admin.batch_execute("CREATE TABLE other ()").await.unwrap();
+    admin.batch_execute("CREATE TABLE other (); CREATE TABLE locked ()").await.unwrap();
+    let holder = connect(&cluster.url_of(&cluster.leader().await.name)).await;
+    holder.batch_execute("BEGIN; LOCK locked").await.unwrap();
     let mut sessions = log_in_many(&cluster, BUSY + pipelines.len()).await;
     let (victims, busy) = sessions.split_at_mut(pipelines.len());
     keep_busy(&cluster, &admin, busy).await;
