@@ -95,7 +95,8 @@ impl Analysts {
         let packet = packet?;
         let refusal = if packet.code == protocol::CANCEL_REQUEST {
             self.cancel(&packet).await;
-            return Ok(None);
+            // libpq takes an end without TLS's farewell for a failure.
+            return client.shutdown().await.map(|()| None);
         } else if packet.code >> 16 != protocol::VERSION_3 >> 16 {
             fatal(protocol::PROTOCOL_VIOLATION, "this address is for PostgreSQL's clients")
         } else if !client.is_encrypted() && tls.is_required_of_client(client.socket()) {

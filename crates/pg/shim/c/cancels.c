@@ -92,19 +92,27 @@ void cancels_between_messages(void)
         start_clock();
 }
 
-void cancels_note_reply(char type, bool has_more_input)
+static void end_request(void)
 {
-    if (type == 'C' || type == 'Z')
-        is_at_first_statement = type == 'Z';
-    if (type != 'Z')
-        return;
     if (get_timeout_active(long_run))
         disable_timeout(long_run, false);
     is_at_work = false;
     requests_left = Max(requests_left - 1, 0);
-    /* Not every request is answered, so the count alone could leave the cancel to a later one. */
-    if (!has_more_input)
-        requests_left = is_put_off = 0;
+}
+
+void cancels_note_reply(char type)
+{
+    if (type == 'C' || type == 'Z')
+        is_at_first_statement = type == 'Z';
+    if (type == 'Z')
+        end_request();
+}
+
+/* All that the client has sent is answered. Not every request ends with a ReadyForQuery, so the count may not say so. */
+void cancels_forget(void)
+{
+    requests_left = is_put_off = 0;
+    end_request();
 }
 
 static void before_statement(void)

@@ -137,6 +137,8 @@ static bool begin_message(void)
     size_t available = input.len - input.cursor, length;
 
     cancels_between_messages();
+    if (handed_type == 'H' && available == 0)
+        cancels_forget();
     is_mid_request |= available > 0;
     if (available < HEADER_BYTES)
         return false;
@@ -278,7 +280,9 @@ static int put_message(char type, const char *body, size_t length)
     if (muted[0] != '\0' && strchr(muted, type) != NULL)
         return 0;
     is_mid_request &= type != 'Z';
-    cancels_note_reply(type, input.cursor < input.len);
+    cancels_note_reply(type);
+    if (type == 'Z' && input.cursor == input.len)
+        cancels_forget();
     if (type == 'Z' && body[0] == 'I' && stage != NOT_SHARED && input.cursor == input.len)
         report_session();
     return socket_methods->putmessage(type, body, length);
