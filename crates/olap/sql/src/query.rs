@@ -70,9 +70,12 @@ impl Field {
         }
         match then.iter().map(described).eq(now.iter().map(described)) {
             true => Ok(()),
-            false => Err(types::SqlState::FEATURE_NOT_SUPPORTED
-                .error("cached plan must not change result type")),
+            false => Err(Field::changed()),
         }
+    }
+
+    pub fn changed() -> Error {
+        types::SqlState::FEATURE_NOT_SUPPORTED.error("cached plan must not change result type")
     }
 }
 
@@ -308,8 +311,14 @@ impl Query {
 
     /// Whether that text, read now, says all that it means.
     pub fn is_as_its_text(&self, session: &Session) -> bool {
+        // Only a quoted literal is read by the time zone and the styles.
+        let has_none = |text: &str| {
+            !text.contains('\'')
+                && text.split('$').skip(1).all(|it| it.starts_with(|c: char| c.is_ascii_digit()))
+        };
         !matches!(self.1, Purpose::SetConfig { may_be_users: true } | Purpose::Stored(_))
-            && self.2.as_ref().is_none_or(|last| last.first_zone(session) == session.zone)
+            && (self.2.as_ref().is_none_or(|last| last.first_zone(session) == session.zone)
+                || self.0.text.as_deref().is_some_and(has_none))
     }
 }
 

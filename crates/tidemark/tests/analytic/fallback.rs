@@ -326,6 +326,38 @@ SELECT sum(share) FILTER (WHERE seats < 9), tidemark_position() FROM shares -- 2
 }
 
 #[tokio::test]
+async fn both_stores_cut_a_long_name_in_the_search_path() {
+    let script =
+        "!CREATE TABLE t AS SELECT 1 AS n; CREATE SCHEMA LONG; CREATE TABLE LONG.t AS SELECT 2 AS n
+SELECT set_config('search_path', 'LONG, public', false)
+TABLE t
+SELECT same(n) FROM t";
+    Twins::of(&cluster().await, "postgres")
+        .await
+        .play(&script.replace("LONG", &"é".repeat(32)))
+        .await;
+}
+
+#[tokio::test]
+async fn a_statement_with_no_literal_falls_back_in_any_time_zone() {
+    let script = "PREPARE p AS SELECT same(to_timestamp($1))
+SET TIME ZONE 'Asia/Tokyo'
+EXECUTE p (0)";
+    Twins::of(&cluster().await, "postgres").await.play(script).await;
+}
+
+#[tokio::test]
+async fn a_driver_can_tell_that_it_must_prepare_again() {
+    let cluster = cluster().await;
+    let Twins { admin, columns, .. } = Twins::of(&cluster, "postgres").await;
+    answer(&admin, "CREATE TABLE t (a int)").await;
+    let statement = columns.prepare("TABLE t").await.unwrap();
+    answer(&admin, "ALTER TABLE t ADD b int").await;
+    let error = columns.query(&statement, &[]).await.unwrap_err();
+    assert_eq!(error.as_db_error().unwrap().routine(), Some("RevalidateCachedQuery"));
+}
+
+#[tokio::test]
 async fn a_setting_that_is_stored_after_the_login_does_not_apply() {
     let cluster = cluster().await;
     let script = "!CREATE FUNCTION setting(name text) RETURNS text LANGUAGE plpgsql

@@ -50,8 +50,12 @@ COMMIT
 FETCH ALL FROM c
 PREPARE p (int) AS SELECT twice(n) AS m FROM box WHERE n > $1 OR tags @> $2 OR at < $3
 EXECUTE p (twice(2), 'k=>1', '2026-01-01'::timestamptz)
+PREPARE quoted AS SELECT twice(n) FROM box WHERE at < '2026-01-01'
+PREPARE in_dollars AS SELECT twice(n) FROM box WHERE at < $$2026-01-01$$
 SET timezone = 'UTC'
-EXECUTE p (1, '', NULL) -- 0A000
+EXECUTE p (1, '', NULL)
+EXECUTE quoted -- 0A000
+EXECUTE in_dollars -- 0A000
 -- It writes nothing, leaves nothing in the session, and does not describe itself.
 SELECT run('DELETE FROM box') -- 25006
 SELECT run('CREATE TEMP TABLE t ()') -- 0A000

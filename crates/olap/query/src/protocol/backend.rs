@@ -133,9 +133,11 @@ impl Output {
         };
         let fields =
             [(b'S', severity), (b'V', severity), (b'C', error.code.0), (b'M', &error.message)];
+        // Drivers know by this field that they must prepare the statement again.
+        let routine = (*error == Field::changed()).then_some((b'R', "RevalidateCachedQuery"));
         let encoding = self.encoding;
         self.message(tag, |body| {
-            for (field, text) in fields {
+            for (field, text) in fields.into_iter().chain(routine) {
                 body.put_u8(field);
                 put_text(body, text, encoding);
             }

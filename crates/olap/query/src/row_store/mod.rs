@@ -30,7 +30,7 @@ use types::{Error, Result, SqlState};
 
 use crate::engine::work::{apart, canceled};
 use crate::engine::{Permits, Shares};
-use crate::session::{is_made_up, only_tunes};
+use crate::session::{IDENTIFIER_BYTES_MAX, is_made_up, only_tunes};
 use crate::tables::Tables;
 use connection::Connection;
 pub use relay::{Form, Relayed};
@@ -38,7 +38,6 @@ pub use relay::{Form, Relayed};
 /// Of one role. Each may need a server of its own.
 const CATALOG_QUERIES_MAX: usize = 8;
 const FALLBACKS_MAX: usize = 4;
-const IDENTIFIER_BYTES_MAX: usize = 63;
 const SERVERS_KEPT_MAX: usize = 2;
 const SERVER_KEPT: Duration = Duration::from_secs(10);
 /// After this an error goes to the client as the binder made it.

@@ -37,7 +37,9 @@ use crate::sessions::{Seat, shortened};
 use crate::temporary::{Room, Temporaries};
 use extended::Prepared;
 use portal::Portal;
-pub use settings::{SEARCH_PATH, Scattering, Settings, is_made_up, only_tunes};
+pub use settings::{
+    IDENTIFIER_BYTES_MAX, SEARCH_PATH, Scattering, Settings, is_made_up, only_tunes,
+};
 pub use stored::Stored;
 use transaction::Transaction;
 

@@ -32,6 +32,7 @@ const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
 pub const SEARCH_PATH: &str = "search_path";
 const TIME_ZONE: &str = "timezone";
 
+pub const IDENTIFIER_BYTES_MAX: usize = 63;
 const SETTINGS_MAX: usize = 1000;
 
 const READ_COMMITTED: &str = "read committed";
@@ -613,6 +614,7 @@ fn parse_names(list: &str) -> Option<Vec<String>> {
         });
         rest = rest.trim_start_matches(types::is_space);
     }
+    names.iter_mut().for_each(|name| name.truncate(name.floor_char_boundary(IDENTIFIER_BYTES_MAX)));
     Some(names.into_iter().filter(|name| !name.is_empty()).collect())
 }
 
