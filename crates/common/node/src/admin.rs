@@ -126,6 +126,9 @@ pub struct Status {
     /// From the publisher: a sentence for each table that the newest cut has at an earlier position.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub held_back: Vec<String>,
+    /// As its own file has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retention_ms: Option<u64>,
     pub disk: Option<Disk>,
     /// A safekeeper's, by which a lag in bytes can be told in seconds.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -198,7 +201,8 @@ pub async fn serve_with_outsiders(
     let listener = config::listen(&config.me()?.admin_address).await?;
     let (cluster, epoch, name) = (config.cluster.id, config.cluster.epoch, config.name.clone());
     let vitals = Vitals::start(config, status.clone());
-    let status = move || vitals.added_to(status());
+    let retention_ms = Some(config.cluster.retention.as_millis().try_into().unwrap_or(u64::MAX));
+    let status = move || vitals.added_to(Status { retention_ms, ..status() });
     let (measured, checked) = (status.clone(), status.clone());
     let shard = Some(config.me()?.shard);
     let answer =

@@ -36,6 +36,7 @@ pub enum Concern {
     Imaging,
     ImagingTables,
     LostLog,
+    Twin,
 }
 
 pub struct Health {

@@ -64,6 +64,8 @@ const LOSS_PATIENCE: Duration = Duration::from_secs(30);
 pub const OLDER_COPY: &str = "the bucket's manifest is older than one that was in it before, and \
     the safekeepers do not give the log since; is this the right bucket?";
 
+const TWIN_REPORTED_FOR: Duration = Duration::from_secs(60);
+
 const CHECKPOINTS_QUEUED_MAX: usize = 64;
 
 /// A wish that all up to `position` be published. Dropping it unanswered refuses it.
@@ -94,6 +96,8 @@ pub struct Remote {
     ingest: Arc<Ingest>,
     /// There only while this replica is the uploader.
     tenure: watch::Sender<Option<Tenure>>,
+    /// The last generation that it has tried to begin with stand-ins for lost layers.
+    stood_in: parking_lot::Mutex<Generation>,
 }
 
 /// One replica's time as the uploader. It may have been deposed without knowing it yet.
@@ -106,7 +110,7 @@ pub struct Tenure {
 
 impl Remote {
     pub fn new(shard: Arc<Shard>, ingest: Arc<Ingest>) -> Remote {
-        Remote { shard, ingest, tenure: watch::Sender::new(None) }
+        Remote { shard, ingest, tenure: watch::Sender::new(None), stood_in: Default::default() }
     }
 
     pub fn tenure(&self) -> watch::Receiver<Option<Tenure>> {
@@ -140,9 +144,9 @@ impl Remote {
     }
 
     pub async fn run(&self) {
-        let mut patience = PATIENCE_MIN;
+        let (mut patience, mut last_claim) = (PATIENCE_MIN, None);
         loop {
-            let Err(error) = self.follow_then_upload(&mut patience).await;
+            let Err(error) = self.follow_then_upload(&mut patience, &mut last_claim).await;
             self.tenure.send_replace(None);
             METRICS.generation.set(0);
             if error.is::<Deposed>() {
@@ -155,13 +159,21 @@ impl Remote {
         }
     }
 
-    async fn follow_then_upload(&self, patience: &mut Duration) -> Result<Infallible> {
+    async fn follow_then_upload(
+        &self,
+        patience: &mut Duration,
+        last_claim: &mut Option<Generation>,
+    ) -> Result<Infallible> {
         let shard = &self.shard;
         let previous = self.follow(patience).await?;
+        let is_from_twin = previous.manifest.uploader == shard.config.name
+            && last_claim.is_some_and(|own| previous.manifest.generation > own)
+            && previous.manifest.generation > *self.stood_in.lock();
         let (bucket, is_last) = (&shard.bucket, check_not_swept(shard, &previous));
         tokio::try_join!(is_last, bucket.check_conditions(), bucket.protection().map(Ok))?;
         let claim = claim_after(shard, &previous.manifest);
         let generation = claim.generation;
+        *last_claim = Some(generation);
         let claimed = shard.bucket.publish(&previous, claim).await?;
         // Should the manifest be lost, this is how the replica knows this generation's objects for its own.
         let manifest = claimed.manifest.clone();
@@ -178,6 +190,7 @@ impl Remote {
             never = merger.run(shard) => match never {},
             ended = sweep::run(shard, generation, || sweep::layers(shard, generation), || shard.layers().oldest()) => ended,
             ended = trim::run(shard) => ended,
+            never = report_twin(shard, is_from_twin) => match never {},
             never = keep_records(shard) => match never {},
             other = until_another_bucket(shard) => Err(other),
         }
@@ -229,6 +242,7 @@ impl Remote {
                         check_not_swept(shard, &latest).await?;
                         if timeout(LOSS_PATIENCE, self.ingest.flush(position)).await.is_ok() {
                             let mut stand_ins = StandIns::after(&latest);
+                            *self.stood_in.lock() = Generation(latest.manifest.generation.0 + 1);
                             for lost in layers {
                                 let layer = repair::stand_in(shard, &lost.layer).await?;
                                 stand_ins.upload(shard, lost, layer).await?;
@@ -453,6 +467,21 @@ fn claim_after(shard: &Shard, previous: &Manifest) -> Manifest {
         shards: previous.shards_in(&shard.config.cluster),
         ..previous.clone()
     }
+}
+
+/// Two processes with one name depose each other again and again, so the report lasts while both run.
+async fn report_twin(shard: &Shard, has_met_one: bool) -> Infallible {
+    if has_met_one {
+        let name = &shard.config.name;
+        let problem = format!(
+            "another process uploads as {name} too; on the machine that it was moved from, run \
+             \"systemctl disable --now tidemark-{name}\""
+        );
+        shard.health.report(Concern::Twin, problem);
+    }
+    sleep(TWIN_REPORTED_FOR).await;
+    shard.health.clear(Concern::Twin);
+    std::future::pending().await
 }
 
 /// An uploader would otherwise notice only in its next round, and commits would be taken meanwhile.

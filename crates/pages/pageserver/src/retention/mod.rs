@@ -8,6 +8,7 @@
 
 mod ages;
 mod layers;
+mod length;
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 use crate::metrics::METRICS;
 pub use ages::Ages;
 pub use layers::{needed_layers, oldest_position};
+pub use length::follow_longest;
 
 /// A longer time between two ticks was spent frozen.
 const TICK_MAX: Duration = Duration::from_secs(1);
@@ -29,11 +31,11 @@ const HOLDERS_MAX: usize = 4096;
 const UNKNOWN_HOLDERS: Claims = Claims { holder: 0, lasting: Lsn::MAX, passing: Lsn::ZERO };
 
 pub struct Retention {
-    length: Duration,
     state: Mutex<State>,
 }
 
 struct State {
+    length: Duration,
     ticked: Instant,
     ages: Ages,
     /// With what is left of each one's lease.
@@ -60,17 +62,22 @@ impl Limits {
 impl Retention {
     pub fn new(length: Duration, oldest: Lsn) -> Retention {
         let holders = HashMap::from([(UNKNOWN_HOLDERS.holder, (UNKNOWN_HOLDERS, HOLD_LEASE))]);
-        let state = State { ticked: Instant::now(), ages: Ages::default(), holders, oldest };
-        Retention { length, state: Mutex::new(state) }
+        let state =
+            State { length, ticked: Instant::now(), ages: Ages::default(), holders, oldest };
+        Retention { state: Mutex::new(state) }
+    }
+
+    pub fn set_length(&self, length: Duration) {
+        self.state.lock().length = length;
     }
 
     /// Time passes only by this, which is called only while holders can reach the replica.
     pub fn tick(&self, applied: Lsn) {
         let mut state = self.state.lock();
         let passed = std::mem::replace(&mut state.ticked, Instant::now()).elapsed().min(TICK_MAX);
-        state.pass(passed, applied, self.length);
+        state.pass(passed, applied);
         METRICS.holders.set(state.holders.len() as i64);
-        let limits = state.limits(self.length);
+        let limits = state.limits();
         METRICS.held_bytes.set(limits.expired.bytes_since(limits.held()) as i64);
     }
 
@@ -84,14 +91,14 @@ impl Retention {
     }
 
     pub fn limits(&self) -> Limits {
-        self.state.lock().limits(self.length)
+        self.state.lock().limits()
     }
 
     /// Lets `choose` pick a new oldest position, at or before `cut`, unless a hold has come for
     /// something older. A hold that comes later is told of the choice.
     pub fn decide(&self, cut: Lsn, choose: impl FnOnce(Lsn) -> Lsn) -> Lsn {
         let mut state = self.state.lock();
-        let is_free = state.limits(self.length).held() >= cut;
+        let is_free = state.limits().held() >= cut;
         let oldest = choose(if is_free { cut } else { Lsn::ZERO });
         state.oldest = state.oldest.max(oldest);
         oldest
@@ -109,20 +116,20 @@ impl Retention {
 }
 
 impl State {
-    fn pass(&mut self, time: Duration, applied: Lsn, retention: Duration) {
-        self.ages.pass(time, applied, retention);
+    fn pass(&mut self, time: Duration, applied: Lsn) {
+        self.ages.pass(time, applied, self.length);
         self.holders.retain(|_, (_, lease)| {
             *lease = lease.saturating_sub(time);
             !lease.is_zero()
         });
     }
 
-    fn limits(&self, retention: Duration) -> Limits {
+    fn limits(&self) -> Limits {
         let least = |of: fn(&Claims) -> Lsn| {
             self.holders.values().map(|(claims, _)| of(claims)).fold(Lsn::MAX, Lsn::min)
         };
         let (lasting, passing) = (least(|it| it.lasting), least(|it| it.passing));
-        Limits { expired: self.ages.older_than(retention), lasting, passing }
+        Limits { expired: self.ages.older_than(self.length), lasting, passing }
     }
 }
 
@@ -137,7 +144,7 @@ mod tests {
     }
 
     fn run_for(retention: &Retention, time: Duration) {
-        retention.state.lock().pass(time, Lsn(100), LENGTH);
+        retention.state.lock().pass(time, Lsn(100));
     }
 
     #[test]
