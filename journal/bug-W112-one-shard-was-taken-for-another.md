@@ -13,6 +13,7 @@ And a node preferred its file's addresses to those that a split announced, even 
 - In the handshake the client names the node and the shard that it means, and the server names itself. Both refuse a difference. That covers pages, the feed and a query's shares.
   Safekeepers already had such a check in their first call, and their protocol is unchanged.
 - Each request to a node's HTTP endpoint names the node, the shard and the epoch, and any other answers 421. That covers testimony, leases on roles, the gate's streams and layers' files. A status names its sender instead, now with its shard.
+- The gateway's connection to a query node is PostgreSQL's protocol, and names nobody. So it passes an analyst on only to a node whose status has just shown who it is.
 - For a shard that its file does not count, a node tries both the file's addresses and the split's.
 - A shard that finds a stripe to differ from the lake names the table in its status, and the publisher writes it anew from the pages. A table's stripe that was imaged as pages
   is always imaged again as rows. Before, one of which the lake had no row was never compared a second time.
@@ -26,7 +27,7 @@ And a node preferred its file's addresses to those that a split announced, even 
 **Cost.** Three protocols have new versions, so nodes of the last release cannot read from upgraded pageservers. The handshake has one more frame, and no more round trips.
 The chaos tests' nodes would have got round their proxies by the split's addresses, so those now lead through a proxy that has the troubles of all links to that node.
 
-**Not covered.** Earlier positions keep the wrong rows until they expire. The gateway's connection to a query node is PostgreSQL's protocol, and names no node.
+**Not covered.** Earlier positions keep the wrong rows until they expire.
 
 **Tests.** `tests/bugs/storage/moved_pageservers_spoil_the_lake.sh` and the three `second_split_*.sh`, which fail without the fix.
 `splits::a_file_with_other_pageservers_at_its_addresses_gives_the_same_rows_and_pages`, `compaction::a_table_whose_rows_the_lake_lacks_is_written_anew`,

@@ -38,6 +38,7 @@ pub fn are_connected() -> bool {
 }
 
 struct Analysts {
+    cluster: ClusterConfig,
     dialer: Arc<Dialer>,
     roll: watch::Sender<Roll>,
     /// By a node's address. Each of its sessions has a clone.
@@ -60,7 +61,8 @@ pub async fn serve(
     let listener = TcpListener::from_std(listener)?;
     let roll =
         watch::Sender::new(Roll { members: roster::query_nodes(&cluster), ..Roll::default() });
-    let analysts = Arc::new(Analysts { dialer, roll, sessions: Mutex::default() });
+    let analysts =
+        Arc::new(Analysts { cluster: cluster.clone(), dialer, roll, sessions: Mutex::default() });
     let serving =
         lobby::serve(listener, |socket, visitor| analysts.clone().attend(socket, visitor));
     let watching = roster::watch(&cluster, |roll| drop(analysts.roll.send_replace(roll)));
@@ -106,7 +108,7 @@ impl Analysts {
             let mut tried = Vec::new();
             while let Some((address, _counted)) = self.choose(&tried) {
                 let greeted = tokio::select! {
-                    greeted = self.greet(&address, &packet) => greeted.ok(),
+                    greeted = self.greet_member(&address, &packet) => greeted,
                     () = self.is_absent_for(&address, CANCEL_WITHIN) => None,
                 };
                 let Some((node, reply)) = greeted else {
@@ -132,6 +134,18 @@ impl Analysts {
             (!roll.fit.contains(place), !roll.answering.contains(place), open)
         })?;
         Some((best.address.clone(), sessions.entry(best.address.clone()).or_default().clone()))
+    }
+
+    /// PostgreSQL's protocol does not say who answers, and an absent node's address may be another cluster's.
+    async fn greet_member(&self, address: &str, packet: &Packet) -> Option<(Stream, Vec<u8>)> {
+        let roll = self.roll.borrow().clone();
+        let place = roll.members.iter().position(|it| it.address == address)?;
+        if !roll.answering.contains(&place) {
+            node::admin::status_of(&self.cluster, &roll.members[place], CANCEL_WITHIN)
+                .await
+                .ok()?;
+        }
+        self.greet(address, packet).await.ok()
     }
 
     /// Also gives the node's first message.

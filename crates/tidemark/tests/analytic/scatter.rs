@@ -271,6 +271,24 @@ fn address(cluster: &Cluster) -> String {
 }
 
 #[tokio::test]
+async fn the_one_address_leads_to_no_query_node_of_another_cluster() {
+    let (cluster, options) = (Cluster::prepare().await, ["--primaries=1", "--replicas=1"]);
+    let other = cluster.prepare_another();
+    tokio::join!(cluster.up(&options), other.up(&options));
+    let (url, file) =
+        (cluster.status().await.analysts_url.unwrap(), cluster.config_file("gateway-1"));
+    let mut config = node::NodeConfig::load(&file).unwrap();
+    config.cluster.members.retain(|it| it.name != NODES[0]);
+    config.cluster.members.push(other.config().member(NODES[0]).unwrap().clone());
+    std::fs::write(file, toml::to_string(&config).unwrap()).unwrap();
+    wait_until("the gateway to find no query node", async || {
+        let refusal = testkit::try_connect(&url).await.err();
+        refusal.is_some_and(|it| format!("{it:?}").contains("no query node answers"))
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn one_address_serves_while_query_nodes_are_added_fail_and_are_removed() {
     let cluster = Cluster::start().await;
     cluster.psql(ACCOUNTS).await;
