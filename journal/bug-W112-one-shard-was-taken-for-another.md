@@ -31,4 +31,4 @@ The chaos tests' nodes would have got round their proxies by the split's address
 
 **Tests.** `tests/bugs/storage/moved_pageservers_spoil_the_lake.sh` and the three `second_split_*.sh`, which fail without the fix.
 `splits::a_file_with_other_pageservers_at_its_addresses_gives_the_same_rows_and_pages`, `compaction::a_table_whose_rows_the_lake_lacks_is_written_anew`,
-and `both_ends_refuse_a_connection_that_is_meant_for_another_node_or_shard` in `wire`.
+and `both_ends_refuse_a_connection_that_is_meant_for_another_node_or_shard` in `wire`. `scatter::the_one_address_leads_to_no_query_node_of_another_cluster` was seen to fail without the fix.

@@ -213,7 +213,7 @@ async fn read_by(config: &node::ClusterConfig, at: Lsn) -> (Vec<(u32, u64)>, Fin
     let mut rows = Vec::new();
     while let Some(changes) = patiently("a piece", diff.next()).await.unwrap() {
         let addresses = changes.born.addresses.values().iter();
-        rows.extend(addresses.map(|address| (changes.table.oid, *address as u64)));
+        rows.extend(addresses.map(|address| (changes.table.oid, *address)));
     }
     rows.sort();
     (rows, Fingerprint::take(&PageClient::new(config), at).await.unwrap())
