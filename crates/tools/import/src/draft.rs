@@ -9,7 +9,7 @@ use tokio::process::Child;
 
 use crate::Name;
 use crate::roles::SETTINGS;
-use crate::server::{Server, as_json, ask, literal, quoted};
+use crate::server::{AS_STORED, Server, as_json, ask, literal, quoted};
 
 /// The shim lets only a superuser alter a database that is named so.
 const PREFIX: &str = "tidemark_import_";
@@ -81,6 +81,53 @@ impl Properties {
              WHERE datname = {name}"
         );
         Ok(server.query(&query).await?.pop())
+    }
+
+    /// Adds the conventions that the whole `source` goes by, where the `cluster` has others.
+    pub async fn add_servers_conventions(
+        &mut self,
+        source: &Server,
+        cluster: &Server,
+        copy: &str,
+        tell: &dyn Fn(&str),
+    ) -> Result<()> {
+        let ours = Convention::all(cluster).await?;
+        for Convention { name, value, source } in Convention::all(source).await? {
+            if matches!(&*source, "user" | "database user" | "client") {
+                tell(&format!(
+                    "This user's own {name} hides the source's. If that is the server's, store it for {copy}."
+                ));
+            } else if source != "database"
+                && !ours.iter().any(|it| it.name == name && it.value == value)
+            {
+                tell(&format!(
+                    "The source's server has {name} = {value}, so that is stored for {copy}."
+                ));
+                let clause = format!("SET {} TO {}", quoted(&name), literal(&value));
+                self.settings += &format!("ALTER DATABASE {} {clause};", quoted(copy));
+                self.conventions.push(clause);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// One of [`CONVENTIONS`], as a new session has it.
+#[derive(Deserialize)]
+struct Convention {
+    name: String,
+    value: String,
+    source: String,
+}
+
+impl Convention {
+    /// Before PostgreSQL 12, floats were rounded by default.
+    async fn all(server: &Server) -> Result<Vec<Convention>> {
+        let query = as_json(&format!(
+            "SELECT name, regexp_replace(setting, '^(Etc/)?(GMT|UTC)$', 'UTC') AS value, source FROM pg_settings
+             WHERE name ~* '^({CONVENTIONS})$' AND (name, source) <> ('extra_float_digits', 'default')"
+        ));
+        Ok(serde_json::from_slice(&server.execute(&format!("{AS_STORED} {query}")).await?)?)
     }
 }
 

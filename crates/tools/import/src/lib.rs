@@ -4,6 +4,7 @@
 //! `pg_dump` decides what a schema is. Only the rows pass through here: side by side, in pieces
 //! that are small transactions, and leaving a digest against which the copy is read back.
 
+mod definitions;
 mod draft;
 mod extensions;
 mod follow;
@@ -153,11 +154,12 @@ impl Import<'_> {
             ensure!(self.database.is_none(), "the cluster has no database {name}; create it first");
         }
         let properties = Properties::of(&source.server, &source.database, name).await?;
-        let properties = properties.context("the source does not list its own database")?;
+        let mut properties = properties.context("the source does not list its own database")?;
         draft.discard_abandoned(self.tell).await?;
         let precautions = Precautions::take(draft.create(&properties).await?, &draft.name).await?;
-        draft.adopt_conventions([Some(&properties), replaced.as_ref()]).await?;
         let target = cluster.database(&draft.name).with_encoding_of(&source.server);
+        properties.add_servers_conventions(&source.server, &target, name, self.tell).await?;
+        draft.adopt_conventions([Some(&properties), replaced.as_ref()]).await?;
 
         values::require_exact(&source, self.jobs).await?;
         indexes::compare(&source, &target, self.jobs, self.tell).await?;
@@ -165,6 +167,7 @@ impl Import<'_> {
         (self.tell)("Copying the roles and the schema.");
         let dump = tempfile::NamedTempFile::new_in(self.scratch)?;
         source.dump_all_but_rows(dump.path()).await?;
+        let constants = definitions::Constants::of(&source.server).await?;
         let set_sequences = sequences::read(&source.server, &source.sequences).await?;
         roles::copy(&source.server, cluster, self.tell).await?;
         let restore = async |options: &[&str]| {
@@ -173,7 +176,7 @@ impl Import<'_> {
             finish(restore.spawn()?).await.context("cannot restore the schema")
         };
         restore(&["--section=pre-data"]).await?;
-        values::compare_heirs(&source, &target, self.tell).await?;
+        let reordered = values::compare_heirs(&source, &target, self.tell).await?;
         roles::refuse_unsafe_negators(&target).await?;
         let precautions = precautions.hide_rows(&source.with_row_security).await?;
         let precautions = precautions.suspend_lookups().await?;
@@ -207,6 +210,8 @@ impl Import<'_> {
         if let Some(source) = source {
             copies.push(rows::copy(&source, late, &target, None, self.jobs).await?);
         }
+        constants.require_in(&target).await?;
+        definitions::require_none_by_place(&reordered, &target).await?;
         target.execute(ANALYZE).await?;
         (self.tell)("Reading the rows back.");
         let mut rows = 0;

@@ -176,6 +176,15 @@ impl Table {
         self.router.as_ref().unwrap_or(&self.name)
     }
 
+    /// A statement for when it is locked. A view's refresh makes a new file, whose rows show in every snapshot.
+    fn require_same_file(&self) -> String {
+        format!(
+            "SELECT FROM pg_class WHERE CASE WHEN oid = {0} AND relfilenode <> pg_relation_filenode({0})
+                 THEN 'it was refreshed since the import began; try again' END::int > 0 AND oid = {0}",
+            self.oid
+        )
+    }
+
     /// Its name or its destination's, as `COPY` takes it.
     pub fn with_columns(&self, name: &str) -> String {
         match &*self.columns {
@@ -319,7 +328,15 @@ impl Snapshot {
         let copy =
             self.copy_out("(SELECT (answer).* FROM (SELECT pg_temp.piece() AS answer) answers)");
         let (begin, enter) = (BEGIN.replace("READ ONLY", "READ WRITE"), self.enter(table));
-        self.server.psql(&[&begin, &enter, PASS_EVENT_TRIGGERS, &define, &check, &copy])
+        self.server.psql(&[
+            &begin,
+            &enter,
+            PASS_EVENT_TRIGGERS,
+            &define,
+            &check,
+            &table.require_same_file(),
+            &copy,
+        ])
     }
 
     /// The one boolean that a query on a table that is safe to plan gives, under these settings.
@@ -353,7 +370,13 @@ impl Snapshot {
                  WHERE pid = pg_backend_pid() AND relkind IN ('r', 'm')
                    AND relname = (SELECT relname FROM pg_class WHERE oid = {oid})))"
         ));
-        self.server.psql(&[BEGIN, &self.enter(table), &self.copy_out(what), &check])
+        self.server.psql(&[
+            BEGIN,
+            &self.enter(table),
+            &self.copy_out(what),
+            &check,
+            &table.require_same_file(),
+        ])
     }
 
     fn copy_out(&self, what: &str) -> String {

@@ -120,11 +120,16 @@ pub async fn require_exact(source: &Snapshot, jobs: usize) -> Result<()> {
     Ok(())
 }
 
-/// Tells of each table that has its columns in another order in `target`. A row's text goes by that order.
-pub async fn compare_heirs(source: &Snapshot, target: &Server, tell: &dyn Fn(&str)) -> Result<()> {
+/// Gives, and tells of, each table that has its columns in another order in `target`. A row's text goes by that order.
+pub async fn compare_heirs(
+    source: &Snapshot,
+    target: &Server,
+    tell: &dyn Fn(&str),
+) -> Result<Vec<String>> {
     let sources = BTreeSet::from_iter(&source.heirs);
-    let copies = target.query::<Heir>(HEIRS).await?;
-    for Heir { name, columns } in copies.iter().filter(|copy| !sources.contains(copy)) {
+    let mut reordered = target.query::<Heir>(HEIRS).await?;
+    reordered.retain(|copy| !sources.contains(copy));
+    for Heir { name, columns } in &reordered {
         if let Some(part) = source.parts.iter().find(|part| part.heir.as_ref() == Some(name)) {
             bail!(
                 "{} holds rows of {name}, whose fields would change places in the copy; \
@@ -138,7 +143,7 @@ pub async fn compare_heirs(source: &Snapshot, target: &Server, tell: &dyn Fn(&st
             columns.join(", ")
         ));
     }
-    Ok(())
+    Ok(reordered.into_iter().map(|it| it.name).collect())
 }
 
 impl Part {

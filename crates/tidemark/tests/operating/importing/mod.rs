@@ -17,6 +17,9 @@ pub async fn stock_source(ports: &Ports) -> (StockServer, String) {
     let genesis = genesis::create("postgres", PASSWORD, &InitOptions::default()).unwrap();
     let mut server = StockServer::new("postgres").unwrap().listening_on(ports.base);
     genesis::unpack(&genesis, &server.data()).unwrap();
+    // As `initdb` sets it. The copy would otherwise get the built-in default as a stored setting.
+    let search = "default_text_search_config = 'pg_catalog.english'";
+    std::fs::write(server.data().join("postgresql.auto.conf"), search).unwrap();
     server.start("", "SELECT true").await.unwrap();
     (server, format!("postgresql://postgres:{PASSWORD}@127.0.0.1:{}/postgres", ports.base))
 }

@@ -101,6 +101,20 @@ async fn a_copy_answers_as_its_source_does() {
 }
 
 #[tokio::test]
+async fn the_conventions_of_the_sources_server_come_along() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (mut server, source) = stock_source(&ports).await;
+    server.crash();
+    server.start("timezone = 'Asia/Tokyo'\ndatestyle = 'ISO, DMY'", "SELECT true").await.unwrap();
+    let schema = "CREATE DATABASE shop; \\connect shop
+        CREATE TABLE sale (day timestamptz CHECK (day = date_trunc('day', day))); INSERT INTO sale VALUES ('01/02/2024')";
+    psql(&source, schema).await;
+    cluster.tidemark(&["import", &with_database(&source, "shop")]).await;
+    let days = "SELECT day::date FROM sale WHERE day = '01/02/2024'";
+    assert_eq!(psql(&with_database(&cluster.url(), "shop"), days).await, "2024-02-01");
+}
+
+#[tokio::test]
 async fn a_foreign_key_between_owners_comes_in_with_indexes_on_private_functions() {
     let (cluster, ports) = (Cluster::start().await, Ports::reserve());
     let (_server, source) = stock_source(&ports).await;
