@@ -33,7 +33,9 @@
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type.h"
 #include "commands/dbcommands.h"
+#include "commands/event_trigger.h"
 #include "commands/extension.h"
+#include "commands/trigger.h"
 #include "executor/executor.h"
 #include "fmgr.h"
 #include "miscadmin.h"
@@ -53,6 +55,8 @@
 
 /* As in the import crate's draft.rs. */
 #define DRAFT_PREFIX "tidemark_import_"
+/* As in its follow/progress.rs. */
+#define FOLLOWERS_EVENT_TRIGGER "tidemark_import"
 
 typedef struct Caller {
     Oid user;
@@ -360,6 +364,19 @@ static bool is_draft(Oid database)
     return name && strncmp(name, DRAFT_PREFIX, strlen(DRAFT_PREFIX)) == 0;
 }
 
+/* Triggers keep a copy read-only while it follows its source, but sequences and large objects have none. */
+static void refuse_write_to_follower(Oid function)
+{
+    bool writes = function == F_NEXTVAL || function == F_SETVAL_REGCLASS_INT8 || function == F_SETVAL_REGCLASS_INT8_BOOL ||
+                  function == F_LO_CREAT || function == F_LO_CREATE || function == F_LO_FROM_BYTEA ||
+                  function == F_LO_IMPORT_TEXT || function == F_LO_IMPORT_TEXT_OID;
+
+    if (writes && SessionReplicationRole != SESSION_REPLICATION_ROLE_REPLICA &&
+        OidIsValid(get_event_trigger_oid(FOLLOWERS_EVENT_TRIGGER, true)))
+        ereport(ERROR, errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+                errmsg("this database follows another, and is read-only until \"tidemark cutover\""));
+}
+
 /* COPY FROM refuses an owner whom row security binds. It asks just after the permissions, before any function runs. */
 static void pass_row_security(bool passes)
 {
@@ -378,6 +395,8 @@ static void on_access(ObjectAccessType access, Oid class, Oid object, int part, 
     /* Or its owner could lift its connection limit, and lay traps in it. */
     if (access == OAT_POST_ALTER && class == DatabaseRelationId && !superuser() && is_draft(object))
         ereport(ERROR, errcode(ERRCODE_OBJECT_IN_USE), errmsg("this database is being imported"));
+    if (access == OAT_FUNCTION_EXECUTE)
+        refuse_write_to_follower(object);
     if (access != OAT_FUNCTION_EXECUTE || !is_guarded())
         return;
     if (is_passing_row_security)

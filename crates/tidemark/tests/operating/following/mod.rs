@@ -143,7 +143,14 @@ async fn a_copy_takes_no_write_until_the_source_has_no_writer() {
     writer.batch_execute("BEGIN; UPDATE item SET n = 7").await.unwrap();
     let said = it.refusal(&["cutover"]).await;
     assert!(said.contains("still being written"), "{said}");
-    for write in ["DELETE FROM cart", "TRUNCATE event", "SET ROLE app; DROP TABLE event"] {
+    for write in [
+        "DELETE FROM cart",
+        "TRUNCATE event",
+        "SET ROLE app; DROP TABLE event",
+        "SELECT nextval('item_id_seq')",
+        "SELECT setval('item_id_seq', 1)",
+        "SELECT lo_create(0)",
+    ] {
         let error = connect(&it.copy).await.batch_execute(write).await.unwrap_err();
         assert_eq!(error.code().unwrap().code(), "25006", "{write}");
     }

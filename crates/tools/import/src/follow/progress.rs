@@ -20,6 +20,7 @@ pub const WHILE_READ_ONLY: &str = "
     WHERE CASE WHEN is_cut_over THEN 'another command has cut over' END::int > 0;";
 
 /// Nor may a user put another thing under a table's name, for its owner to run.
+/// The shim knows the event trigger's name, and guards sequences and large objects while it exists.
 const KEEP_WRITERS_OUT: &str = r#"
     CREATE FUNCTION tidemark_import.refuse_rows() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
         RAISE read_only_sql_transaction USING MESSAGE = 'this database follows another, and is read-only until "tidemark cutover"';
