@@ -12,9 +12,6 @@ use crate::functions::text::quote_identifier;
 use crate::functions::{Call, Declared, Function, system};
 use crate::plan::{Collated, Comparison};
 
-/// The settings of `lc_monetary` under which `money` is written as it is held.
-const AMERICAN_MONEY: [&str; 3] = ["C", "POSIX", "en_US"];
-
 /// What built-in functions cast their arguments to as they run.
 const TEXT_AND_JSON: [PgType; 3] = [PgType::Text, PgType::Json, PgType::Jsonb];
 
@@ -101,7 +98,7 @@ impl<'a> Binder<'a> {
 
     pub(super) fn check_money(&self, ty: &PgType) -> Result<()> {
         let locale = self.session.settings.get("lc_monetary").map_or("C", String::as_str);
-        let is_known = AMERICAN_MONEY.contains(&locale.split('.').next().unwrap_or_default());
+        let is_known = types::named::Money::is_as_in(locale);
         match !is_known && ty.has_part(&|part| *part.kind() == Kind::Money) {
             true => Err(Error::unsupported(format!("money under lc_monetary \"{locale}\""))),
             false => Ok(()),

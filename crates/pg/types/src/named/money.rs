@@ -11,6 +11,11 @@ pub struct Money {
 }
 
 impl Money {
+    /// Whether that setting of `lc_monetary` gives a value the text and the amount that it has here.
+    pub fn is_as_in(locale: &str) -> bool {
+        ["C", "POSIX", "en_US"].contains(&locale.split('.').next().unwrap_or_default())
+    }
+
     /// Rounds to cents.
     pub fn from_numeric(amount: &Numeric) -> Result<Money> {
         let cents = amount.multiply(&100.into())?.round(0, Rounding::HalfAwayFromZero)?;
