@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use types::PgType;
 
 use crate::cut_object::Parts;
-use crate::data_file::{FileIndex, Forms};
+use crate::data_file::{DecimalType, FileIndex, Forms};
 use crate::extent::{Blob, Extent};
 use crate::iceberg::{Manifest, Schema, Snapshot, puffin};
 use crate::scales::{Digits, Scales};
@@ -213,9 +213,9 @@ impl Table {
         &self.forms
     }
 
-    /// The scales that its files bind it to, by column.
-    pub(crate) fn scales(&self) -> impl Iterator<Item = (i16, u8)> {
-        self.forms.scales().filter(|_| !self.groups.is_empty())
+    /// The decimals that its files bind it to, by column.
+    pub(crate) fn decimals(&self) -> impl Iterator<Item = (i16, DecimalType)> {
+        self.forms.decimals().filter(|_| !self.groups.is_empty())
     }
 
     /// Whether other engines would read its files right under these columns.

@@ -34,7 +34,9 @@ mod tiers;
 pub use addresses::AddressMap;
 pub use bucket::{Lost, Request, Unavailable, Uploads, stuck_request, unreadable_object};
 pub use cut::{Cut, DataFile, Shown, Stamp, StoredFile, Table, Unfinished};
-pub use data_file::{ColumnChunk, FileReader, FileWriter, Forms, LiveRows, ROW_GROUP_ROWS, Values};
+pub use data_file::{
+    ColumnChunk, DecimalType, FileReader, FileWriter, Forms, LiveRows, ROW_GROUP_ROWS, Values,
+};
 pub use digest::{Digest, StoredRows};
 pub use extent::Extent;
 pub use garbage::{DIRECTORY, Kept};

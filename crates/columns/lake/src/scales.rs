@@ -1,8 +1,11 @@
-//! Chooses the scale of the decimal that stands for a numeric with no precision.
+//! Chooses the decimal that stands for a numeric with no precision.
 //!
 //! Iceberg gives a field one scale, in all of a table's files and so in all of a parent's partitions.
-//! A scale is kept for as long as the values fit it. If they would fit only another, the tables are
-//! written anew. If they fit none, the scale is kept too, and some values overflow.
+//! A decimal is kept for as long as the values fit it. If they would fit only another, the tables are
+//! written anew. If they fit none, the scale is kept, and some values overflow.
+//!
+//! Other engines size a result by the whole digits that its operands' types claim, and round its fraction
+//! to stay within 38 digits. So a decimal claims few more whole digits than its values have.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,7 +18,7 @@ use types::disk::Withheld;
 use types::{Numeric, PgType, Value};
 
 use crate::cut::{DataFile, Table};
-use crate::data_file::DECIMAL_DIGITS;
+use crate::data_file::{DECIMAL_DIGITS, DecimalType};
 
 /// A scale that replaces another is a multiple of this, so that a table is seldom written anew. It is
 /// also the scale of a column that has no value yet.
@@ -23,6 +26,18 @@ const SCALE_STEP: u8 = 4;
 
 /// That of most quotients. Only digits other than zero get more.
 const ORDINARY_SCALE_MAX: u8 = 20;
+
+/// Whole digits come in steps of this too, so that a growing column is seldom written anew.
+const WHOLE_STEP: u8 = 4;
+
+/// The whole digits for numbers that have so many, with room to grow a hundredfold.
+fn with_room(whole: u8) -> u8 {
+    let beside_a_quotient = DECIMAL_DIGITS - ORDINARY_SCALE_MAX;
+    match whole <= beside_a_quotient {
+        true => (whole + 2).next_multiple_of(WHOLE_STEP).min(beside_a_quotient),
+        false => whole + 2,
+    }
+}
 
 /// The most that some numbers have. Those that no decimal holds, such as NaN, do not count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,73 +97,96 @@ impl Digits {
     }
 }
 
-/// What a column's scale is chosen by.
+/// What a column's decimal is chosen by.
 #[derive(Clone, Debug, Default)]
 pub struct Evidence {
     /// Those that files have.
-    scales: BTreeSet<u8>,
+    decimals: BTreeSet<DecimalType>,
     digits: Option<Digits>,
 }
 
 impl Evidence {
-    pub fn with(mut self, scale: Option<u8>, digits: Option<Digits>) -> Evidence {
-        self.scales.extend(scale);
+    pub fn with(mut self, decimal: Option<DecimalType>, digits: Option<Digits>) -> Evidence {
+        self.decimals.extend(decimal);
         Evidence { digits: Digits::of_both(self.digits, digits), ..self }
     }
 
-    /// Once all files have this scale, it is chosen again. So tables settle on one.
-    pub fn scale(&self) -> u8 {
-        let in_use = self.scales.last().copied();
+    /// Once all files have this decimal, it is chosen again. So tables settle on one.
+    pub fn decimal(&self) -> DecimalType {
+        let scale = self.scale();
+        let whole_max = DECIMAL_DIGITS.saturating_sub(scale);
+        let needed = self.digits.map(|digits| digits.whole.min(whole_max));
+        let is_close =
+            |whole| needed.is_none_or(|it| (it..=with_room(it + WHOLE_STEP)).contains(&whole));
+        let kept = self.decimals.iter().rfind(|it| it.scale == scale && is_close(it.whole));
+        let whole = with_room(needed.unwrap_or(WHOLE_STEP)).min(whole_max);
+        kept.copied().unwrap_or(DecimalType { scale, whole })
+    }
+
+    fn scale(&self) -> u8 {
+        let scales = || self.decimals.iter().rev().map(|it| it.scale);
+        let in_use = scales().next();
         let Some(digits) = self.digits else { return in_use.unwrap_or(SCALE_STEP) };
         let tight = digits.shown.min(ORDINARY_SCALE_MAX).max(digits.fraction);
         let roomy = if in_use.is_some() { tight.next_multiple_of(SCALE_STEP) } else { tight };
         let new = roomy.min(DECIMAL_DIGITS.saturating_sub(digits.whole));
-        let fitting = self.scales.iter().rev().copied().chain([new]).find(|it| digits.fit(*it));
+        let fitting = scales().chain([new]).find(|it| digits.fit(*it));
         fitting.or(in_use).unwrap_or(digits.fraction.min(ORDINARY_SCALE_MAX))
     }
 }
 
 /// The evidence in all the tables of a cut.
-#[derive(Default)]
 pub struct Scales {
+    catalog: Arc<Catalog>,
     /// For each table that is related to others by inheritance, the one that stands for them all.
     representatives: BTreeMap<TableId, TableId>,
-    columns: BTreeMap<(TableId, i16), Evidence>,
+    columns: BTreeMap<FamilyColumn, Evidence>,
 }
 
+/// A representative, and a column's number and name. Only if both agree can a parent serve it as one field.
+type FamilyColumn = (TableId, i16, String);
+
 impl Scales {
-    pub fn new(catalog: &Catalog, tables: &BTreeMap<TableId, Arc<Table>>) -> Scales {
-        let mut scales = Scales { representatives: representatives(catalog), ..Scales::default() };
+    pub fn new(catalog: &Arc<Catalog>, tables: &BTreeMap<TableId, Arc<Table>>) -> Scales {
+        let (representatives, columns) = (representatives(catalog), BTreeMap::new());
+        let mut scales = Scales { catalog: catalog.clone(), representatives, columns };
         for (id, table) in tables {
-            for (column, scale) in table.scales() {
-                let all = scales.columns.entry((scales.representative(*id), column)).or_default();
-                *all = std::mem::take(all).with(Some(scale), table.digits.get(&column).copied());
+            for (column, decimal) in table.decimals() {
+                let all = scales.columns.entry(scales.key(*id, column)).or_default();
+                *all = std::mem::take(all).with(Some(decimal), table.digits.get(&column).copied());
             }
         }
         scales
     }
 
-    fn representative(&self, table: TableId) -> TableId {
-        self.representatives.get(&table).copied().unwrap_or(table)
+    /// A column that has been dropped is its table's alone.
+    fn key(&self, id: TableId, number: i16) -> FamilyColumn {
+        let columns = self.catalog.table(id).map_or(&[][..], |table| &table.columns);
+        match columns.binary_search_by_key(&number, |column| column.number) {
+            Ok(at) => {
+                (*self.representatives.get(&id).unwrap_or(&id), number, columns[at].name.clone())
+            }
+            Err(_) => (id, number, String::new()),
+        }
     }
 
     /// By column. `own` is the table as it was last written, which may have been since the cut.
     pub fn evidence(&self, id: TableId, own: Option<&Table>) -> BTreeMap<i16, Evidence> {
-        let key = |column| (self.representative(id), column);
-        let all = self.columns.range(key(i16::MIN)..=key(i16::MAX));
-        let mut all: BTreeMap<_, _> = all.map(|((_, column), it)| (*column, it.clone())).collect();
-        for (column, scale) in own.iter().flat_map(|own| own.scales()) {
+        let columns = self.catalog.table(id).into_iter().flat_map(|table| table.columns.iter());
+        let shared = |number| Some((number, self.columns.get(&self.key(id, number))?.clone()));
+        let mut all = BTreeMap::from_iter(columns.filter_map(|column| shared(column.number)));
+        for (column, decimal) in own.iter().flat_map(|own| own.decimals()) {
             let digits = own.and_then(|own| own.digits.get(&column).copied());
             let evidence = all.remove(&column).unwrap_or_default();
-            all.insert(column, evidence.with(Some(scale), digits));
+            all.insert(column, evidence.with(Some(decimal), digits));
         }
         all
     }
 
-    /// Whether the table must be written anew with another scale.
+    /// Whether the table must be written anew with another decimal.
     pub fn would_change(&self, id: TableId, table: &Table) -> bool {
-        let chosen = |column| self.columns[&(self.representative(id), column)].scale();
-        table.scales().any(|(column, scale)| chosen(column) != scale)
+        let chosen = |column| self.columns[&self.key(id, column)].decimal();
+        table.decimals().any(|(column, decimal)| chosen(column) != decimal)
     }
 }
 
@@ -180,7 +218,8 @@ mod tests {
 
     fn evidence(scales: &[u8], numbers: &[Numeric]) -> Evidence {
         let digits = numbers.iter().map(Digits::of_one).fold(None, Digits::of_both);
-        Evidence { scales: scales.iter().copied().collect(), digits }
+        let decimal = |&scale| DecimalType { scale, whole: WHOLE_STEP.min(DECIMAL_DIGITS - scale) };
+        Evidence { decimals: scales.iter().map(decimal).collect(), digits }
     }
 
     #[test]
@@ -196,6 +235,26 @@ mod tests {
         ] {
             let parsed = Vec::from_iter(numbers.split(' ').map(|it| it.parse().unwrap()));
             assert_eq!(evidence(scales, &parsed).scale(), expected, "{scales:?} {numbers}");
+        }
+    }
+
+    #[test]
+    fn whole_digits_follow_the_values_up_and_down_and_seldom_change() {
+        for (in_use, number, expected) in [
+            (None, "9.99", 4),
+            (None, "100", 8),
+            (None, "1e16", 18),
+            (None, "1e37", 38),
+            (Some(4), "9999", 4),
+            (Some(4), "10000", 8),
+            (Some(8), "0.5", 8),
+            (Some(38), "10", 4),
+        ] {
+            let found = evidence(&[], &[number.parse().unwrap()]);
+            let in_use = in_use.map(|whole| DecimalType { scale: found.scale(), whole });
+            let chosen = found.clone().with(in_use, None).decimal();
+            assert_eq!(chosen.whole, expected, "{in_use:?} {number}");
+            assert_eq!(found.with(Some(chosen), None).decimal(), chosen);
         }
     }
 

@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 /// use of a type has it in full. Format 3 lacks the fields that are marked [`types::added::since`] 4,
 /// format 4 those marked 6, and so on. There was no format 5 of these.
 /// Format 11 has the fields of 10, in whose catalog an implicit cast to a length reads as an explicit one.
+/// It also has more [forms](crate::data_file::Form) of columns.
 const FORMAT: u16 = 11;
 const OLDEST_FORMAT: u16 = 2;
 

@@ -60,7 +60,7 @@ impl Still {
             let portion = Portion { bytes: 1 << 20, ..Portion::ALL };
             let rows = &mut |first| stripe.rows(first, &self.state, &mut &*self, portion);
             let limits = Limits { file_bytes: 128 << 20, row_bytes_max: 1 << 30 };
-            let forms = &Forms::new(&table.columns, |_| 4);
+            let forms = &Forms::new(&table.columns, |_| lake::DecimalType { scale: 4, whole: 8 });
             let image =
                 skeleton::take_apart(stripe, rows, forms, Keys { data_file, skeleton }, limits);
             let image = image.unwrap_or_else(|error| panic!("{}: {error}", table.name));

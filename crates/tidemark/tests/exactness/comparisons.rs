@@ -51,6 +51,69 @@ async fn a_numeric_with_no_precision_is_a_decimal_wherever_its_values_fit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_numeric_is_not_rounded_beside_one_of_another_scale() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    let queries = [
+        "SELECT coalesce(offer, price), least(offer, share), coalesce(offer, 0.25) FROM item ORDER BY price",
+        "SELECT price FROM item UNION ALL SELECT offer FROM item UNION ALL SELECT share FROM item ORDER BY 1",
+        "SELECT count(*) FROM item WHERE price IN (SELECT offer FROM item)",
+        "SELECT coalesce(offers[1], price) FROM item ORDER BY price",
+    ];
+    let exact = "SELECT price::text, offer::text, offers::text FROM item ORDER BY 1";
+    for change in [
+        "CREATE TABLE item (price numeric, offer numeric, share numeric, offers numeric[]) PARTITION BY RANGE (price);
+         CREATE TABLE cheap PARTITION OF item FOR VALUES FROM (0) TO (10);
+         CREATE TABLE dear PARTITION OF item DEFAULT;
+         INSERT INTO item VALUES (9.99, NULL, 1 / 3.0, NULL), (24.50, 10, NULL, '{10}')",
+        "INSERT INTO item VALUES (30, 9999, NULL, '{10000}')",
+        "INSERT INTO item VALUES (40, -1e17)",
+        "UPDATE item SET offer = 1e37 WHERE price = 40",
+        "DELETE FROM item WHERE price = 40",
+    ] {
+        cluster.psql(change).await;
+        cluster.compact().await;
+        check(&cluster).await;
+        assert_eq!(cluster.olap(exact).await, cluster.psql(exact).await);
+        // No decimal holds that beside a fraction.
+        if !change.contains("1e37") {
+            ask(&cluster, &queries).await;
+        }
+    }
+    cluster.assert_no_image_was_refused();
+    cluster.verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_that_a_column_has_given_up_cannot_be_read() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    let setup = r#"
+        CREATE EXTENSION ltree; CREATE DOMAIN weights AS numeric[]; CREATE TYPE level AS ENUM ('low', 'high');
+        CREATE TABLE visit AS SELECT date '2026-01-02' AS day, date '2026-01-02' AS last, 'high' AS level, 5 AS n;
+        CREATE TABLE closed AS SELECT date 'infinity' AS day, date 'infinity' AS last, 1 AS "N", 2 AS n, 3 AS id;
+        CREATE TABLE book AS SELECT ltree 'a.b' AS shelf, '{english}'::regconfig[] AS languages,
+            ARRAY['{1.0}'::weights] AS boxes, 'low'::level, 1 AS id"#;
+    cluster.psql(setup).await;
+    cluster.checkpoint().await;
+    let queries = [
+        "SELECT count(*) FROM visit WHERE day IN (SELECT day FROM closed) -- day__partial",
+        "SELECT count(*) FROM visit WHERE EXISTS (SELECT 1 FROM closed WHERE last::text < 'a') -- last__partial",
+        "SELECT count(*) FROM visit WHERE n NOT IN (SELECT n FROM closed) -- n__4",
+        "SELECT count(*) FROM visit WHERE EXISTS (SELECT 1 FROM book WHERE level = 'high') -- level__text",
+        "SELECT count(*) FROM closed WHERE day IS NULL -- day__partial",
+        "SELECT count(last) FROM closed -- last__partial",
+        "SELECT count(*) FROM book WHERE level IS NULL -- level__text",
+        "SELECT count(*) FROM book WHERE level IS NOT NULL -- level__text",
+        "SELECT count(level) FROM book -- level__text",
+        "SELECT max(level)::text FROM book -- level__text",
+        "SELECT count(*) FROM book WHERE shelf::text LIKE 'a.%' -- shelf__bytes",
+        "SELECT languages::text FROM book -- languages__bytes",
+        "SELECT count(DISTINCT boxes) FROM book -- boxes__text",
+        "SELECT closed.id, book.id FROM closed, book",
+    ];
+    ask(&cluster, &queries).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn partitions_and_heirs_agree_on_a_scale() {
     let cluster = Cluster::start_with(&["--cut-interval", "1h"]).await;
     for change in [

@@ -132,7 +132,7 @@ def printed(postgres, query):
 
 
 def full_field(column, fields):
-    return column if column in fields or f"{column}__partial" in fields else f"{column}__text"
+    return next(it for it in [column, f"{column}__text", f"{column}__bytes"] if it in fields or f"{it}__partial" in fields)
 
 
 def own_field(column, fields):
@@ -213,8 +213,12 @@ def misleading(table):
 def differences(postgres, iceberg, duck, schema, name, oid):
     columns = postgres.execute(COLUMNS, [oid]).fetchall()
     table, loaded = Identifier(schema, name), iceberg.load_table((schema, name))
+    fields = [field.name for field in loaded.schema().fields]
+    every_field = SQL("SELECT {} FROM {}").format(SQL(", ").join(map(Identifier, fields)), Identifier("lake", schema, name))
+    in_duckdb = duck.sql(SQL("FROM {}").format(Identifier("lake", schema, name)).as_string()).columns
+    assert in_duckdb == fields + [column for column, _ in columns if column not in fields], in_duckdb
     if name == "withheld":
-        for found in [loaded.scan().to_arrow(), duck.sql("FROM lake.public.withheld").to_arrow_table()]:
+        for found in [loaded.scan().to_arrow(), duck.sql(every_field.as_string()).to_arrow_table()]:
             for column, _ in columns:
                 kinds = {text.split()[0] for text in found[f"{column}__overflow"].to_pylist()}
                 assert found[f"{column}__partial"].null_count == len(found) == 3 and kinds == {"\\stored", "\\compressed"}, found
@@ -223,7 +227,6 @@ def differences(postgres, iceberg, duck, schema, name, oid):
             assert sorted(map(withheld_numeric, texts)) == sorted(text for (text,) in expected)
         return
     yield from misleading(loaded)
-    fields = loaded.schema().column_names
     if overflows := tuple(field for field in fields if field.endswith("__overflow")):
         found = loaded.scan(selected_fields=overflows).to_arrow()
         yield from (f"{name}.{it} is not needed" for it in overflows if found[it].null_count == len(found))
@@ -237,7 +240,7 @@ def differences(postgres, iceberg, duck, schema, name, oid):
     for condition, for_duck, expression in filters(postgres, table, columns, loaded.schema()):
         query = SQL("SELECT * FROM {} WHERE {}")
         expected = printed(postgres, query.format(table, condition))
-        for_duck = query.format(Identifier("lake", schema, name), for_duck).as_string()
+        for_duck = SQL("{} WHERE {}").format(every_field, for_duck).as_string()
         for engine, scan in [("pyiceberg", loaded.scan(expression).to_arrow), ("DuckDB", duck.sql(for_duck).to_arrow_table)]:
             found = as_postgres_prints(postgres, scan(), columns)
             if found != expected:

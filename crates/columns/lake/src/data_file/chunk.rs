@@ -141,7 +141,7 @@ impl ChunkBytes {
         let (own_bytes, all_bytes) =
             (value_bytes.saturating_add(detail_bytes), self.bytes.len() as u64);
         let forms = Forms::from_iter([(column.number, form)]);
-        let is_known = form == Form::Plain || forms.suit(column);
+        let is_known = form.is_known_for(column);
         let is_sound = is_known && rows as usize <= ROW_GROUP_ROWS && own_bytes <= all_bytes;
         ensure!(is_sound, "it is not a column");
         let layout = Layout::new(slice::from_ref(column), &forms);

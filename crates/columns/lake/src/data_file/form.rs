@@ -17,7 +17,9 @@ use types::disk::Printer;
 use types::named::{Kind, Money};
 use types::{ColumnBuilder, Numeric, PgType, Rounding};
 
-/// Of every decimal whose scale is chosen by its values.
+use crate::iceberg::Type;
+
+/// The most that a decimal has.
 pub const DECIMAL_DIGITS: u8 = PgType::DECIMAL_DIGITS_MAX as u8;
 
 /// The precision and scale that hold any `money`.
@@ -26,6 +28,21 @@ pub const MONEY_DECIMAL: (u8, u8) = (19, 2);
 /// The greatest length that PostgreSQL pads to.
 const PADDING_MAX: usize = 10 << 20;
 
+/// The decimal that stands for a numeric, as its digits after and before the point.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct DecimalType {
+    pub scale: u8,
+    pub whole: u8,
+}
+
+impl DecimalType {
+    pub fn precision_and_scale(self) -> (u8, u8) {
+        (self.whole.saturating_add(self.scale).clamp(1, DECIMAL_DIGITS), self.scale)
+    }
+}
+
 /// An array has its elements' form. Files of formats before 7 have every column plain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Form {
@@ -33,23 +50,29 @@ pub enum Form {
     Plain,
     /// A `uuid`, with no bounds in Parquet's footer. Java compares those as signed numbers.
     Unordered,
-    /// The text of a value that can equal one with another text, as a `jsonb` or an `interval` can.
+    /// The text of a value that does not compare as its text does, such as a `jsonb` or an enum's.
     /// Its field does not go by the column's name.
     Spelled,
     /// A `char(n)` without its padding.
     Trimmed,
     /// A `money` as a decimal.
     Cents,
+    /// What formats 7 to 10 have for [`Form::Decimal`]. It claims all 38 digits, so other engines round.
+    WidestDecimal { scale: u8 },
     /// A numeric whose declared shape, if it has one, is not a decimal's.
-    Decimal { scale: u8 },
+    Decimal(DecimalType),
+    /// What PostgreSQL has on disk, for a type that we cannot print. Its field does not go by the
+    /// column's name.
+    Bytes,
 }
 
 impl Form {
-    /// The form in which a column is written. `scale` is asked only if the form has one.
-    pub fn of(column: &Column, scale: impl FnOnce() -> u8) -> Form {
+    /// The form in which a column is written. `decimal` is asked only if the form has one.
+    pub fn of(column: &Column, decimal: impl FnOnce() -> DecimalType) -> Form {
         let ty = column.pg_type.element().unwrap_or(&column.pg_type);
         let is_loosely_collated = column.collation.as_ref().is_some_and(|it| !it.is_deterministic);
         match (ty, ty.kind()) {
+            (PgType::Opaque(_) | PgType::Record(_), _) => Form::Bytes,
             _ if is_loosely_collated => Form::Spelled,
             (PgType::Uuid, _) => Form::Unordered,
             (PgType::Bpchar(_), _) => Form::Trimmed,
@@ -57,29 +80,45 @@ impl Form {
             (_, Kind::Bits(_) | Kind::Simple(Printer::Bits | Printer::Text | Printer::Xml)) => {
                 Form::Plain
             }
-            (PgType::Interval(_) | PgType::TimeTz(_) | PgType::Jsonb | PgType::Printed(_), _) => {
-                Form::Spelled
+            (PgType::Numeric(_), _) if ty.decimal().is_none() => Form::Decimal(decimal()),
+            (PgType::Text | PgType::Varchar(_) | PgType::Name | PgType::Char | PgType::Json, _) => {
+                Form::Plain
             }
-            (PgType::Numeric(_), _) if ty.decimal().is_none() => Form::Decimal { scale: scale() },
+            // Whatever else has become text.
+            _ if matches!(Type::of(ty, Form::Plain), Type::String | Type::List(_)) => Form::Spelled,
             _ => Form::Plain,
         }
     }
 
-    pub fn scale(self) -> Option<u8> {
+    /// Whether some version writes the column so.
+    pub(super) fn is_known_for(self, column: &Column) -> bool {
+        match (self, Form::of(column, || self.decimal().unwrap_or_default())) {
+            (Form::Plain, _)
+            | (Form::WidestDecimal { .. }, Form::Decimal(_))
+            | (Form::Spelled, Form::Bytes) => true,
+            (_, today) => self == today,
+        }
+    }
+
+    /// If it is chosen by the column's values.
+    pub fn decimal(self) -> Option<DecimalType> {
         match self {
-            Form::Decimal { scale } => Some(scale),
+            Form::WidestDecimal { scale } => {
+                Some(DecimalType { scale, whole: DECIMAL_DIGITS.saturating_sub(scale) })
+            }
+            Form::Decimal(decimal) => Some(decimal),
             _ => None,
         }
     }
 
     pub fn has_details(self) -> bool {
-        matches!(self, Form::Trimmed | Form::Decimal { .. })
+        self == Form::Trimmed || self.decimal().is_some()
     }
 
     /// `None` if the form leaves values as their type has them. One that it cannot hold becomes null.
     pub(super) fn split(self, values: &ArrayRef) -> Result<Option<Parts>> {
         let (own, details): (ArrayRef, Option<Int32Array>) = match self {
-            Form::Plain | Form::Unordered | Form::Spelled => return Ok(None),
+            Form::Plain | Form::Unordered | Form::Spelled | Form::Bytes => return Ok(None),
             Form::Trimmed => {
                 let texts = values.as_string_view();
                 let trimmed = || texts.iter().map(|it| Some((it?, it?.trim_end_matches(' '))));
@@ -93,14 +132,17 @@ impl Form {
                 let own: Decimal128Array = values.as_string_view().iter().map(cents).collect();
                 (decimals(own, MONEY_DECIMAL)?, None)
             }
-            Form::Decimal { scale } => {
+            Form::WidestDecimal { .. } | Form::Decimal(_) => {
+                let (precision, scale) = self.decimal().unwrap_or_default().precision_and_scale();
+                let limit = 10u128.pow(precision.into());
                 let split = |bytes: Option<&[u8]>| {
                     let number = Numeric::read(bytes?);
-                    Some((number.to_decimal(scale)?, i32::from(number.scale()?)))
+                    let units = number.to_decimal(scale).filter(|it| it.unsigned_abs() < limit);
+                    Some((units?, i32::from(number.scale()?)))
                 };
                 let (units, shown): (Vec<_>, Vec<_>) =
                     values.as_binary_view().iter().map(|it| split(it).unzip()).unzip();
-                (decimals(units.into(), (DECIMAL_DIGITS, scale))?, Some(shown.into()))
+                (decimals(units.into(), (precision, scale))?, Some(shown.into()))
             }
         };
         Ok(Some(Parts { own, details: details.map(|it| Arc::new(it) as _) }))
@@ -115,13 +157,13 @@ impl Form {
         };
         let units = || own.as_primitive::<Decimal128Type>();
         Ok(Some(match self {
-            Form::Plain | Form::Unordered | Form::Spelled => return Ok(None),
+            Form::Plain | Form::Unordered | Form::Spelled | Form::Bytes => return Ok(None),
             Form::Trimmed => padded(own.as_string_view(), details()?.values())?,
             Form::Cents => {
                 let text = |cents: i128| Money { cents: cents as i64 }.to_string();
                 Arc::new(StringViewArray::from_iter(units().iter().map(|it| it.map(text))))
             }
-            Form::Decimal { scale } => {
+            Form::WidestDecimal { scale } | Form::Decimal(DecimalType { scale, .. }) => {
                 let mut numbers = ColumnBuilder::new(&PgType::NUMERIC, own.len());
                 for (units, &shown) in units().iter().zip(details()?.values()) {
                     match units.map(|units| Numeric::Small { units, scale: scale.into() }) {
@@ -178,23 +220,23 @@ fn padded(texts: &StringViewArray, spaces: &[i32]) -> Result<ArrayRef> {
 pub struct Forms(BTreeMap<i16, Form>);
 
 impl Forms {
-    pub fn new(columns: &[Column], scale: impl Fn(&Column) -> u8) -> Forms {
-        columns.iter().map(|it| (it.number, Form::of(it, || scale(it)))).collect()
+    pub fn new(columns: &[Column], decimal: impl Fn(&Column) -> DecimalType) -> Forms {
+        columns.iter().map(|it| (it.number, Form::of(it, || decimal(it)))).collect()
     }
 
     pub(crate) fn of(&self, column: i16) -> Form {
         self.0.get(&column).copied().unwrap_or_default()
     }
 
-    /// Each column that has one, with its scale.
-    pub(crate) fn scales(&self) -> impl Iterator<Item = (i16, u8)> {
-        self.0.iter().filter_map(|(column, form)| Some((*column, form.scale()?)))
+    /// Each column that has one, with its decimal.
+    pub(crate) fn decimals(&self) -> impl Iterator<Item = (i16, DecimalType)> {
+        self.0.iter().filter_map(|(column, form)| Some((*column, form.decimal()?)))
     }
 
-    /// Whether this version would write the column so, with some scale.
+    /// Whether this version would write the column so, with some decimal.
     pub(crate) fn suit(&self, column: &Column) -> bool {
         let form = self.of(column.number);
-        form == Form::of(column, || form.scale().unwrap_or_default())
+        form == Form::of(column, || form.decimal().unwrap_or_default())
     }
 }
 

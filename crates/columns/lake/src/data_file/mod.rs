@@ -29,7 +29,7 @@ use crate::cut::LiveInStripe;
 use crate::statistics::{ColumnStatistics, Statistics};
 pub use chunk::{ChunkBytes, ColumnChunk};
 use chunk::{ChunkPlace, Chunks};
-pub use form::{DECIMAL_DIGITS, Form, Forms, MONEY_DECIMAL};
+pub use form::{DECIMAL_DIGITS, DecimalType, Form, Forms, MONEY_DECIMAL};
 pub use reader::{FileReader, LiveRows, Values};
 pub use writer::{FileWriter, ROW_GROUP_ROWS, value_bytes};
 

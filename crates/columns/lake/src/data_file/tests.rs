@@ -14,7 +14,7 @@ use types::{
     Array, ColumnBuilder, Dimension, EnumType, Interval, NumericShape, PgType, TimeTz, Value,
 };
 
-use super::{FileWriter, Forms};
+use super::{DecimalType, FileWriter, Forms};
 use crate::{CacheLimits, DataFile, Lake};
 
 fn decimal(precision: u16, scale: i16) -> PgType {
@@ -122,7 +122,11 @@ fn address(row: usize) -> HeapAddress {
 /// A lake with one file, which holds these arrays a thousand rows at a time.
 async fn lake_with(columns: &Arc<[Column]>, arrays: Vec<ArrayRef>) -> (Arc<Lake>, DataFile) {
     let rows = arrays[0].len();
-    let mut writer = FileWriter::new(columns.clone(), Forms::new(columns, |_| 6)).unwrap();
+    let mut writer = FileWriter::new(
+        columns.clone(),
+        Forms::new(columns, |_| DecimalType { scale: 6, whole: 8 }),
+    )
+    .unwrap();
     for start in (0..rows).step_by(1000) {
         let part = start..rows.min(start + 1000);
         let arrays = arrays.iter().map(|array| array.slice(start, part.len())).collect();

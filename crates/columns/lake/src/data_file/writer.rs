@@ -101,7 +101,7 @@ impl FileWriter {
                 .with_context(|| format!("cannot store column {}", column.name))?;
             let overflowed = (parts.own.null_count() - values.null_count()) as u64;
             ensure!(overflowed == 0 || place.overflow.is_some(), "{} would change", column.name);
-            let digits = place.form.scale().and_then(|_| Digits::of(values, &column.pg_type));
+            let digits = place.form.decimal().and_then(|_| Digits::of(values, &column.pg_type));
             let known = ColumnStatistics::of(column.number, values, &column.pg_type, overflowed);
             columns.push(ColumnStatistics { digits, ..known });
             let overflow = place.overflow.map(|_| overflow);

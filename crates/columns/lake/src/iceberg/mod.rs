@@ -8,6 +8,7 @@ mod manifests;
 pub mod puffin;
 mod schema;
 mod snapshot;
+mod stand_ins;
 
 use node::config::StoreConfig;
 
@@ -15,6 +16,7 @@ pub use history::History;
 pub use manifests::{Content, Manifest, ManifestWriter};
 pub use schema::{ColumnFields, Field, Schema, Type};
 pub use snapshot::{Snapshot, SnapshotFiles};
+pub use stand_ins::with_stand_ins;
 
 /// The bucket as other engines name it.
 #[derive(Clone, Debug)]

@@ -9,16 +9,23 @@ use types::PgType;
 use types::time::{UNIX_EPOCH_DAYS, UNIX_EPOCH_MICROS};
 
 use crate::cut::Table;
-use crate::data_file::{DECIMAL_DIGITS, Form, Forms, MONEY_DECIMAL};
+use crate::data_file::{Form, Forms, MONEY_DECIMAL};
 use crate::scales::Evidence;
 use crate::statistics::Bound;
 
 // A column's field id is its number in PostgreSQL, which is at most 1600. Others count from these.
 const DETAIL_IDS: i32 = 5_000;
-const PENDING_IDS: i32 = 7_000;
+pub(super) const PENDING_IDS: i32 = 7_000;
 const ELEMENT_IDS: i32 = 10_000;
-const OVERFLOW_IDS: i32 = 20_000;
-const ADDRESS_ID: i32 = 30_000;
+pub(super) const OVERFLOW_IDS: i32 = 20_000;
+pub(super) const ADVICE_IDS: i32 = 25_000;
+pub(super) const ADDRESS_ID: i32 = 30_000;
+
+// What follows the name of a column that would be misread under its own.
+const TEXT: &str = "__text";
+const BYTES: &str = "__bytes";
+const PENDING: &str = "__pending";
+const DOLLARS: &str = "__as_dollars";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Type {
@@ -47,7 +54,7 @@ impl Type {
                 Type::List(Box::new(Type::of(&array.element, form)))
             }
             _ if let Some(declared) = ty.decimal() => decimal(declared),
-            _ if let Some(scale) = form.scale() => decimal((DECIMAL_DIGITS, scale)),
+            _ if let Some(chosen) = form.decimal() => decimal(chosen.precision_and_scale()),
             _ if form == Form::Cents => decimal(MONEY_DECIMAL),
             PgType::Bool => Type::Boolean,
             PgType::Int2 | PgType::Int4 => Type::Int,
@@ -203,9 +210,10 @@ impl Schema {
                 return None;
             }
             let mut own = members.iter().map(|member| member.forms.of(number));
-            let form = own.next().unwrap_or(Form::of(column, || Evidence::default().scale()));
-            forms.push((number, form));
-            if own.any(|other| other != form) {
+            let first = own.next().unwrap_or(Form::of(column, || Evidence::default().decimal()));
+            let common = own.try_fold(first, common_form);
+            forms.push((number, common.unwrap_or(first)));
+            if common.is_none() {
                 pending.push(number);
             } else if members.iter().any(|member| member.snapshot.schema.has_overflow(number)) {
                 overflowed.push(number);
@@ -217,6 +225,17 @@ impl Schema {
 
     fn after(previous: Option<&Schema>, fields: Vec<Field>) -> Schema {
         Schema { id: previous.map_or(0, |it| it.id + i32::from(it.fields != fields)), fields }
+    }
+
+    /// For a database in whose currency `money` may not have two decimals.
+    pub fn rename_money(&mut self, columns: &[Column]) {
+        let mut names = Names::new(self.fields.iter().map(|field| &field.name));
+        for column in columns.iter().filter(|it| Form::of(it, Default::default) == Form::Cents) {
+            if let Some(field) = self.fields.iter_mut().find(|it| it.id == i32::from(column.number))
+            {
+                field.name = names.unused(format!("{}{DOLLARS}", column.name));
+            }
+        }
     }
 
     pub fn has_overflow(&self, column: impl Into<i32>) -> bool {
@@ -241,7 +260,8 @@ impl Schema {
         let mut uses = HashMap::<_, usize>::new();
         // A column that has given up its own name must not leave it to its twin.
         let given_up = self.fields.iter().filter_map(|Field { name, .. }| {
-            let own = name.strip_suffix("__text").or(name.strip_suffix("__pending"))?;
+            let own =
+                [TEXT, BYTES, PENDING, DOLLARS].iter().find_map(|it| name.strip_suffix(it))?;
             self.fields.iter().all(|it| it.name != own).then_some(own)
         });
         let all = self.fields.iter().map(|it| it.name.as_str()).chain(given_up);
@@ -260,6 +280,14 @@ impl Schema {
     }
 }
 
+/// Readers widen a file's decimal to the schema's, if the scale is the same.
+fn common_form(one: Form, other: Form) -> Option<Form> {
+    match (one, other) {
+        (Form::Decimal(a), Form::Decimal(b)) if a.scale == b.scale => Some(Form::Decimal(a.max(b))),
+        _ => (one == other).then_some(one),
+    }
+}
+
 /// A column is `pending` while a family's members are written anew to agree on its form. No reader may
 /// take their files for one type meanwhile, so a field that no file has stands in its place.
 fn fields(columns: &[Column], forms: &Forms, overflowed: &[i16], pending: &[i16]) -> Vec<Field> {
@@ -268,10 +296,11 @@ fn fields(columns: &[Column], forms: &Forms, overflowed: &[i16], pending: &[i16]
     for (Column { number, name, .. }, own) in columns.iter().zip(Field::of_file(columns, forms).0) {
         fields.push(match own.form {
             _ if pending.contains(number) => {
-                let name = names.unused(format!("{name}__pending"));
+                let name = names.unused(format!("{name}{PENDING}"));
                 Field::new(PENDING_IDS + own.value.id, name, Type::String)
             }
-            Form::Spelled => Field { name: names.unused(format!("{name}__text")), ..own.value },
+            Form::Spelled => Field { name: names.unused(format!("{name}{TEXT}")), ..own.value },
+            Form::Bytes => Field { name: names.unused(format!("{name}{BYTES}")), ..own.value },
             _ => own.value,
         });
         overflows.extend(own.overflow.filter(|_| overflowed.contains(number)));

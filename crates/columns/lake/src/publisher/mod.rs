@@ -203,7 +203,7 @@ pub struct TableWriter {
     base: Option<Arc<Table>>,
     images: Vec<StripeImage>,
     small_files: Vec<DataFile>,
-    /// For the scales of columns, by their numbers.
+    /// For the decimals of columns, by their numbers.
     evidence: BTreeMap<i16, Evidence>,
     draft: Option<TableDraft>,
     /// Of the objects that it brings, among which may be an export's.
@@ -403,12 +403,12 @@ impl Draft<'_> {
 }
 
 impl TableWriter {
-    /// Whether other engines would misread its files under its new columns, or need other scales. It
+    /// Whether other engines would misread its files under its new columns, or need other decimals. It
     /// must then be reset.
     pub fn is_outdated(&self) -> bool {
-        let is_rescaled = |(column, scale)| self.evidence[&column].scale() != scale;
+        let is_rescaled = |(column, decimal)| self.evidence[&column].decimal() != decimal;
         let base = self.base.as_ref();
-        base.is_some_and(|it| !it.suits(&self.table.columns) || it.scales().any(is_rescaled))
+        base.is_some_and(|it| !it.suits(&self.table.columns) || it.decimals().any(is_rescaled))
     }
 
     /// What the cuts that are published before it is done must say of it.
@@ -433,8 +433,8 @@ impl TableWriter {
         self.draft.as_mut().context("it has not begun")?.apply(changes, &mut self.output).await
     }
 
-    /// Comes after the last changes. If some numeric would fit only another scale, the writer should
-    /// begin again with a reset, and then chooses that scale.
+    /// Comes after the last changes. If some numeric would fit only another decimal, the writer should
+    /// begin again with a reset, and then chooses that one.
     pub async fn should_begin_again(&mut self) -> Result<bool> {
         let draft = self.draft.as_mut().context("it has not begun")?;
         let better = draft.better_evidence(&mut self.output).await?;

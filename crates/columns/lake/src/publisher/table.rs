@@ -30,7 +30,7 @@ const ENDED_PER_ROUND: usize = 1 << 20;
 
 pub struct TableDraft {
     columns: Arc<[Column]>,
-    /// For the scales of columns, by their numbers.
+    /// For the decimals of columns, by their numbers.
     evidence: BTreeMap<i16, Evidence>,
     /// Chosen with the first row that is written.
     forms: Option<Forms>,
@@ -68,10 +68,10 @@ impl TableDraft {
         }
     }
 
-    /// The older files bind it to their scales. Other scales are chosen to fit the `first` rows.
+    /// The older files bind it to their decimals. Others are chosen to fit the `first` rows.
     fn forms(&mut self, first: Option<&Batch>) -> Forms {
         let kept = self.base.iter().filter(|_| !self.is_reset);
-        let bound: BTreeMap<_, _> = kept.flat_map(|base| base.scales()).collect();
+        let bound: BTreeMap<_, _> = kept.flat_map(|base| base.decimals()).collect();
         let choose = |column: &Column| {
             let at = self.columns.iter().position(|it| it.number == column.number);
             let values = first.zip(at).map(|(first, at)| first.values.column(at));
@@ -81,13 +81,13 @@ impl TableDraft {
                 .cloned()
                 .unwrap_or_default()
                 .with(None, digits)
-                .scale()
+                .decimal()
         };
-        let scale = |it: &Column| bound.get(&it.number).copied().unwrap_or_else(|| choose(it));
-        self.forms.get_or_insert_with(|| Forms::new(&self.columns, scale)).clone()
+        let decimal = |it: &Column| bound.get(&it.number).copied().unwrap_or_else(|| choose(it));
+        self.forms.get_or_insert_with(|| Forms::new(&self.columns, decimal)).clone()
     }
 
-    /// Ends the rows. If they would all fit other scales than they were given, says what to choose by.
+    /// Ends the rows. If they would all fit other decimals than they were given, says what to choose by.
     pub async fn better_evidence(
         &mut self,
         output: &mut Output,
@@ -95,10 +95,10 @@ impl TableDraft {
         self.delete_ended(&output.lake).await?;
         self.close_file(output).await?;
         let (mut all, mut is_better) = (self.evidence.clone(), false);
-        for (column, scale) in self.forms(None).scales() {
+        for (column, decimal) in self.forms(None).decimals() {
             let digits = Digits::in_files(self.older.all().chain(&self.born), column);
-            let evidence = all.remove(&column).unwrap_or_default().with(Some(scale), digits);
-            is_better |= digits.is_some() && evidence.scale() != scale;
+            let evidence = all.remove(&column).unwrap_or_default().with(Some(decimal), digits);
+            is_better |= digits.is_some() && evidence.decimal() != decimal;
             all.insert(column, evidence);
         }
         Ok(is_better.then_some(all))
@@ -259,7 +259,7 @@ impl TableDraft {
             Snapshot::after(before, self.directory, schema, self.next_row_id, output.stamp);
         let files = || groups.iter().flat_map(|group| group.files.iter());
         let digits = |(column, _)| Some((column, Digits::in_files(files(), column)?));
-        let digits = forms.scales().filter_map(digits).collect();
+        let digits = forms.decimals().filter_map(digits).collect();
         let rewritten = base.filter(|_| !self.is_reset).map_or(output.stamp, |it| it.rewritten);
         let table = Table { columns: self.columns, groups, snapshot, forms, digits, rewritten };
         Ok(Arc::new(match output.defers_export {

@@ -9,11 +9,12 @@ use axum::http::{HeaderMap, StatusCode, header};
 use base::Lsn;
 use rows::{Database, TableId, TableKind};
 use serde_json::{Value, json};
+use types::named::Money;
 
 use super::served::Served;
 use super::{Answer, Catalog, Refusal, Shared, database, not_found, unavailable};
 use crate::cut::{Cut, Stamp};
-use crate::iceberg::History;
+use crate::iceberg::{History, with_stand_ins};
 
 /// Marks a table that is older than the newest cut, with that cut's position.
 const HELD_BACK: &str = "tidemark.held-back-from";
@@ -32,20 +33,26 @@ const LACKS_A_PART: &str = "it is still being written, and its last snapshot may
 const MISREAD: &str = "an older version wrote it in a form that other engines misread; it is being \
     written anew, and `tidemark checkpoint` waits for that";
 const NOT_EXPORTED: &str = "its snapshot is still being written; try again";
+const NO_STAND_IN: &str = "is not served under its name, and this engine could take another table's \
+    column for it; add a text column to the table and VACUUM FULL it, or read it on the analytic endpoint";
 const MISFIT: &str = "its partitions or heirs cannot be one Iceberg table; read each of them";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Client {
     DuckDb,
     PyIceberg,
+    /// Iceberg's own library, which Spark uses.
+    Java,
     Other,
 }
 
 impl Client {
     fn of(headers: &HeaderMap) -> Client {
-        match headers.get(header::USER_AGENT).map_or(&[][..], |it| it.as_bytes()) {
+        let value = |name: &str| headers.get(name).map_or(&[][..], |it| it.as_bytes());
+        match value(header::USER_AGENT.as_str()) {
             agent if agent.starts_with(b"duckdb/") => Client::DuckDb,
             agent if agent.starts_with(b"PyIceberg/") => Client::PyIceberg,
+            _ if value("x-client-version").starts_with(b"Apache Iceberg ") => Client::Java,
             _ => Client::Other,
         }
     }
@@ -75,7 +82,7 @@ pub(super) async fn table(
         );
         return Err(Refusal(StatusCode::BAD_REQUEST, "BadRequestException", why));
     }
-    let Loaded { metadata, location, held } = load(&catalog, now, database, found).await?;
+    let Loaded { metadata, location, held } = load(&catalog, now, database, found, client).await?;
     (catalog.hold)(held);
 
     let mut history = History::new(metadata, now.since);
@@ -85,7 +92,7 @@ pub(super) async fn table(
         if database.family(found).iter().any(|member| then.cut.is_held_back(member.id)) {
             break;
         }
-        let earlier = load(&catalog, then, database, found).await;
+        let earlier = load(&catalog, then, database, found, client).await;
         let served = then.since..then.until.unwrap_or(then.since);
         if !earlier.is_ok_and(|earlier| history.add(&earlier.metadata, served)) {
             break;
@@ -120,6 +127,7 @@ async fn load(
     Served { newest, cut, .. }: &Served,
     database: &Database,
     found: &Arc<rows::Table>,
+    client: Client,
 ) -> Result<Loaded, Refusal> {
     let (schema, name) = (&found.schema, &found.name);
     let missing = |why: &str| no_such_table(schema, name, why);
@@ -168,8 +176,22 @@ async fn load(
             return Err(unavailable(anyhow!("{schema}.{name}: {LACKS_A_PART}")));
         }
     }
+    let mut snapshot = snapshot.clone();
+    if !counts_in_dollars(cut, database) {
+        snapshot.schema.rename_money(&found.columns);
+    }
     let mut metadata =
         snapshot.metadata(&files.manifest_list, &groups, &catalog.warehouse, position);
+    // Only these are known to fail on a stand-in. pyiceberg needs none, since it has no subqueries.
+    if matches!(client, Client::DuckDb | Client::Java) {
+        let refuse = |column| {
+            let why = format!("{schema}.{name}: column {column} {NO_STAND_IN}");
+            Refusal(StatusCode::BAD_REQUEST, "BadRequestException", why)
+        };
+        metadata["schemas"][0] =
+            with_stand_ins(&snapshot.schema, found, &groups, client == Client::DuckDb)
+                .map_err(refuse)?;
+    }
     let mut mark = |name: &str, value: String| {
         metadata["snapshots"][0]["summary"][name] = value.clone().into();
         metadata["properties"][name] = value.into();
@@ -179,6 +201,14 @@ async fn load(
         mark(AS_OF, humantime::format_rfc3339_millis(as_of.time()).to_string());
     }
     Ok(Loaded { metadata, location: catalog.warehouse.url(&files.metadata), held })
+}
+
+/// For a role with no settings of its own.
+fn counts_in_dollars(cut: &Cut, database: &Database) -> bool {
+    cut.catalog.roles.settings(0, database.oid).is_ok_and(|settings| {
+        let last = settings.iter().flatten().rfind(|(name, _)| *name == "lc_monetary");
+        last.is_none_or(|(_, locale)| Money::is_as_in(locale))
+    })
 }
 
 /// DuckDB and Spark keep the tables that they have loaded by their names, without regard to case.

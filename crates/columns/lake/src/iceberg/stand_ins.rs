@@ -1,0 +1,65 @@
+//! Keeps the name of a column that is served under another name, or not at all, from being reused.
+//!
+//! SQL looks for an unknown name in the enclosing query, so `day IN (SELECT day FROM closed)` would hold
+//! for every row once `closed.day` is renamed. A field that no file has would be no better, since it reads
+//! as null. So a *stand-in* is a struct with the id of a hidden field that is no struct. Reading it fails,
+//! and the error shows its member's name, which says what to do.
+
+use std::collections::HashSet;
+
+use serde_json::{Value, json};
+
+use super::Schema;
+use super::schema::{ADDRESS_ID, ADVICE_IDS, OVERFLOW_IDS, PENDING_IDS};
+use crate::cut::Group;
+
+/// The schema as JSON, with a stand-in for each of the table's columns that no field is named after.
+///
+/// DuckDB can cast a text to a struct, and a number never, so all its stand-ins take the address's id.
+/// Java's client needs an id for each. This fails with a column's name if the files have too few.
+pub fn with_stand_ins<'a>(
+    schema: &Schema,
+    table: &'a rows::Table,
+    groups: &[&Group],
+    is_for_duckdb: bool,
+) -> Result<Value, &'a str> {
+    let mut json = schema.to_json();
+    let Some(fields) = json["fields"].as_array_mut() else { return Ok(json) };
+    let folded = if is_for_duckdb { str::to_ascii_lowercase } else { str::to_lowercase };
+    let names = fields.iter().filter_map(|field| field["name"].as_str());
+    let mut taken: HashSet<_> = names.map(folded).collect();
+    let absent = Vec::from_iter(table.all_columns().filter(|it| taken.insert(folded(&it.name))));
+
+    let hides_overflow = |number: i16| {
+        let own = schema.fields.iter().find(|field| field.id == i32::from(number));
+        own.is_some_and(|own| own.kind.can_overflow()) && !schema.has_overflow(number)
+    };
+    let is_spare = |&number: &i16| {
+        let mut files = groups.iter().flat_map(|group| group.files.iter());
+        hides_overflow(number)
+            && absent.iter().all(|column| column.number != number)
+            && files.all(|file| file.statistics.column(number).is_some())
+    };
+    let spare = table.columns.iter().map(|column| column.number).filter(is_spare);
+    let mut spare = [ADDRESS_ID].into_iter().chain(spare.map(|it| OVERFLOW_IDS + i32::from(it)));
+
+    for column in &absent {
+        let (name, number) = (&column.name, i32::from(column.number));
+        // A file that lacks the column's own overflow field lacks the column, so null is right there.
+        let own = hides_overflow(column.number).then_some(OVERFLOW_IDS + number);
+        let id = if is_for_duckdb { Some(ADDRESS_ID) } else { own.or_else(|| spare.next()) };
+        let id = id.ok_or(name.as_str())?;
+        let twins = table.all_columns().filter(|it| folded(&it.name) == folded(name));
+        let ids = twins.flat_map(|it| [0, PENDING_IDS].map(|first| first + i32::from(it.number)));
+        let served = ids.filter_map(|id| fields.iter().find(|it| it["id"] == id)?["name"].as_str());
+        let advice = match &*Vec::from_iter(served).join(" or ") {
+            "" => format!("{name} is not stored, so leave it out of the query"),
+            others => format!("{name} is served as {others}, so leave {name} out of the query"),
+        };
+        let member =
+            json!({"id": ADVICE_IDS + number, "name": advice, "type": "int", "required": false});
+        let kind = json!({"type": "struct", "fields": [member]});
+        fields.push(json!({"id": id, "name": name, "type": kind, "required": false}));
+    }
+    Ok(json)
+}

@@ -1,0 +1,29 @@
+# W120: a renamed column was taken from the outer query, and others kept a name that misled
+
+**Found by** independent testing of what Tidemark assumes of other programs.
+
+**How it showed.** After one `'infinity'` in `closed.day`, DuckDB's `day IN (SELECT day FROM closed)` held for every row. An `ltree` was compared as its bytes on disk, and an array of a domain over an array as text.
+
+**Cause.** A renamed column left its name free, and SQL then looks in the enclosing query. And the types to rename were a list, which lacked those two.
+
+**Fix.**
+
+- A column that is served as text keeps its name only if its type is on a list of real texts. One that is served as PostgreSQL's bytes is `c__bytes` (`lake/src/data_file/form.rs`).
+- Every column of the table that no field is named after gets a *stand-in*, whatever the reason, so virtual columns too (`iceberg/stand_ins.rs`). It is a struct with the id of a hidden field that is no struct, so every read of it fails.
+  On DuckDB 1.5.5 and Spark 3.5.7 that held for a subquery, `count`, `IS NULL`, `IS NOT NULL` and `ORDER BY`.
+
+Only DuckDB and Iceberg's Java client get stand-ins. pyiceberg has no subqueries, and reads every field by default. An engine that was not tried might read one as null, which is worse than a missing name.
+
+**Weighed, and not built.**
+
+- A struct that no file has, as the report suggested. It reads as null, so `count(c)` and `c IS NULL`, which failed before, would be wrong.
+- A struct around the real value, which would keep `SELECT *` working. `DISTINCT` and `ORDER BY` would compare its text again.
+- Stand-ins only where another table has the name. An alias or a `VALUES` list can have it too.
+
+**A failed attempt.** At first each stand-in took the id of its column's hidden overflow field. DuckDB cast that field's null texts to null structs, and `max(level)` was null.
+So for DuckDB all share the id of the address, a number, though reading two at once can then give an error about page offsets. Java's client needs an id for each, and is refused a table that has too few.
+
+**Cost.** In DuckDB and Spark, `SELECT *` fails on a table with a renamed column, and the error names the column to leave out. Tables with the newly renamed types are written anew once.
+
+**Tests.** `exactness comparisons::a_name_that_a_column_has_given_up_cannot_be_read`. `outside.py` checks of every table that DuckDB has each column's name.
+The three scripts in `tests/bugs/outside` that first showed it fail on 2422e60.

@@ -1,0 +1,18 @@
+# W123: other engines compared enums by their labels, and divided yen by 100
+
+**Found by** independent testing of the admitted wrong answers.
+
+**Cause.** An enum was a `string` under its own name, so `level >= 'medium'` and `max(level)` went by the alphabet. `money` had two decimals under any `lc_monetary`.
+
+**Fix.** An enum is `c__text`, by the rule of [W120](bug-W120-names-that-columns-give-up.md). `money` is `c__as_dollars` unless the database's `lc_monetary` is one under which the analytic endpoint computes with it.
+The catalog decides that as it answers, so a new setting writes no rows.
+
+**Not mended.**
+
+- `queue = 'ab  '` on a `char(4)` finds nothing. PostgreSQL matches both that and `'ab'`, and no one string equals both. Only renaming every `char(n)` would end it.
+- pyiceberg's `weight > 5` leaves out NaN. The value is right, and the comparison is the client's.
+- pyiceberg's `!=` and `NOT IN` give the rows of files that are older than the column. Only writing the table anew for every added column would end it, and the manual promises that this writes no rows.
+
+**Cost.** Queries must use the new names, also for a currency that has two decimals.
+
+**Tests.** `exactness comparisons::a_name_that_a_column_has_given_up_cannot_be_read` for enums, and `tests/bugs/answers/duckdb_divides_yen_by_a_hundred.sh`.
