@@ -16,10 +16,12 @@ The lake's format is now 11. A table with the old form is read as it was, at pas
 - A narrower type in the schema alone, over the same files. Iceberg lets a reader widen a file's decimal, and not narrow it.
 - Growing without a rewrite, which Iceberg allows. Images and merges rest on one form for all of a table's files. Only a parent uses it, so that its column stays readable while its partitions widen.
 
-**Not mended.** A result that really needs over 38 digits by its operands' types is still rounded, as it is for declared precisions: a product of several quotients in Spark, or a 30-digit number beside a quotient.
+**Not mended.** A result that needs over 38 digits by its operands' types is still rounded, as it is for declared precisions. That includes the spare digits: in Spark, a `decimal(10, 2)` times a quotient's `decimal(28, 20)`
+was rounded to 21 places, where PostgreSQL has 22. Less room would only move that bound, at the price of more rewrites.
 A deleted row's digits count until its file is compacted.
 
 **Cost.** One rewrite of each such table after the upgrade, and one more each time that a column's values grow about ten thousandfold. A first load whose later rows are over 100 times its first is written twice.
 DuckDB multiplies decimals of up to 18 digits in 64 bits, so a product can now fail with an overflow, and needs a cast.
 
 **Tests.** `exactness comparisons::a_numeric_is_not_rounded_beside_one_of_another_scale`, and `older_lake` on a lake that 2422e60 wrote. `tests/bugs/outside/duckdb_rounds_numerics_with_no_precision.sh` fails on 2422e60.
+`scripts/try-upgrade` from 2422e60 passed as `rolling` and as `merged`, which reads past positions.
