@@ -22,6 +22,7 @@ mod restore;
 mod role;
 mod safekeepers;
 mod status;
+mod unlogged;
 mod up;
 mod usage;
 mod verify;
@@ -76,7 +77,7 @@ enum Command {
         #[arg(long)]
         now: bool,
         #[command(flatten)]
-        unlogged: maintenance::Unlogged,
+        unlogged: unlogged::Unlogged,
     },
     /// Show the cluster's address and each node's state
     Status {
@@ -92,14 +93,14 @@ enum Command {
         #[command(flatten)]
         options: maintenance::ClusterOptions,
         #[command(flatten)]
-        unlogged: maintenance::Unlogged,
+        unlogged: unlogged::Unlogged,
     },
     /// Give the superuser the password in the cluster's configuration again
     ResetPassword(maintenance::ClusterOptions),
     /// Restart every node, one at a time, while the cluster runs
     Restart {
         #[command(flatten)]
-        unlogged: maintenance::Unlogged,
+        unlogged: unlogged::Unlogged,
     },
     /// List, replace, add or remove safekeepers, while the cluster runs
     Safekeepers(safekeepers::Options),
@@ -182,7 +183,7 @@ enum NodeCommand {
     Stop {
         name: String,
         #[command(flatten)]
-        unlogged: maintenance::Unlogged,
+        unlogged: unlogged::Unlogged,
     },
 }
 

@@ -1,6 +1,5 @@
 //! Planned interruptions: `tidemark handover`, and `tidemark restart`.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -16,13 +15,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster_dir::{ClusterDir, remove_file, write_private};
 use crate::nodes::{self, POLL_EVERY};
+use crate::unlogged::{Bars, Unlogged};
 use crate::{output, progress, status};
 
 const HANDOVER_WITHIN: Duration = Duration::from_secs(60);
-const UNLOGGED_ANSWER_WITHIN: Duration = Duration::from_secs(10);
-
-/// A leader that is only slow must not be stopped unchecked. One that is silent for so long has lost its lease.
-const TAKEN_FOR_DOWN_AFTER: Duration = Duration::from_secs(5);
 
 /// Longer than a drain. A primary whose unlogged rows are to be discarded does not end by itself.
 const STOP_WITHIN: Duration = Duration::from_secs(5);
@@ -35,74 +31,6 @@ pub struct ClusterOptions {
     /// Any node's configuration file, for a cluster that `up` did not make
     #[arg(long, value_name = "FILE")]
     pub config: Option<PathBuf>,
-}
-
-#[derive(Args, Clone, Copy, Default)]
-pub struct Unlogged {
-    /// Go on although unlogged tables have rows or unlogged sequences values, which end with the primary that leads
-    #[arg(long)]
-    discard_unlogged: bool,
-}
-
-/// Keeps unlogged relations as a check has found them, until it is dropped.
-#[derive(Default)]
-pub struct Bars(BTreeMap<String, Box<dyn Send>>);
-
-impl Unlogged {
-    /// Fails if the leader has rows that would end with it. With a `name`, only if that node leads.
-    pub async fn check(
-        self,
-        dir: &ClusterDir,
-        cluster: &ClusterConfig,
-        name: Option<&str>,
-    ) -> Result<Bars> {
-        let mut bars = Bars::default();
-        let is_meant = |member: &Member| name.is_none_or(|name| name == member.name);
-        if self.discard_unlogged || !cluster.with_role(Role::Primary).any(is_meant) {
-            return Ok(bars);
-        }
-        // Also those that wait, since one may be elected before the stop. An older build has no bar.
-        for member in cluster.with_role(Role::Primary).filter(|member| is_meant(member)) {
-            let ask = || node::admin::status_of(cluster, member, TAKEN_FOR_DOWN_AFTER);
-            let Ok(before) = ask().await else { continue };
-            let bar = node::admin::open_stream(cluster, member, primary::UNLOGGED_BAR_PATH);
-            if let Ok(Ok(bar)) = timeout(UNLOGGED_ANSWER_WITHIN, bar).await {
-                bars.0.insert(member.name.clone(), Box::new(bar));
-            }
-            let Some(pid) = ask().await.unwrap_or(before).postmaster_pid else { continue };
-            let path = format!("{}/{pid}", primary::UNLOGGED_ROWS_PATH);
-            let request = node::admin::request(cluster, member, Default::default(), &path);
-            let answer = async {
-                request
-                    .timeout(UNLOGGED_ANSWER_WITHIN)
-                    .send()
-                    .await?
-                    .error_for_status()?
-                    .json()
-                    .await
-            };
-            // An older build has no such route.
-            let look = |_| primary::has_unlogged_rows(&dir.node_dir(&member.name), pid);
-            ensure!(
-                !answer.await.unwrap_or_else(look),
-                "unlogged tables have rows or unlogged sequences have been used, and that would end \
-                 with {}; keep them with ALTER TABLE or ALTER SEQUENCE ... SET LOGGED, empty them with \
-                 TRUNCATE ... RESTART IDENTITY or ALTER SEQUENCE ... RESTART, or pass --discard-unlogged",
-                member.name
-            );
-        }
-        Ok(bars)
-    }
-
-    /// As [`Unlogged::check`], asking each primary by the file that it runs with. The cluster's own may have
-    /// been edited since. A cluster whose files cannot be read can still be stopped.
-    pub async fn check_stop(self, dir: &ClusterDir, name: Option<&str>) -> Result<Bars> {
-        let mut bars = Bars::default();
-        for node in dir.started_configs().filter(|it| name.is_none_or(|name| name == it.name)) {
-            bars.0.extend(self.check(dir, &node.cluster, Some(&node.name)).await?.0);
-        }
-        Ok(bars)
-    }
 }
 
 pub async fn handover(dir: &ClusterDir, options: ClusterOptions, unlogged: Unlogged) -> Result<()> {
@@ -156,7 +84,7 @@ async fn hand_over(cluster: &ClusterConfig, unlogged: Unlogged, bars: &Bars) -> 
             sleep(POLL_EVERY).await;
         }
     };
-    let has_bar = bars.0.contains_key(&old.name);
+    let has_bar = bars.is_kept_by(&old.name);
     let (new, gap) = tokio::select! {
         outcome = timeout(HANDOVER_WITHIN, succeeded) => outcome.context(
             "no other primary has taken over; that takes one which reaches the safekeepers, the \

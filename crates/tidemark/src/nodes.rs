@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use node::processes::{self, Processes};
 use node::{ClusterConfig, Member, Role};
 
@@ -238,20 +238,18 @@ pub async fn stop(dir: &ClusterDir, name: &str) -> Result<()> {
     Ok(())
 }
 
-/// `tidemark down`. It works on a cluster that is half made, damaged or deleted.
+/// `tidemark down`. It stops a cluster that is half made, damaged or deleted too. Unless `now` is
+/// given, it succeeds only if the bucket is known to have the whole log, whichever command put it there.
 pub async fn down(dir: &ClusterDir, now: bool) -> Result<()> {
     let _lock = if dir.root().is_dir() { Some(dir.lock().await?) } else { None };
     let was_running = !Processes::scan().belonging_to(&dir.homes()).is_empty();
     let archive = async { clean_stop::archive_last_log(dir, &dir.load_as_running()?).await };
     let archived = if was_running && !now { Some(archive.await) } else { None };
     processes::end(&dir.homes()).await?;
-    match archived {
-        Some(Ok(position)) => clean_stop::note(dir, position)?,
-        Some(Err(why)) => progress(format_args!(
-            "The last of the log could not be put in the bucket: {why:#}. Keep the safekeepers' disks."
-        )),
-        None => {}
-    }
+    let why_unsaved = match archived {
+        Some(archived) => archived.and_then(|position| clean_stop::note(dir, position)).err(),
+        None => None,
+    };
     if fs::exists(dir.cluster_file())? {
         // A rows-at that has just lost its PostgreSQL may be deleting its part at the same time.
         let _ = remove_dir(&dir.scratch());
@@ -260,5 +258,12 @@ pub async fn down(dir: &ClusterDir, now: bool) -> Result<()> {
         true => progress("Stopped the cluster."),
         false => progress(format_args!("Nothing was running in {}.", dir.root().display())),
     }
+    let has_log = fs::exists(dir.cluster_file())? || fs::exists(dir.nodes())?;
+    ensure!(
+        now || !has_log || clean_stop::position(dir)?.is_some(),
+        "the last of the log could not be put in the bucket: {:#}. Keep the safekeepers' disks; \
+         \"tidemark up\" and then \"tidemark down\" try again",
+        why_unsaved.unwrap_or_else(|| anyhow!("the cluster had stopped without that"))
+    );
     Ok(())
 }

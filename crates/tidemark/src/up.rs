@@ -16,10 +16,10 @@ use quorum::Roster;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir, remove_dir, remove_file};
-use crate::maintenance::Unlogged;
 use crate::nodes::{self, POLL_EVERY, Started};
 use crate::options::UpOptions;
 use crate::restore::voters;
+use crate::unlogged::Unlogged;
 use crate::{create, interruption, output, progress, restore, status};
 
 /// How long the cluster may go without answering while no pageserver gets any further.

@@ -115,6 +115,9 @@ pub struct Status {
     pub columnar: Option<Lsn>,
     /// A primary's postmaster.
     pub postmaster_pid: Option<u32>,
+    /// The version in which a primary asks for pages.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub page_protocol: Option<u64>,
     /// What is wrong, in one sentence.
     pub problem: Option<String>,
     /// Keys of the lake that the node has lately found missing or damaged, for their writers to mend.

@@ -1,4 +1,6 @@
-//! An object in the bucket that lists the safekeepers, for a node that knows none of those now alive.
+//! An object in the bucket that lists the safekeepers, and where each last had its log.
+//!
+//! It is for a node that knows none of those now alive, and for a restore, whose file may name other machines.
 
 use std::time::Duration;
 
@@ -7,17 +9,17 @@ use base::Epoch;
 use node::ClusterConfig;
 use node::bucket::SAFEKEEPERS;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
-use quorum::{Roster, Seat};
+use quorum::{Report, Roster, Seat};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::Directory;
+use crate::{Census, Directory, Link};
 
 const FORMAT: u32 = 1;
 const STORE_WAIT_MAX: Duration = Duration::from_secs(20);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Signpost {
     format: u32,
     /// A restore begins the editions again.
@@ -25,7 +27,7 @@ struct Signpost {
     roster: Roster,
 }
 
-/// Nothing if the members have never changed, or the store does not answer.
+/// Nothing if no primary has listed them yet, or the store does not answer.
 pub(crate) async fn read(cluster: &ClusterConfig) -> Vec<Seat> {
     let reading = async { load(&node::bucket::open(&cluster.store)?).await };
     let Ok(Ok((Signpost { roster, .. }, _))) = timeout(STORE_WAIT_MAX, reading).await else {
@@ -34,7 +36,7 @@ pub(crate) async fn read(cluster: &ClusterConfig) -> Vec<Seat> {
     roster.seats().iter().map(|(seat, _)| seat.clone()).collect()
 }
 
-/// The roster that is listed for this epoch. It may be empty if the members have never changed.
+/// The roster that is listed for this epoch. It is empty until a primary has listed it.
 pub async fn roster(cluster: &ClusterConfig) -> Result<Roster> {
     let read = load(&node::bucket::open(&cluster.store)?).await;
     let (listed, _) = read.context("cannot read the list of safekeepers in the bucket")?;
@@ -48,21 +50,34 @@ pub async fn write<F: Future<Output = Result<()>>>(
     roster: &Roster,
     check_bucket: impl Fn(ClusterConfig) -> F,
 ) -> Result<()> {
+    write_seen(cluster, roster, &[], check_bucket).await
+}
+
+/// A member keeps the address that is listed, unless it has been `seen` with its log at another.
+async fn write_seen<F: Future<Output = Result<()>>>(
+    cluster: &ClusterConfig,
+    roster: &Roster,
+    seen: &[Seat],
+    check_bucket: impl Fn(ClusterConfig) -> F,
+) -> Result<()> {
     let bucket = node::bucket::open(&cluster.store)?;
-    let contents = serde_json::to_vec(&Signpost {
-        format: FORMAT,
-        epoch: cluster.epoch,
-        roster: roster.clone(),
-    })?;
     let (key, silent) = (SAFEKEEPERS.into(), "the store does not answer");
     let writing = async {
         loop {
             let (listed, mode) = timeout(STORE_WAIT_MAX, load(&bucket)).await.context(silent)??;
-            if (listed.epoch, listed.roster.edition()) >= (cluster.epoch, roster.edition()) {
+            let mut places = seen.to_vec();
+            if listed.epoch == cluster.epoch {
+                places.extend(listed.roster.seats().iter().map(|(seat, _)| seat.clone()));
+            }
+            let roster = roster.relocated(places.iter());
+            let new = Signpost { format: FORMAT, epoch: cluster.epoch, roster };
+            if (listed.epoch, listed.roster.edition()) > (new.epoch, new.roster.edition())
+                || listed == new
+            {
                 return anyhow::Ok(());
             }
             check_bucket(cluster.clone()).await?;
-            let put = bucket.put_opts(&key, contents.clone().into(), mode.into());
+            let put = bucket.put_opts(&key, serde_json::to_vec(&new)?.into(), mode.into());
             match timeout(STORE_WAIT_MAX, put).await.context(silent)? {
                 Err(
                     object_store::Error::Precondition { .. }
@@ -81,18 +96,34 @@ pub async fn keep_up_to_date<F: Future<Output = Result<()>>>(
     directory: Directory,
     check_bucket: fn(ClusterConfig) -> F,
 ) {
-    let mut written = Roster::default();
+    let (mut written, mut placed) = (Roster::default(), Vec::new());
     loop {
-        let is_news = |roster: &Roster| roster.has_ever_changed() && *roster != written;
-        let roster = directory.census_when(|census| is_news(&census.roster)).await.roster;
-        match write(&cluster, &roster, check_bucket).await {
-            Ok(()) => written = roster,
+        let is_news = |census: &Census| {
+            let (roster, seen) = sighting(&cluster, census);
+            roster != written || seen.iter().any(|seat| !placed.contains(seat))
+        };
+        let (roster, seen) = sighting(&cluster, &directory.census_when(is_news).await);
+        match write_seen(&cluster, &roster, &seen, check_bucket).await {
+            Ok(()) => (written, placed) = (roster, seen),
             Err(error) => {
                 tracing::warn!("{error:#}");
                 sleep(RETRY_INTERVAL).await;
             }
         }
     }
+}
+
+/// The roster to list, and where the members that have their log answer.
+fn sighting(cluster: &ClusterConfig, census: &Census) -> (Roster, Vec<Seat>) {
+    let seats = || census.roster.seats().iter().map(|(seat, _)| seat);
+    let has_log = |seat: &&Seat| census.reports.get(&seat.id).is_some_and(Report::remembers);
+    let seen = seats().filter(has_log).map(|seat| Link::to(cluster, seat).seat().clone());
+    // Each leader reissues the founders' roster, which is no news.
+    let roster = match census.roster.edition().number {
+        1 => Roster::of_founders(seats().cloned()),
+        _ => census.roster.clone(),
+    };
+    (roster, seen.collect())
 }
 
 /// Also gives the condition on which it may be replaced. One that is damaged lists nobody.

@@ -70,6 +70,18 @@ impl Roster {
         &self.seats
     }
 
+    pub fn seat(&self, member: MemberId) -> Option<&Seat> {
+        self.seats.iter().map(|(seat, _)| seat).find(|seat| seat.id == member)
+    }
+
+    /// The same members, each at the first address that `places` has for it, if any.
+    pub fn relocated<'a>(&self, places: impl Iterator<Item = &'a Seat> + Clone) -> Roster {
+        let place =
+            |seat: &Seat| places.clone().find(|it| it.id == seat.id).unwrap_or(seat).clone();
+        let seats = self.seats.iter().map(|(seat, duty)| (place(seat), *duty)).collect();
+        Roster { edition: self.edition, seats }
+    }
+
     pub fn duty(&self, member: MemberId) -> Option<Duty> {
         self.seats.iter().find(|(seat, _)| seat.id == member).map(|(_, duty)| *duty)
     }

@@ -22,6 +22,7 @@ mod stored;
 mod succession;
 mod throttle;
 mod unlogged;
+mod upgrade;
 mod warmth;
 
 use anyhow::Result;
@@ -52,7 +53,9 @@ pub async fn run<F: Future<Output = Result<()>> + Send + 'static>(
     tokio::spawn(signpost::keep_up_to_date(config.cluster.clone(), safekeepers, check_bucket));
     let (status, current) = watch::channel(Status { state: State::Waiting, ..Status::default() });
     let mut supervisor = Supervisor::new(config.clone(), commit_thread()?, status)?;
-    node::admin::serve_with(&config, move || current.borrow().clone(), supervisor.routes()).await?;
+    let page_protocol = Some(pageclient::protocol::PROTOCOL.version.into());
+    let status = move || Status { page_protocol, ..current.borrow().clone() };
+    node::admin::serve_with(&config, status, supervisor.routes()).await?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let (succession, unlogged) = (supervisor.succession.clone(), supervisor.unlogged.clone());

@@ -25,6 +25,7 @@ use crate::drain::{Drain, Pause};
 use crate::fitness::Fitness;
 use crate::throttle::Throttle;
 use crate::unlogged::{Counted, Unlogged};
+use crate::upgrade::{self, Upgrade};
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 const OFFER_AGE_MAX: Duration = Duration::from_secs(1);
@@ -60,11 +61,13 @@ impl Reach {
 
 #[derive(Clone)]
 pub struct Succession {
+    cluster: Arc<ClusterConfig>,
     safekeepers: Directory,
     pages: PageClient,
     throttle: Throttle,
     pub fitness: Fitness,
     drain: Drain,
+    upgrade: Upgrade,
     gateway_called: Arc<Mutex<Option<Instant>>>,
 }
 
@@ -77,14 +80,25 @@ impl Succession {
             pages.clone(),
             throttle.clone(),
         );
-        let (drain, gateway_called) = Default::default();
-        Succession { safekeepers, pages, throttle, fitness, drain, gateway_called }
+        let cluster = Arc::new(config.cluster.clone());
+        let (drain, upgrade, gateway_called) = Default::default();
+        Succession {
+            cluster,
+            safekeepers,
+            pages,
+            throttle,
+            fitness,
+            drain,
+            upgrade,
+            gateway_called,
+        }
     }
 
     pub fn routes(&self, epoch: Epoch) -> Router {
         let called = self.gateway_called.clone();
         self.drain
             .routes(epoch)
+            .merge(self.upgrade.routes())
             .route(GATEWAY_CALLS, post(async move || *called.lock() = Some(Instant::now())))
     }
 
@@ -99,12 +113,18 @@ impl Succession {
     /// For a primary that waits.
     pub async fn keep_offering(&self) -> Infallible {
         let messenger = Messenger::start(&self.safekeepers);
-        loop {
-            if self.safekeepers.census().is_confirmed() && self.fitness.is_proven() {
-                messenger.send(Message::Offer(self.reach()).note());
+        let offers = async {
+            loop {
+                if self.safekeepers.census().is_confirmed()
+                    && self.fitness.is_proven()
+                    && self.upgrade.allows_offers()
+                {
+                    messenger.send(Message::Offer(self.reach()).note());
+                }
+                sleep(REPEAT_INTERVAL).await;
             }
-            sleep(REPEAT_INTERVAL).await;
-        }
+        };
+        tokio::join!(offers, self.upgrade.watch_leader(&self.cluster)).0
     }
 
     /// For a primary that has been told to stop. Drains and fences its incarnation, if it has one.
@@ -189,10 +209,13 @@ pub async fn ask_for_handover(cluster: &ClusterConfig, term: Term, has_bar: bool
     let messenger = Messenger::start(&Directory::of(cluster));
     let request =
         if has_bar { Message::HandOverIfNothingIsLost(term) } else { Message::HandOver(term) };
-    loop {
-        messenger.send(request.note());
-        sleep(REPEAT_INTERVAL).await;
-    }
+    let requests = async {
+        loop {
+            messenger.send(request.note());
+            sleep(REPEAT_INTERVAL).await;
+        }
+    };
+    tokio::join!(requests, upgrade::invite(cluster)).0
 }
 
 impl Message {

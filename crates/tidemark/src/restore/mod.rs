@@ -96,9 +96,10 @@ async fn restore_elsewhere(
     destroyed: &[String],
     started: &mut Vec<Started>,
 ) -> Result<Lsn> {
-    let survey = Survey::take_with_deleted(cluster).await?;
-    let silent = Silent::of(&survey.cluster, dir, destroyed);
-    let survivors = count_survivors(&survey, silent.roster(), Lsn::ZERO).await?;
+    let mut survey = Survey::take_with_deleted(cluster).await?;
+    let silent = Silent::of(&survey.cluster, dir, destroyed).await?;
+    voters::locate(&mut survey.cluster, &silent.listed).await;
+    let survivors = count_survivors(&survey, &silent.listed, silent.roster(), Lsn::ZERO).await?;
     let (reach, roster) = (survivors.reach, &survivors.census.roster);
     let founders = Roster::of_founders(configured_seats(cluster));
     let members = founders.members().filter(|it| roster.duty(*it).is_some());
@@ -186,10 +187,10 @@ async fn restore_here(
         }
     }
     let survey = Survey::take_with_deleted(&cluster).await?;
-    let survivors = count_survivors(&survey, disks.roster, seen).await?;
+    let silent = Silent::of(&survey.cluster, dir, destroyed).await?;
+    let survivors = count_survivors(&survey, &silent.listed, disks.roster, seen).await?;
     let accepts_losses = manner.accept_losses || has_pages(dir, &cluster);
     checks::all(&survey, survivors.reach, &survivors.census.roster, accepts_losses).await?;
-    let silent = Silent::of(&survey.cluster, dir, destroyed);
     silent.foresee(&survey.cluster, &survivors.census)?;
     if manner.dry_run {
         return Ok(survivors.reach);
@@ -291,10 +292,15 @@ struct Survivors {
 }
 
 /// Fails if the log is not lost. The caller may know of a `roster`, and of log that was `seen`.
-async fn count_survivors(survey: &Survey, roster: Roster, seen: Lsn) -> Result<Survivors> {
+async fn count_survivors(
+    survey: &Survey,
+    listed: &Roster,
+    roster: Roster,
+    seen: Lsn,
+) -> Result<Survivors> {
     let cluster = &survey.cluster;
-    let (listed, witnessed) = tokio::join!(signpost::roster(cluster), seen_by_witnesses(survey));
-    let roster = std::cmp::max_by_key(roster, listed?, Roster::edition);
+    let witnessed = seen_by_witnesses(survey).await;
+    let roster = std::cmp::max_by_key(roster, voters::on_record(cluster, listed), Roster::edition);
     let (census, seen) = (voters::census(cluster, roster).await?, seen.max(witnessed));
     if voters::can_commit(&census) && !fence::has_begun(survey, cluster).await? {
         ensure!(

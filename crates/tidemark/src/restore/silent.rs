@@ -3,13 +3,14 @@
 //! Silence proves nothing: a majority that comes back would commit with any primary that has not read the
 //! bucket. So a restore goes on only if most voters are accounted for. Each of those answers and is written off,
 //! or has a directory on this machine that is empty, or is destroyed by the operator's word.
+//! A blank disk answers for a voter only at the address where the bucket lists that one.
 //! A majority of this roster also meets every majority of the next, should a change have been under way.
 
 use std::fs::File;
 
 use anyhow::{Result, ensure};
-use logclient::Census;
 use logclient::protocol::{configured_seats, member_id};
+use logclient::{Census, signpost};
 use node::{ClusterConfig, Member, processes};
 use quorum::{Roster, Seat};
 use safekeeper::Memory;
@@ -24,14 +25,20 @@ pub struct Silent<'a> {
     /// The cluster, if `dir` runs its nodes.
     local: Option<ClusterConfig>,
     destroyed: &'a [String],
+    /// As the bucket has them.
+    pub listed: Roster,
 }
 
 impl<'a> Silent<'a> {
-    pub fn of(cluster: &ClusterConfig, dir: &'a ClusterDir, destroyed: &'a [String]) -> Self {
+    pub async fn of(
+        cluster: &ClusterConfig,
+        dir: &'a ClusterDir,
+        destroyed: &'a [String],
+    ) -> Result<Self> {
         let local =
             dir.load().ok().filter(|it| it.owner() == cluster.owner() && !dir.is_deployed());
         let local = local.map(|it| ClusterConfig { epoch: cluster.epoch, ..it });
-        Silent { dir, local, destroyed }
+        Ok(Silent { dir, local, destroyed, listed: signpost::roster(cluster).await? })
     }
 
     /// The newest that a disk on this machine has.
@@ -92,6 +99,22 @@ impl<'a> Silent<'a> {
              with empty directories if need be, or, if their disks will never run again, give \
              \"tidemark restore\" --destroyed {}",
             names.join(", "),
+            names.join(",")
+        );
+        let is_stranger = |seat: &&Seat| {
+            census.reports.get(&seat.id).is_some_and(voters::is_blank)
+                && self.listed.seat(seat.id).is_none()
+                && self.here(seat).is_none()
+                && !self.destroyed.contains(&seat.name)
+        };
+        let roster = roster_of(cluster, census);
+        at_large.extend(roster.seats().iter().map(|(seat, _)| seat).filter(is_stranger).cloned());
+        let names = Vec::from_iter(at_large.iter().map(|seat| &*seat.name));
+        ensure!(
+            roster.has_majority(|it| at_large.iter().all(|seat| seat.id != it)),
+            "the bucket does not say where the safekeepers ran, so those that answer with empty \
+             directories may not be the old ones; if the old \
+             disks will never run again, give \"tidemark restore\" --destroyed {}",
             names.join(",")
         );
         Ok(())

@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use base::Lsn;
+use base::{Epoch, Lsn};
 use futures::future::try_join_all;
-use logclient::protocol::{configured_seats, member_id};
+use logclient::protocol::{configured_seats, member_id, seat};
 use logclient::{Census, Link};
 use node::{ClusterConfig, Member, NodeConfig, Role};
 use quorum::{Duty, Report, Roster, Seat, Standing};
@@ -105,6 +105,48 @@ impl Disks {
 fn directories(dir: &ClusterDir, cluster: &ClusterConfig) -> impl Iterator<Item = NodeConfig> {
     let entries = std::fs::read_dir(dir.nodes()).into_iter().flatten().flatten();
     entries.map(|entry| dir.node_config(cluster, &entry.file_name().to_string_lossy()))
+}
+
+/// The members by the bucket's list, or else the cluster's founders, whom the file may have nowhere.
+pub fn on_record(cluster: &ClusterConfig, listed: &Roster) -> Roster {
+    if !listed.seats().is_empty()
+        || cluster.founders.is_empty()
+        || cluster.epoch != Epoch::default()
+    {
+        return listed.clone();
+    }
+    let address = |name| cluster.member(name).map_or("", |member| &*member.address);
+    Roster::of_founders(cluster.founders.iter().map(|name| seat(name, address(name))))
+}
+
+/// Has each member asked where the bucket lists it, unless its log has moved to where the file says.
+/// The file may already have the empty machines to go on with.
+pub async fn locate(cluster: &mut ClusterConfig, listed: &Roster) {
+    let mut as_listed = cluster.clone();
+    for member in &mut as_listed.members {
+        if let Some(seat) = listed.seat(member_id(&member.name)) {
+            member.address.clone_from(&seat.address);
+        }
+    }
+    if configured_seats(&as_listed) == configured_seats(cluster) {
+        return;
+    }
+    let (by_list, by_file) = tokio::join!(
+        Census::take(&as_listed, listed.clone()),
+        Census::take(cluster, listed.clone())
+    );
+    for (member, listed) in cluster.members.iter_mut().zip(as_listed.members) {
+        let has_log = |census: &Census| {
+            census.reports.get(&member_id(&listed.name)).is_some_and(|it| !is_blank(it))
+        };
+        if has_log(&by_list) || !has_log(&by_file) {
+            *member = listed;
+        }
+    }
+}
+
+pub fn is_blank(report: &Report) -> bool {
+    report.standing == Standing::Rejoining
 }
 
 /// Fails if a safekeeper turns this command away: only one that is silent may count as gone.

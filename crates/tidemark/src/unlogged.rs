@@ -1,0 +1,145 @@
+//! The check by which a planned stop refuses to end the rows of unlogged tables.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use nix::sys::signal::Signal;
+use node::processes::{Process, Processes};
+use node::{ClusterConfig, Member, Role};
+use tokio::time::timeout;
+
+use crate::cluster_dir::ClusterDir;
+use crate::maintenance::leader;
+
+const STATUS_WITHIN: Duration = Duration::from_secs(5);
+const ANSWER_WITHIN: Duration = Duration::from_secs(10);
+
+#[derive(Args, Clone, Copy, Default)]
+pub struct Unlogged {
+    /// Go on although unlogged tables have rows or unlogged sequences values, which end with the primary that leads
+    #[arg(long)]
+    pub discard_unlogged: bool,
+}
+
+/// Keeps unlogged relations as a check has found them, until it is dropped.
+#[derive(Default)]
+pub struct Bars {
+    /// By the name of the primary that holds its writers back.
+    streams: BTreeMap<String, Box<dyn Send>>,
+    /// The primaries are about to be killed, and so need not answer again.
+    may_pause: bool,
+    paused: Vec<Paused>,
+}
+
+/// A primary that could not be asked to hold its writers back. While it is paused, no commit is acknowledged.
+struct Paused(Process);
+
+impl Drop for Paused {
+    fn drop(&mut self) {
+        self.0.signal(Signal::SIGCONT);
+    }
+}
+
+impl Unlogged {
+    /// Fails if the leader has rows that would end with it. With a `name`, only if that node leads.
+    pub async fn check(
+        self,
+        dir: &ClusterDir,
+        cluster: &ClusterConfig,
+        name: Option<&str>,
+    ) -> Result<Bars> {
+        let mut bars = Bars::default();
+        // Also those that wait, since one may be elected before the stop.
+        for member in cluster.members.iter().filter(|it| self.guards(it, name)) {
+            bars.require_empty(dir, cluster, member).await?;
+        }
+        Ok(bars)
+    }
+
+    /// As [`Unlogged::check`], asking each primary by the file that it runs with. The cluster's own may have
+    /// been edited since. A cluster whose files cannot be read can still be stopped.
+    pub async fn check_stop(self, dir: &ClusterDir, name: Option<&str>) -> Result<Bars> {
+        let mut bars = Bars { may_pause: true, ..Bars::default() };
+        for node in dir.started_configs() {
+            if let Some(member) = node.me().ok().filter(|it| self.guards(it, name)) {
+                bars.require_empty(dir, &node.cluster, member).await?;
+            }
+        }
+        Ok(bars)
+    }
+
+    fn guards(self, member: &Member, name: Option<&str>) -> bool {
+        !self.discard_unlogged
+            && member.role == Role::Primary
+            && name.is_none_or(|name| name == member.name)
+    }
+}
+
+impl Bars {
+    pub fn is_kept_by(&self, name: &str) -> bool {
+        self.streams.contains_key(name)
+    }
+
+    async fn require_empty(
+        &mut self,
+        dir: &ClusterDir,
+        cluster: &ClusterConfig,
+        member: &Member,
+    ) -> Result<()> {
+        let name = &member.name;
+        let answer = match node::admin::status_of(cluster, member, STATUS_WITHIN).await {
+            Ok(_) => Some(self.ask(cluster, member).await),
+            Err(_) => None,
+        };
+        let is_here = Processes::scan().started_with(&dir.config_file(name)).is_some();
+        let has_rows = match answer {
+            Some(Ok(has_rows)) => has_rows,
+            // Its rows have ended with its term.
+            None if is_here && leader(cluster).await.is_ok_and(|it| it.name != *name) => false,
+            _ if is_here => self.look_at_files(dir, name),
+            Some(unknown) => unknown.with_context(|| {
+                format!(
+                    "{name} does not say whether unlogged tables have rows; try again, or pass --discard-unlogged"
+                )
+            })?,
+            // No signal reaches it from here, and it checks for itself before it hands over.
+            None => false,
+        };
+        ensure!(
+            !has_rows,
+            "unlogged tables have rows or unlogged sequences have been used, and that would end \
+             with {name}; keep them with ALTER TABLE or ALTER SEQUENCE ... SET LOGGED, empty them with \
+             TRUNCATE ... RESTART IDENTITY or ALTER SEQUENCE ... RESTART, or pass --discard-unlogged"
+        );
+        Ok(())
+    }
+
+    /// Whether it has rows, by its own word.
+    async fn ask(&mut self, cluster: &ClusterConfig, member: &Member) -> Result<bool> {
+        // An older build has no bar.
+        let bar = node::admin::open_stream(cluster, member, primary::UNLOGGED_BAR_PATH);
+        if let Ok(bar) = timeout(ANSWER_WITHIN, bar).await? {
+            self.streams.insert(member.name.clone(), Box::new(bar));
+        }
+        let status = node::admin::status_of(cluster, member, STATUS_WITHIN).await?;
+        let Some(pid) = status.postmaster_pid else { return Ok(false) };
+        let path = format!("{}/{pid}", primary::UNLOGGED_ROWS_PATH);
+        let request = node::admin::request(cluster, member, Default::default(), &path);
+        Ok(request.timeout(ANSWER_WITHIN).send().await?.error_for_status()?.json().await?)
+    }
+
+    /// Whether a primary on this machine has rows.
+    fn look_at_files(&mut self, dir: &ClusterDir, name: &str) -> bool {
+        let processes = Processes::scan();
+        let Some(node) = processes.started_with(&dir.config_file(name)) else { return false };
+        let Some(postmaster) = processes.postmaster_of(node) else { return false };
+        let has_rows = || primary::has_unlogged_rows(&dir.node_dir(name), postmaster.pid);
+        if self.may_pause && !node.is_paused && !has_rows() {
+            node.signal(Signal::SIGSTOP);
+            self.paused.push(Paused(node.clone()));
+        }
+        has_rows()
+    }
+}
