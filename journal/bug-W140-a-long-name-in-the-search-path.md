@@ -1,4 +1,4 @@
-# A long name in search_path read another schema's table
+# W140: a long name in search_path read another schema's table
 
 Found by independent testing of the drivers.
 
