@@ -326,6 +326,29 @@ SELECT sum(share) FILTER (WHERE seats < 9), tidemark_position() FROM shares -- 2
 }
 
 #[tokio::test]
+async fn what_users_add_for_citext_is_not_taken_for_the_extensions() {
+    let script = "!CREATE EXTENSION citext; CREATE SCHEMA own
+!CREATE OPERATOR own.= (LEFTARG = citext, RIGHTARG = citext, FUNCTION = citext_ne)
+!CREATE AGGREGATE own.min(citext) (SFUNC = citext_larger, STYPE = citext)
+!CREATE FUNCTION texticlike(citext, varchar) RETURNS bool LANGUAGE internal STRICT AS 'textlike'
+!CREATE OPERATOR ~~ (LEFTARG = citext, RIGHTARG = varchar, FUNCTION = texticlike)
+!CREATE FUNCTION size(citext) RETURNS int LANGUAGE sql RETURN length($1::text)
+!CREATE CAST (citext AS int) WITH FUNCTION size
+!CREATE TABLE words AS SELECT unnest('{7,a,A}'::citext[]) AS word
+!CREATE VIEW others AS SELECT * FROM words WHERE word OPERATOR(own.=) 'a'
+!CREATE VIEW last AS SELECT lower(own.min(word)::text) FROM words
+TABLE others
+TABLE last
+SELECT count(*) FROM words WHERE word LIKE 'a'::varchar
+SELECT word::int FROM words WHERE word = '7'
+!CREATE OR REPLACE FUNCTION citext_lt(citext, citext) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN true; END'
+SELECT count(*) FROM words WHERE word < 'a'
+SET search_path = own
+SELECT count(*) FROM public.words WHERE word = 'a'";
+    Twins::of(&cluster().await, "postgres").await.play(script).await;
+}
+
+#[tokio::test]
 async fn both_stores_cut_a_long_name_in_the_search_path() {
     let script =
         "!CREATE TABLE t AS SELECT 1 AS n; CREATE SCHEMA LONG; CREATE TABLE LONG.t AS SELECT 2 AS n

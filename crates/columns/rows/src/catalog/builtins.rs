@@ -6,8 +6,8 @@ use pgformat::catalog::{FIRST_USER_OID, Grant, PgProc, Privilege};
 use pgformat::relation::Oid;
 use serde::{Deserialize, Serialize};
 
+use super::citext::{CITEXT, CITEXT_OIDS_MAX};
 use super::database::{Rows, grants};
-use super::definitions::{CITEXT, CITEXT_OIDS_MAX};
 
 /// What the functions of casts are listed under, with the types that they convert from and to.
 pub const CAST: &str = "::";

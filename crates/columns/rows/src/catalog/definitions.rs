@@ -16,9 +16,6 @@ use super::database::grants;
 use super::scan::Kept;
 use super::views::{PG_CATALOG, PSEUDO_TYPE};
 
-pub const CITEXT: &str = "citext";
-/// An extension's objects get their oids one after another, and `citext` has about a hundred.
-pub const CITEXT_OIDS_MAX: Oid = 200;
 const DEFAULT_COLLATION: Oid = 100;
 pub(super) const DOMAIN_LAYERS_MAX: usize = 64;
 
@@ -112,21 +109,6 @@ impl Builder<'_, '_> {
         Some(collation(&row.name, &row.locales, row.is_deterministic))
     }
 
-    /// The extension's type among these, if the object `oid` was made at the same time. Any role can
-    /// give a type that name, but only a superuser can make a base type.
-    fn citext_among(&self, types: &[Oid], oid: Oid) -> Option<&catalog::PgType> {
-        types.iter().filter_map(|ty| self.type_row(*ty)).find(|ty| {
-            let oids = ty.oid..ty.oid.saturating_add(CITEXT_OIDS_MAX);
-            ty.name == CITEXT && ty.kind == b'b' && oids.contains(&oid)
-        })
-    }
-
-    /// Whether a routine of these types came with that extension. Its objects are a superuser's,
-    /// whoever installs it.
-    pub fn is_of_citext(&self, oid: Oid, owner: Oid, types: &[Oid]) -> bool {
-        self.citext_among(types, oid).is_some_and(|citext| citext.owner == owner)
-    }
-
     fn user_type(&self, oid: Oid, is_in_a_table: bool) -> Option<UserType> {
         let row = self.type_row(oid).filter(|_| self.element(oid).is_none())?;
         if !is_in_a_table && self.class(row.relation).is_some_and(|class| class.kind != b'c') {
@@ -174,6 +156,7 @@ impl Builder<'_, '_> {
         Some(Routine {
             defaults,
             is_variadic: row.is_variadic,
+            is_of_citext: self.is_citext_function(row),
             written_by: Some(row.xmin),
             is_security_definer: row.is_security_definer,
             callers: granted.map(|it| it.role).collect(),
@@ -185,7 +168,8 @@ impl Builder<'_, '_> {
     fn user_operator(&self, oid: Oid) -> Option<Routine> {
         let row = self.under(|rows| &rows.operators, oid).next()?;
         self.owner.set(row.owner);
-        self.routine(oid, row.namespace, &row.name, &row.operand_types)
+        let plain = self.routine(oid, row.namespace, &row.name, &row.operand_types)?;
+        Some(Routine { is_of_citext: self.is_citext_operator(row), ..plain })
     }
 
     fn routine(&self, oid: Oid, schema: Oid, name: &str, types: &[Oid]) -> Option<Routine> {
@@ -206,7 +190,7 @@ impl Builder<'_, '_> {
             parameters: types.iter().filter(|oid| **oid != 0).map(parameter).collect(),
             defaults: 0,
             is_variadic: false,
-            is_of_citext: self.is_of_citext(oid, self.owner.get(), types),
+            is_of_citext: false,
             written_by: None,
             is_security_definer: false,
             body: None,
@@ -217,9 +201,6 @@ impl Builder<'_, '_> {
     fn user_cast(&self, oid: Oid) -> Option<UserCast> {
         let row = self.under(|rows| &rows.casts, oid).next()?;
         let (source, target, is_implicit) = (row.source, row.target, row.is_implicit);
-        // A cast has no owner, but it takes the owner of one of its types to make it.
-        let is_known = source.min(target) < FIRST_USER_OID
-            && self.citext_among(&[source, target], oid).is_some();
-        (!is_known).then_some(UserCast { oid, source, target, is_implicit })
+        (!self.is_citext_cast(row)).then_some(UserCast { oid, source, target, is_implicit })
     }
 }

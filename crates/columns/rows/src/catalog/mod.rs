@@ -6,6 +6,7 @@ mod access;
 mod builder;
 mod builtins;
 mod cache;
+mod citext;
 mod database;
 mod definitions;
 mod derived;

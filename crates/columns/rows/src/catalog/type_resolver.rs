@@ -10,7 +10,8 @@ use types::named::Kind;
 use types::{ArrayType, EnumType, NamedType, PgType, share};
 
 use super::builder::Builder;
-use super::definitions::{CITEXT, has_own_collation};
+use super::citext::CITEXT;
+use super::definitions::has_own_collation;
 
 /// A type with more parts than this, or that nests deeper, is kept as bytes. Composites of
 /// composites grow exponentially.

@@ -111,9 +111,9 @@ impl Names for Builder<'_, '_> {
 
     /// A user's function could have the name of one that a query node knows.
     fn function(&self, function: Oid) -> Result {
-        let PgProc { oid, name, namespace, owner, argument_types, .. } =
+        let row @ PgProc { oid, name, namespace, .. } =
             found(self.under(|rows| &rows.functions, function).next())?;
-        if self.is_of_citext(*oid, *owner, argument_types) {
+        if self.is_citext_function(row) {
             return Ok(quote_name(name));
         }
         if *oid >= FIRST_USER_OID || *namespace != PG_CATALOG {
@@ -133,9 +133,9 @@ impl Names for Builder<'_, '_> {
     }
 
     fn operator(&self, operator: Oid) -> Result {
-        let PgOperator { oid, name, owner, operand_types, .. } =
+        let row @ PgOperator { oid, name, .. } =
             found(self.under(|rows| &rows.operators, operator).next())?;
-        if *oid >= FIRST_USER_OID && !self.is_of_citext(*oid, *owner, operand_types) {
+        if *oid >= FIRST_USER_OID && !self.is_citext_operator(row) {
             return Err(Unsupported(format!("the user-defined operator {name}")));
         }
         Ok(name.clone())

@@ -19,6 +19,8 @@ pub struct PgProc {
     pub defaults: i16,
     pub argument_types: Vec<Oid>,
     pub is_sql: bool,
+    /// In C or built in. An aggregate counts too.
+    pub is_compiled: bool,
     /// Of a user's plain function in SQL.
     pub source: Option<Box<SqlSource>>,
     /// Read only for those, for PostgreSQL's own functions, and for compiled ones, as an extension has.
@@ -73,9 +75,8 @@ impl CatalogRow for PgProc {
                 settings: row.packed("proconfig")?,
             }));
         }
-        let may_be_known = oid < FIRST_USER_OID
-            || source.is_some()
-            || [INTERNAL_LANGUAGE, C_LANGUAGE].contains(&language);
+        let is_compiled = [INTERNAL_LANGUAGE, C_LANGUAGE].contains(&language);
+        let may_be_known = oid < FIRST_USER_OID || source.is_some() || is_compiled;
         Ok(PgProc {
             oid,
             name,
@@ -86,6 +87,7 @@ impl CatalogRow for PgProc {
             defaults,
             argument_types,
             is_sql,
+            is_compiled,
             source,
             acl: if may_be_known { row.acl("proacl")? } else { None },
             xmin: row.xmin,

@@ -1,0 +1,75 @@
+//! Tells the objects of `citext` that query nodes know from those that users have added for its type.
+//!
+//! A schema has one routine of each name and signature, and a database one cast between two types.
+//! So what has a place of the extension's is the extension's.
+
+use pgformat::catalog::{self, PgCast, PgOperator, PgProc};
+use pgformat::relation::Oid;
+
+use super::builder::Builder;
+
+pub const CITEXT: &str = "citext";
+/// An extension's objects get their oids one after another, and `citext` has about a hundred.
+pub const CITEXT_OIDS_MAX: Oid = 200;
+
+const BOOL: Oid = 16;
+const TEXT: Oid = 25;
+const INET: Oid = 869;
+const BPCHAR: Oid = 1042;
+const VARCHAR: Oid = 1043;
+
+impl Builder<'_, '_> {
+    /// The type, if it is the extension's and `object` was made at the same time. Any role can
+    /// give a type that name, but only a superuser can make a base type.
+    fn citext(&self, ty: Oid, object: Oid) -> Option<&catalog::PgType> {
+        let oids = ty..ty.saturating_add(CITEXT_OIDS_MAX);
+        self.type_row(ty)
+            .filter(|ty| ty.name == CITEXT && ty.kind == b'b' && oids.contains(&object))
+    }
+
+    /// The extension's objects are a superuser's, whoever installs it.
+    pub fn is_citext_function(&self, row: &PgProc) -> bool {
+        let Some((&ty, others)) = row.argument_types.split_first() else { return false };
+        let has_signature = match row.name.as_str() {
+            "min" | "max" => others.is_empty(),
+            "citext_eq" | "citext_ne" | "citext_lt" | "citext_le" | "citext_gt" | "citext_ge" => {
+                others == [ty]
+            }
+            "texticlike" | "texticnlike" | "texticregexeq" | "texticregexne" => {
+                others == [ty] || others == [TEXT]
+            }
+            _ => false,
+        };
+        let is_beside =
+            |ty: &catalog::PgType| (ty.owner, ty.namespace) == (row.owner, row.namespace);
+        has_signature && row.is_compiled && self.citext(ty, row.oid).is_some_and(is_beside)
+    }
+
+    pub fn is_citext_operator(&self, row: &PgOperator) -> bool {
+        let name = match row.name.as_str() {
+            "=" => "citext_eq",
+            "<>" => "citext_ne",
+            "<" => "citext_lt",
+            "<=" => "citext_le",
+            ">" => "citext_gt",
+            ">=" => "citext_ge",
+            "~~" | "~~*" => "texticlike",
+            "!~~" | "!~~*" => "texticnlike",
+            "~" | "~*" => "texticregexeq",
+            "!~" | "!~*" => "texticregexne",
+            _ => return false,
+        };
+        self.under(|rows| &rows.functions, row.function).any(|it| {
+            it.name == name && it.namespace == row.namespace && self.is_citext_function(it)
+        })
+    }
+
+    pub fn is_citext_cast(&self, row: &PgCast) -> bool {
+        match (row.source, row.target) {
+            (ty, TEXT | VARCHAR | BPCHAR) | (TEXT | VARCHAR | BPCHAR | BOOL | INET, ty) => {
+                self.citext(ty, row.oid).is_some()
+            }
+            _ => false,
+        }
+    }
+}

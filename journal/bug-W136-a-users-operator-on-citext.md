@@ -1,0 +1,17 @@
+# W136: a user's operator on citext was taken for the extension's
+
+Found by independent testing with wrapped oids, though it needs none.
+
+A migration installed `citext` and made its own `=` for it. Analysts got the extension's comparison: 3 rows for the primary's 4.
+All that had the type's owner, and an oid within 200 of the type's, counted as the extension's. The binder then went by the name.
+
+**Fix.** `catalog/citext.rs` lists what query nodes know of the extension, and all else is a user's.
+A function must also be compiled, lie in the type's schema, and have a listed name and signature. An operator must call the listed function of its name. A cast must join a listed pair of types.
+Membership in `pg_depend` was not used: it is one more large catalog to read, and it survives `CREATE OR REPLACE`.
+
+**Cost.** A few lookups when a catalog is read. The row store answers for users' operators.
+
+**What remains.** A superuser who replaces one of the extension's functions by another compiled one, or remakes one of its casts or aggregates within those oids, is not noticed.
+`builtins.rs` still gathers rights to execute by the range of oids.
+
+**Tests.** `tests/bugs/history/own_operator_on_citext_is_passed_over.sh`, which fails at 2422e60, and `analytic fallback::what_users_add_for_citext_is_not_taken_for_the_extensions`.
