@@ -71,6 +71,8 @@ async fn a_session_behaves_as_postgresql_does() {
         SET DateStyle = 'ISO, SQL'
         SET extra_float_digits = 4
         SHOW server_version_num
+        SELECT 1; DISCARD ALL
+        DISCARD ALL; SELECT 1
         DISCARD ALL";
     answer(&reader, "RESET ALL").await;
     for line in script.lines() {
@@ -98,6 +100,36 @@ async fn a_session_behaves_as_postgresql_does() {
             client.copy_out(&copy).await.unwrap().try_collect().await.unwrap()
         };
         assert!(lines(&reader).await == lines(&oracle).await, "{copy}");
+    }
+}
+
+#[tokio::test]
+async fn a_fetch_is_sent_in_parts_and_moves_its_cursor_past_them_all() {
+    let (cluster, reader) = start(&[]).await;
+    for (mut client, stores_rows) in [(cluster.connect().await, true), (reader, false)] {
+        let block = client.transaction().await.unwrap();
+        block.batch_execute("DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id").await.unwrap();
+        let bind = async |fetch: &str| block.bind(fetch, &[]).await.unwrap();
+        let (five, ten, all) =
+            (bind("FETCH 5 c").await, bind("FETCH 10 c").await, bind("FETCH ALL c").await);
+        for (portal, rows_max, expected) in [
+            (&five, 3, 1..4),
+            (&five, 3, 4..6),
+            (&ten, 2, 6..8),
+            (&five, 3, 0..0),
+            (&all, 2, 16..18),
+            (&all, 0, 18..1001),
+        ] {
+            let page = block.query_portal(portal, rows_max).await.unwrap();
+            assert_eq!(
+                Vec::from_iter(page.iter().map(|it| it.get::<_, i32>(0))),
+                Vec::from_iter(expected)
+            );
+        }
+        match block.query_portal(&ten, 0).await {
+            Ok(rest) => assert!(stores_rows && rest.len() == 8),
+            Err(error) => assert_eq!(error.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED)),
+        }
     }
 }
 

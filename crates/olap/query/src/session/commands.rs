@@ -50,10 +50,17 @@ impl Session {
         portal: &mut Portal,
         rows_max: Option<u64>,
     ) -> Result<()> {
+        if let Work::Command(statement, _) = &portal.work
+            && let Statement::Fetch { name, count, discard: false } = &**statement
+        {
+            self.check_not_failed(statement)?;
+            portal.work = Work::Fetch(self.begin_fetch(name, *count).await?);
+        }
         match &mut portal.work {
+            Work::Fetch(fetch) => self.fetch(fetch, rows_max, &portal.formats).await?,
             Work::Nothing => self.output.signal(Signal::EmptyQuery),
             Work::Rows(rows) => {
-                rows.check_settings(self.settings.zone())?;
+                rows.resume(portal.claim.take(), self.settings.zone(), &mut self.output).await?;
                 let count = rows
                     .send(rows_max, &portal.formats, self.settings.zone(), &mut self.output)
                     .await?;
@@ -67,7 +74,7 @@ impl Session {
                 self.check_not_failed(statement)?;
                 let tag = match &**statement {
                     Statement::Change(change) => Box::pin(self.change(change, parameters)).await?,
-                    _ => Some(self.run_command(statement, parameters, &portal.formats).await?),
+                    _ => Some(self.run_command(statement, parameters).await?),
                 };
                 tag.iter().for_each(|tag| self.output.complete(tag));
             }
@@ -80,7 +87,6 @@ impl Session {
         &mut self,
         statement: &Statement,
         parameters: &Parameters,
-        formats: &Formats,
     ) -> Result<String> {
         let tag = match statement {
             Statement::Begin { isolation, tag } => {
@@ -130,8 +136,8 @@ impl Session {
                 self.portals.insert(name.clone(), Portal { formats, life, ..Portal::new(work) });
                 "DECLARE CURSOR"
             }
-            Statement::Fetch { name, count, discard } => {
-                return self.fetch(name, *count, (!discard).then_some(formats)).await;
+            Statement::Fetch { name, count, discard: true } => {
+                return Ok(format!("MOVE {}", self.move_cursor(name, *count).await?.0));
             }
             Statement::Close(Some(name)) => {
                 self.portals.remove(name).ok_or_else(|| no_portal("cursor", name))?;
@@ -153,6 +159,7 @@ impl Session {
             Statement::Query(_)
             | Statement::Explain { .. }
             | Statement::Change(_)
+            | Statement::Fetch { discard: false, .. }
             | Statement::Show(_)
             | Statement::SetConfig { .. }
             | Statement::Execute { .. } => {
@@ -160,30 +167,6 @@ impl Session {
             }
         };
         Ok(tag.to_owned())
-    }
-
-    /// Without formats, it only moves.
-    async fn fetch(
-        &mut self,
-        name: &str,
-        count: Option<u64>,
-        formats: Option<&Formats>,
-    ) -> Result<String> {
-        // It is put back only if all goes well, so one that was interrupted cannot skip rows.
-        let mut cursor = self.portals.remove(name).ok_or_else(|| no_portal("cursor", name))?;
-        let Work::Rows(rows) = &mut cursor.work else { return Err(no_portal("cursor", name)) };
-        rows.check_settings(self.settings.zone())?;
-        let tag = match formats {
-            Some(formats) => {
-                format!(
-                    "FETCH {}",
-                    rows.send(count, formats, self.settings.zone(), &mut self.output).await?
-                )
-            }
-            None => format!("MOVE {}", rows.skip(count, &mut self.output).await?),
-        };
-        self.portals.insert(name.to_owned(), cursor);
-        Ok(tag)
     }
 
     /// The arguments of an `EXECUTE`, as the types that its statement takes.
@@ -230,8 +213,11 @@ impl Session {
         Rows::of_one(columns, &row)
     }
 
+    /// It is a transaction of its own, so nothing that follows can undo it.
     fn discard_all(&mut self) -> Result<()> {
-        if self.status() != TransactionStatus::Idle {
+        let is_in_pipeline = self.transaction.as_ref().is_some_and(|it| it.has_executed);
+        if self.status() != TransactionStatus::Idle || self.has_several_statements || is_in_pipeline
+        {
             return Err(SqlState::ACTIVE_TRANSACTION
                 .error("DISCARD ALL cannot run inside a transaction block"));
         }
@@ -239,7 +225,9 @@ impl Session {
         self.statements.clear();
         (self.last_read, self.seen, self.temporaries) = Default::default();
         self.set(ROLE, None, false)?;
-        self.change_settings(false, Settings::reset_all)
+        self.change_settings(false, Settings::reset_all)?;
+        self.end_implicit_transaction();
+        Ok(())
     }
 
     /// The role too, which takes the present roles to check.

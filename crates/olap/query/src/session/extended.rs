@@ -199,11 +199,13 @@ impl Session {
     pub(super) async fn execute(&mut self, name: String, rows_max: Option<u64>) -> Result<()> {
         // It is put back only if all goes well, so one that was interrupted cannot skip rows.
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal("portal", &name))?;
-        if matches!(portal.work, Work::Rows(_)) && self.status() == TransactionStatus::Failed {
+        if matches!(portal.work, Work::Rows(_) | Work::Fetch(_))
+            && self.status() == TransactionStatus::Failed
+        {
             return Err(super::commands::aborted());
         }
         self.run_portal(&mut portal, rows_max).await?;
-        if matches!(portal.work, Work::Rows(_)) {
+        if matches!(portal.work, Work::Rows(_) | Work::Fetch(_)) {
             self.portals.insert(name, portal);
         }
         Ok(())
@@ -251,6 +253,7 @@ impl Session {
     pub(super) fn columns_of(&self, portal: &Portal) -> Option<Vec<Field>> {
         match &portal.work {
             Work::Rows(rows) => Some(rows.columns.clone()),
+            Work::Fetch(fetch) => Some(fetch.columns.clone()),
             _ => self.cursor_columns(portal.cursor()?),
         }
     }

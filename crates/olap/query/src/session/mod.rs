@@ -5,6 +5,7 @@ mod commands;
 mod copy_in;
 mod extended;
 mod fallback;
+mod fetch;
 mod portal;
 mod queries;
 mod rows;
@@ -201,6 +202,7 @@ impl Session {
             Message::Describe(target) => in_time(self.start(), self.describe(&target)).await,
             Message::Execute { portal, rows_max } => {
                 let outcome = in_time(self.start(), self.execute(portal, rows_max)).await;
+                self.transaction.iter_mut().for_each(|it| it.has_executed = true);
                 self.statement_start = None;
                 outcome
             }

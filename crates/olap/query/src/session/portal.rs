@@ -6,6 +6,7 @@ use sql::Statement;
 use tokio::time::Instant;
 use types::{PgType, Value, Zone};
 
+use super::fetch::{Claim, Fetch};
 use super::rows::Rows;
 use crate::protocol::frontend::Formats;
 
@@ -16,11 +17,13 @@ pub struct Portal {
     pub formats: Formats,
     pub life: Life,
     pub opened_at: Instant,
+    pub claim: Option<Claim>,
 }
 
 pub enum Work {
     Nothing,
     Rows(Box<Rows>),
+    Fetch(Fetch),
     /// It has its effect when it is executed.
     Command(Arc<Statement>, Parameters),
 }
@@ -40,6 +43,7 @@ impl Portal {
             formats: Formats::default(),
             life: Life::Transaction,
             opened_at: Instant::now(),
+            claim: None,
         }
     }
 

@@ -10,6 +10,7 @@ use sql::{CopyFormat, Field, Format};
 use types::text::Style;
 use types::{ColumnBuilder, Error, PgType, Result, SqlState, Value, Zone};
 
+use super::fetch::Claim;
 use super::portal::Parameters;
 use super::settings::MESSAGE_LEVEL;
 use crate::metrics::METRICS;
@@ -106,6 +107,17 @@ impl Rows {
                 Err(Error::unsupported("reading a cursor after a change of time zone or style"))
             }
         }
+    }
+
+    /// Gets ready to read on, after the rows that a `FETCH` has left unsent.
+    pub async fn resume(
+        &mut self,
+        claim: Option<Claim>,
+        zone: &Zone,
+        output: &mut Output,
+    ) -> Result<()> {
+        self.check_settings(zone)?;
+        self.skip(claim.map_or(Some(0), |it| it.count), output).await.map(drop)
     }
 
     /// At most so many rows, or `None` at the end. Without a form they are only to be counted.

@@ -19,6 +19,8 @@ pub struct Transaction {
     pub start: i64,
     /// `Idle` unless it had a `BEGIN`.
     pub status: TransactionStatus,
+    /// It has had an Execute message, so a further statement is one of a pipeline.
+    pub has_executed: bool,
     progress: Progress,
     /// What its next statement reads at too, if `tidemark.read_at` is still the same.
     kept: Option<(Choice, Reading)>,
@@ -68,6 +70,7 @@ impl Session {
         Transaction {
             start,
             status: TransactionStatus::Idle,
+            has_executed: false,
             progress: Progress::Nothing,
             kept: None,
             settings_before: self.settings.clone(),
