@@ -71,6 +71,9 @@ pub trait Ledger: Send + Sync {
 
     /// The size of a relation's main fork, if it exists.
     fn blocks(&self, file: RelFile) -> Option<BlockNumber>;
+
+    /// The files that have the number of one that was dropped after this position.
+    fn files_reused_since(&self, position: Lsn) -> Vec<RelFile>;
 }
 
 /// One end of a difference.

@@ -139,6 +139,14 @@ impl Lifetimes {
         self.turns_back_from(file, at).next().is_some_and(|(_, turn)| turn != Turn::Dropped)
     }
 
+    /// The file numbers that were dropped after `position`, and then taken again.
+    pub fn reused_since(&self, position: Lsn) -> impl Iterator<Item = RelFile> {
+        self.0.iter().filter_map(move |(file, turns)| {
+            let mut recent = turns.iter().rev().skip(1).take_while(|(at, _)| *at > position);
+            recent.any(|(_, turn)| *turn == Turn::Dropped).then_some(*file)
+        })
+    }
+
     /// `None` if the page's fork does not exist at `at`.
     pub fn origin(&self, page: PageId, at: Lsn) -> Option<Origin> {
         let RelFork { file, fork } = page.relation;
@@ -236,6 +244,21 @@ fn forks(file: RelFile, sizes: Sizes) -> impl Iterator<Item = (RelFork, BlockNum
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_number_is_reused_once_it_was_dropped_and_taken_again() {
+        let file = RelFile { database: 1, number: 2 };
+        let make = |fork| RelationChange::Extend { fork: file.fork(fork), blocks: 0 };
+        let drop = RelationChange::Event(RelationEvent::Drop(file));
+        let mut relations = Relations::default();
+        for (at, change) in (1..).zip([make(Fork::Main), drop, make(Fork::Main)]) {
+            assert_eq!(relations.lifetimes.reused_since(Lsn(0)).count(), 0);
+            relations.apply(&change, Lsn(at));
+        }
+        relations.lifetimes.forget_before(Lsn(1));
+        assert!(relations.lifetimes.reused_since(Lsn(1)).eq([file]));
+        assert_eq!(relations.lifetimes.reused_since(Lsn(3)).count(), 0);
+    }
 
     #[test]
     fn forgetting_changes_no_retained_answer() {

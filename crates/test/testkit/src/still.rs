@@ -87,6 +87,10 @@ impl Still {
 }
 
 impl Ledger for Still {
+    fn files_reused_since(&self, _: Lsn) -> Vec<RelFile> {
+        Vec::new()
+    }
+
     fn state(&self) -> &ClusterState {
         &self.state
     }

@@ -53,6 +53,10 @@ impl Follower {
 struct Booted(BootState);
 
 impl Ledger for Booted {
+    fn files_reused_since(&self, _: Lsn) -> Vec<RelFile> {
+        Vec::new()
+    }
+
     fn state(&self) -> &ClusterState {
         &self.0.state
     }
@@ -232,6 +236,10 @@ async fn a_type_is_kept_and_sent_once_however_many_objects_have_it() {
 struct Buggy<'a>(&'a Still, u32, AtomicUsize);
 
 impl Ledger for Buggy<'_> {
+    fn files_reused_since(&self, _: Lsn) -> Vec<RelFile> {
+        Vec::new()
+    }
+
     fn state(&self) -> &ClusterState {
         self.0.state()
     }

@@ -1,6 +1,6 @@
 //! Decides which tables are reset, and which blocks of the others can differ.
 //!
-//! Its cost follows what has changed, and not how many tables there are.
+//! But for one pass over the ledger's files, its cost follows what has changed, and not how many tables there are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -87,7 +87,11 @@ impl Plan {
         let is_reset = |id: &TableId| {
             stored(id).is_some_and(|(it, _)| !before.is_some_and(|at| carries_on(it, at, after)))
         };
-        let reset: BTreeSet<_> = altered.into_iter().filter(is_reset).collect();
+        let mut reset: BTreeSet<_> = altered.into_iter().filter(is_reset).collect();
+        // Once the oids have wrapped around, a table in a new file can be equal in both catalogs.
+        let reused = before.into_iter().flat_map(|it| after.ledger.files_reused_since(it.position));
+        let renewed = reused.filter_map(|file| Some(after.catalog.table_in(file)?.id));
+        reset.extend(renewed.filter(|id| stored(id).is_some()));
 
         let owner = |file| {
             let table = after.catalog.table_in(file)?.id;

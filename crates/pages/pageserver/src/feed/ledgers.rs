@@ -51,4 +51,8 @@ impl rows::Ledger for Ledger {
     fn blocks(&self, file: RelFile) -> Option<BlockNumber> {
         self.relations.size(file.fork(Fork::Main))
     }
+
+    fn files_reused_since(&self, position: Lsn) -> Vec<RelFile> {
+        self.relations.lifetimes.reused_since(position).collect()
+    }
 }
