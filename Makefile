@@ -67,13 +67,19 @@ ci-dependencies: test-dependencies
 test-release: package
 	scripts/try-release
 
+# The scripts of the bugs that were mended since 2422e60, each of which must pass. They need root.
+.PHONY: test-mended
+test-mended: build
+	@scripts/install-dependencies --faults
+	JOBS=$${JOBS:-$$(($$(nproc) / 4 + 1))} tests/bugs/run target/release/tidemark mended
+
 # The scripts of the bugs that are still open, each of which is expected to fail. They need root.
 .PHONY: test-known-issues
 test-known-issues: build
 	@scripts/install-dependencies --faults
 	tests/bugs/expected-failures target/release/tidemark
 
-# The scripts of all bugs, mended or not, or of BUGS: BUGS="L1 W". They need root, and half an hour.
+# The scripts of all bugs, mended or not, or of BUGS: BUGS="L1 W". They need root, and about an hour.
 .PHONY: test-bugs
 test-bugs: build
 	@scripts/install-dependencies --faults

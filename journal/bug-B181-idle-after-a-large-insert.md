@@ -1,0 +1,11 @@
+# B181: a planned stop ends a session that is idle after a large `INSERT`
+
+**Found by** independent testing of the drivers, at 2422e60.
+
+**How it showed.** After a batch of 12,000 rows, `handover` and `restart` end it with 57P01. After 6,000 it lives.
+
+**Cause, by reading.** `unnamed.c` does not let a session move if its unnamed statement has over 256 kB.
+
+**Open.** No fix has been tried. One to try: count it in the megabyte of definitions.
+
+**Test.** `tests/bugs/drivers/idle_session_after_a_large_insert_is_cut.sh`, expected to fail.

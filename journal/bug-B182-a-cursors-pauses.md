@@ -1,0 +1,11 @@
+# B182: `statement_timeout` counts a cursor's pauses
+
+**Found by** independent testing of the drivers, at 2422e60.
+
+**How it showed.** Each `FETCH` from the row store is quick, and yet one gets 57014.
+
+**Cause, by reading.** The timeout is passed on to the row store, which runs the whole cursor as one Execute.
+
+**Open.** No fix has been tried. One to try: pass 0, since the session has its own timer.
+
+**Test.** `tests/bugs/drivers/statement_timeout_counts_a_cursors_pauses.sh`, expected to fail.

@@ -1,0 +1,11 @@
+# C57: one failed write strands a prepared transaction
+
+**Found by** independent testing of failing disks, at 2422e60.
+
+**How it showed.** A write of the leader's `pg_wal` failed once. `COMMIT PREPARED` then got 58030, `CHECKPOINT` failed, and the status said that all was well.
+
+**Cause, by reading.** The shim takes a segment that is opened for reading as an ordinary file, so its error ends nothing.
+
+**Open.** No fix has been tried. One to try: end the incarnation when a prepared transaction's record cannot be read back.
+
+**Test.** `tests/bugs/history/failed_write_strands_a_prepared_transaction.sh`, expected to fail.
