@@ -1,6 +1,6 @@
 # Where else the documents contradicted each other
 
-The numbers are those at the end of [PROMISES.md](../tests/promises/PROMISES.md). The others are [of the columnar view](contradictions-of-the-columnar-view.md).
+The numbers are those at the end of [PROMISES.md](../tests/promises/PROMISES.md) as it was at 2422e60. The others are [of the columnar view](contradictions-of-the-columnar-view.md).
 This is from reading the documents, but for the times under 13.
 
 **1. `reshard N` and `up --postgres 18`.** Withdrawn by the customer: the interface now says that both are features, and are not to be built now. The README and limits.md say that the number of

@@ -1,6 +1,6 @@
 # Where the documents contradicted each other about the columnar view
 
-The numbers are those at the end of [PROMISES.md](../tests/promises/PROMISES.md). Each stronger promise was tried on a cluster.
+The numbers are those at the end of [PROMISES.md](../tests/promises/PROMISES.md) as it was at 2422e60. Each stronger promise was tried on a cluster.
 
 **3. A query waits only for its own tables.** True of tables' pages. With emptied pageservers on 64 MB and a stalled store, a change to a cold page made its table wait and fail.
 Another table's `latest` took 77 to 153 ms throughout, also after seven kinds of DDL. It is not true of the catalogs, which every step needs: large writes to them hold up everybody,
