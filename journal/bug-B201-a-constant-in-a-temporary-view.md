@@ -1,0 +1,11 @@
+# B201: a constant in a temporary view
+
+**Found by** independent testing of the fix of W127, which brought it.
+
+**How it showed.** A `tsquery` constant in another session's temporary view fails `import`.
+
+**Cause, by reading.** The check of constants also reads temporary objects, which no dump has.
+
+**Open.** No fix has been tried.
+
+**Test.** `tests/bugs/again/import_fails_on_a_temporary_views_constant.sh`, expected to fail.
