@@ -135,6 +135,10 @@ pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
         if before.state == State::Leading {
             await_warm_successors(&cluster).await;
         }
+        if member.role == Role::Pageserver {
+            // A leader of an earlier release may be unable to serve its rows without the old pageservers.
+            unlogged.check(dir, &cluster, None).await?;
+        }
         let bars = unlogged.check(dir, &cluster, Some(&member.name)).await?;
         let primaries = ask_primaries(&cluster).await;
         if primaries.len() > 1
