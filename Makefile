@@ -266,7 +266,7 @@ bench-beside: build
 .PHONY: bench-queries
 BOOKINGS ?= 20000000
 bench-queries: build
-	dir=$$(mktemp -d); trap 'target/release/tidemark down --dir $$dir/cluster; rm -rf $$dir' EXIT; \
+	dir=$$(mktemp -d); trap 'target/release/tidemark down --now --dir $$dir/cluster; rm -rf $$dir' EXIT; \
 	scripts/python crates/test/benchmarks/queries.py target/release/tidemark $$dir/cluster $(BOOKINGS)
 
 # TPC-H, TPC-DS and ordinary queries beside DuckDB. About half an hour, and 60 GB of disk.

@@ -166,6 +166,12 @@ def interrupted_command(run, rng):
         run.history.probe(92, f"{args[0]} has ended at a signal", command.poll() is not None, True)
         command.kill()
         yield " ".join(args)
+        if args[0] == "down":  # If the first had ended nodes and left no note, the second must fail, and its advice must work.
+            code, _, message = cluster.run("down")
+            is_noted = (cluster.dir / "stopped").exists()
+            run.history.probe(92, f"down again: {message}", [code, '"tidemark up" and then' in message], [0, False] if is_noted else [1, True])
+            if not is_noted:
+                run.command(92, "up", "--detach")
         run.command(92, *args)
         if args[0] in ("down", "handover"):  # Returns once both endpoints answer, which the next command may need.
             run.command(92, "up", "--detach")

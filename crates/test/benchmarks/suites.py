@@ -130,7 +130,7 @@ class Suite:
             self.start()
             yield
         finally:
-            self.tidemark("down")
+            self.tidemark("down", "--now")
             if not self.options.keep:
                 shutil.rmtree(self.home)
 

@@ -142,7 +142,7 @@ async fn down_ends_paused_and_orphaned_processes_and_no_others() {
 
     let orphans = cluster.processes(&leader.name);
     leader.pids.iter().rev().for_each(|pid| signal(*pid, Signal::SIGKILL));
-    cluster.down().await;
+    cluster.down_unsaved().await;
     assert!(orphans.iter().all(|process| !process.is_alive()));
     assert_eq!(process_count(&cluster), 0);
     assert!(bystander.try_wait().unwrap().is_none());
@@ -155,7 +155,7 @@ async fn down_ends_paused_and_orphaned_processes_and_no_others() {
             .all(|node| node.state == State::Down && node.pids.is_empty())
     );
 
-    cluster.down().await;
+    cluster.down_unsaved().await;
     cluster.up(&[]).await;
     assert_eq!(cluster.psql("SELECT n FROM t").await, "1");
 }
@@ -376,7 +376,7 @@ async fn failures_give_one_sentence_and_leave_no_process() {
     assert_fails(cluster.try_tidemark(&["store-faults", "--stall"]).await, "store-1 is down");
 
     // A node that stops at once says why, and takes with it those that `up` had started.
-    cluster.down().await;
+    cluster.down_unsaved().await;
     let staging = cluster.node_dir("store-1").join("staging");
     fs::remove_dir_all(&staging).unwrap();
     fs::write(&staging, "").unwrap();

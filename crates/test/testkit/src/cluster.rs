@@ -127,6 +127,13 @@ impl Cluster {
         self.tidemark(&["down"]).await;
     }
 
+    /// A `down` that must stop the cluster, and fail because the bucket lacks the last of the log.
+    pub async fn down_unsaved(&self) {
+        let said = self.try_tidemark(&["down"]).await.expect_err("the log cannot be saved");
+        assert!(said.contains("Stopped the cluster."), "{said}");
+        assert!(said.contains("the last of the log could not be put in the bucket"), "{said}");
+    }
+
     pub async fn checkpoint(&self) {
         self.tidemark(&["checkpoint"]).await;
     }

@@ -187,12 +187,16 @@ async fn another_history_is_known_with_no_log() {
 }
 
 async fn new_safekeepers_are_listed_only_in_the_right_bucket(cluster: Cluster, other: PathBuf) {
-    let is_listed = async || bucket(&cluster).join(node::bucket::SAFEKEEPERS).exists();
+    let list = bucket(&cluster).join(node::bucket::SAFEKEEPERS);
+    let is_listed = async || fs::read_to_string(&list).unwrap().contains("safekeeper-4");
+    let refusals = |name: &String| cluster.log(name).matches("cannot list the safekeepers").count();
+    let primaries = names(&cluster, Role::Primary);
     exchange_buckets(&cluster, &other).await;
+    let before = Vec::from_iter(primaries.iter().map(|name| (name, refusals(name))));
     cluster.tidemark(&["safekeepers", "replace", "safekeeper-3"]).await;
-    let has_refused = |name: &String| cluster.log(name).contains("cannot list the safekeepers");
+    let has_refused = |&(name, before): &(&String, usize)| refusals(name) > before;
     wait_until("the primaries have tried", async || {
-        is_listed().await || names(&cluster, Role::Primary).iter().all(has_refused)
+        is_listed().await || before.iter().all(has_refused)
     })
     .await;
     assert!(!is_listed().await);
@@ -208,7 +212,7 @@ async fn a_clean_stop_adds_nothing_to_another_historys_log() {
     cluster.psql(&insert("new", 1)).await;
     exchange_buckets(&cluster, &other).await;
     until_its_turn_has_ended(&cluster).await;
-    cluster.down().await;
+    cluster.down_unsaved().await;
     assert_eq!(objects(&bucket(&cluster), "log"), before);
 }
 

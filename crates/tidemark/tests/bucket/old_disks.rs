@@ -61,7 +61,7 @@ async fn a_snapshot_of_all_nodes_is_refused_and_a_restore_keeps_what_the_bucket_
     wait_for_refusal(&cluster, "mend the store").await;
     cluster.start_node("store-1").await;
     wait_for_refusal(&cluster, "tidemark restore").await;
-    cluster.down().await;
+    cluster.down_unsaved().await;
     assert_fails(cluster.try_up(&[]).await, "run \"tidemark restore\"");
 
     cluster.tidemark(&["restore"]).await;
@@ -90,7 +90,7 @@ async fn the_safekeeper_that_has_what_an_old_disk_lacks_is_waited_for() {
     wait_for_refusal(&cluster, "waiting for safekeeper-3,").await;
     // Nor does a clean stop begin a term on what these two have.
     let term = cluster.status_of("safekeeper-1").await.term;
-    cluster.down().await;
+    cluster.down_unsaved().await;
     cluster.start_node("safekeeper-1").await;
     assert_eq!(cluster.status_of("safekeeper-1").await.term, term);
 
@@ -350,7 +350,7 @@ async fn a_bucket_of_another_history_is_never_adopted() {
     };
     olap.batch_execute("SET tidemark.max_wait = '1s'").await.unwrap();
     assert!(olap.simple_query(HISTORIES).await.is_err());
-    cluster.down().await;
+    cluster.down_unsaved().await;
     assert!(written() == before, "the other history's bucket has been added to");
 }
 
@@ -552,7 +552,7 @@ async fn a_clean_stop_wins_no_term_on_an_old_look_at_the_bucket() {
     let cluster = Cluster::start_with(&["--replicas", "1", "--query-nodes", "0"]).await;
     old_disks_beside_an_old_look(&cluster).await;
     let before = files(&bucket(&cluster).join("log"));
-    cluster.down().await;
+    cluster.down_unsaved().await;
     assert_eq!(files(&bucket(&cluster).join("log")), before);
     cluster.tidemark(&["restore"]).await;
     cluster.up(&[]).await;

@@ -113,7 +113,7 @@ async fn a_stop_is_not_clean_if_the_store_has_dropped_the_last_log() {
     cluster.hold_transcoder_of("pageserver-1", "write-allowed");
     cluster.psql("CREATE TABLE t (n int)").await;
     store.meddle(|it| writes(it, "log/").then(|| done("")));
-    let _ = cluster.try_tidemark(&["down"]).await;
+    cluster.down_unsaved().await;
     assert!(!cluster.dir().join("stopped").exists());
 }
 

@@ -166,7 +166,7 @@ async fn a_clean_stop_vouches_for_nothing_once_the_cluster_has_run_again() {
     cluster.tidemark(&["store-faults", "--stall"]).await;
     cluster.psql(CREATE).await;
     wipe_safekeepers(&cluster).await;
-    cluster.down().await;
+    cluster.down_unsaved().await;
     assert_fails(cluster.try_up(&[]).await, "was not stopped cleanly");
 }
 
