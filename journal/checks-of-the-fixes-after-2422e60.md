@@ -21,3 +21,10 @@ Those marked so were checked independently, by reading.
 - In the same minutes three tests failed with "cannot start threads", and `a_rollback_with_one_witness` lost a primary. Several suites ran at once on a machine with 32,768 process ids.
 - `signals::a_signal_reaches_the_session_that_it_names_and_no_other` failed once at a load of 150, and not in 400 more runs. Its message was lost.
 - SeaweedFS once did not start within 120 s, at a load of 130.
+
+## An unfinished attempt
+
+[This patch](unfinished-mends.patch), against 3e9e43c7, made six scripts of `tests/bugs/again` pass once each: the `COPY` behind `BEGIN`, the lost cancel of a batch, the lateral union,
+the removed member, the recursion under `LIMIT`, and `EXISTS … LIMIT`. So did the domain's check. It is not applied, since the gateway's and the analytic tests were not run on it.
+`IN (SELECT …)` in a temporary table's `CASE` is still refused with it, and by reading a filtered aggregate in a subquery still lets the removed member read.
+It also has the test of signals wait until an ended session's id is forgotten, which is that failure's likely cause.
