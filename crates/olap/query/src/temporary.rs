@@ -162,6 +162,13 @@ impl Temporary {
         numbered
     }
 
+    /// As [`sql::EDITED`].
+    pub fn to_edit_in_row_store(&self) -> Temporary {
+        let mut table = self.numbered();
+        Arc::make_mut(&mut table.shape).hide_names();
+        table
+    }
+
     /// Those of its rows that are kept, and then all of `more`.
     pub fn edited(&self, mut is_kept: &[bool], more: Temporary, room: &Room) -> Result<Temporary> {
         let mut edited = self.emptied();

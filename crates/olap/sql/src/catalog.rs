@@ -89,6 +89,11 @@ pub trait Catalog: Send + Sync {
         session
     }
 
+    /// Inside a view: hears that one of its table's rows may decide about another.
+    fn check_combining_rows(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Where to look up what a view reads, if that is done with other privileges.
     fn inside_view(&self, _schema: &str, _name: &str) -> Option<Box<dyn Catalog>> {
         None

@@ -41,7 +41,7 @@ pub use scatter::{Errand, Helpers, Scatter, Share};
 pub use session::{Backends, Session};
 pub use statement::{CopiedTable, Statement, parse, parse_as};
 pub use temporary::{
-    Action, Change, Creation, Edit, Insertion, OnCommit, ROW_NUMBER, STAGED, Shape,
+    Action, Change, Creation, EDITED, Edit, Insertion, OnCommit, ROW_NUMBER, STAGED, Shape,
     TEMPORARY_SCHEMA,
 };
 pub use totals::{Recipe, Subtotals, Totals};

@@ -11,7 +11,7 @@ use pg_query::protobuf::{SelectStmt, Token};
 use serde_json::Value as Json;
 use types::{Error, PgType, Result, Value};
 
-use crate::bind::{Assignment, Binder, Bound};
+use crate::bind::{Assignment, Binder, Bound, check_ends};
 use crate::error::from_planning;
 use crate::functions::aggregate::is_row;
 use crate::introspection::has_system_schema;
@@ -45,8 +45,6 @@ enum Purpose {
     Arguments(Vec<PgType>),
     /// The same for the columns of a temporary table.
     Stored(Arc<Assignment>),
-    /// A temporary table is made of it.
-    NewTable,
     /// Its columns are for what we take to be PostgreSQL's `set_config`.
     SetConfig {
         may_be_users: bool,
@@ -146,26 +144,18 @@ impl Query {
         Query(self.0, Purpose::Stored(assignment.into()), None)
     }
 
-    pub fn for_new_table(self) -> Query {
-        Query(self.0, Purpose::NewTable, None)
-    }
-
-    pub fn makes_table(&self) -> bool {
-        matches!(self.1, Purpose::NewTable)
-    }
-
     /// Whether its rows are made to fit a temporary table.
     pub fn is_stored(&self) -> bool {
         matches!(self.1, Purpose::Stored(_))
     }
 
-    /// Those of a table that is made of it.
+    /// Those of a table that is made of it, each with whether PostgreSQL's plan may give it another modifier.
     pub fn table_columns(
         &self,
         catalog: &dyn Catalog,
         session: &Session,
         parameters: Vec<PgType>,
-    ) -> Result<Vec<crate::TableColumn>> {
+    ) -> Result<Vec<(crate::TableColumn, bool)>> {
         let mut binder = Binder::new(catalog, session, parameters, None);
         let bound = bounds::enforced(|| self.bind(&mut binder))?;
         bound.fields.iter().map(|field| binder.column_for(field, &bound.rel)).collect()
@@ -181,8 +171,7 @@ impl Query {
 
     /// For another node.
     pub(crate) fn encode(&self) -> Option<Vec<u8>> {
-        let is_select =
-            matches!(self.1, Purpose::Plain | Purpose::WithSystemType | Purpose::NewTable);
+        let is_select = matches!(self.1, Purpose::Plain | Purpose::WithSystemType);
         is_select.then(|| prost::Message::encode_to_vec(self.tree()))
     }
 
@@ -239,6 +228,8 @@ impl Query {
             };
             let outputs = bound.fields.into_iter().map(|field| Named::fresh(field.value)).collect();
             let rel = bound.rel.sort(bound.order).project(outputs);
+            check_ends(&rel)?;
+            let rel = if self.is_stored() { rel } else { rel.held_back_if_guarded() };
             Ok(Resolved { columns, rel, query: (self.clone(), parameters.to_vec()) })
         })
     }
@@ -265,7 +256,7 @@ impl Query {
             if is_qualified || has_system_schema(self.tree()) { Err(denial) } else { Ok(()) }
         })?;
         match &self.1 {
-            Purpose::Plain | Purpose::WithSystemType | Purpose::NewTable => {}
+            Purpose::Plain | Purpose::WithSystemType => {}
             Purpose::Arguments(types) => return binder.arguments_of_execute(self.tree(), types),
             Purpose::Stored(to) => return binder.rows_to_store(self.tree(), to),
             Purpose::SetConfig { may_be_users } => {
@@ -285,13 +276,25 @@ impl Query {
 
     /// As SQL that PostgreSQL reads the same way.
     pub fn text(&self) -> Option<String> {
+        if self.0.text.is_some() {
+            return self.0.text.clone();
+        }
+        let json = |query: &Query| serde_json::to_value(query.tree()).ok();
+        let read = |text: &str| json(&Query::parse(text).ok()?);
+        let (made, mut text) = (json(self)?, text_of(self.tree())?);
         // The library writes some trees wrongly, such as `pg_catalog.bpchar` as `char`.
-        let is_faithful = |text: &String| {
-            let json = |query: &Query| serde_json::to_value(query.tree()).ok();
-            let trees = json(self).zip(Query::parse(text).ok().as_ref().and_then(json));
-            trees.is_some_and(|(made, read)| is_read_back(&made, &read))
-        };
-        self.0.text.clone().or_else(|| text_of(self.tree()).filter(is_faithful))
+        let (first, mut places) = (read(&text)?, vec![]);
+        for part in misread(&made, &first) {
+            // It writes `'t'::boolean` as `true`, which gives a column another name.
+            part["AConst"]["val"].get("Boolval")?;
+            places.push(part["AConst"]["location"].as_u64()? as usize);
+        }
+        places.sort_unstable();
+        for &place in places.iter().rev() {
+            let word = ["true", "false"].into_iter().find(|it| text[place..].starts_with(it))?;
+            text.replace_range(place..place + word.len(), &format!("'{word:.1}'::boolean"));
+        }
+        (places.is_empty() || misread(&made, &read(&text)?).is_empty()).then_some(text)
     }
 
     /// The same, with these `WITH` queries before its own.
@@ -329,18 +332,20 @@ pub(crate) fn text_of(tree: &SelectStmt) -> Option<String> {
     })
 }
 
-/// Whether two trees differ only in places in the text, and in what was left unset in one that was made here.
-fn is_read_back(made: &Json, read: &Json) -> bool {
+/// The parts of `read` that differ from the tree that was made here, but for places in the text and what was left unset.
+fn misread<'a>(made: &Json, read: &'a Json) -> Vec<&'a Json> {
     let is_place =
         |key: &str| ["location", "list_start", "list_end"].iter().any(|it| key.ends_with(it));
     match (made, read) {
-        (Json::Object(all), Json::Object(_)) => {
-            all.iter().all(|(key, it)| is_place(key) || is_read_back(it, &read[key]))
+        (Json::Object(all), Json::Object(others)) if all.keys().eq(others.keys()) => {
+            let fields = all.iter().filter(|(key, _)| !is_place(key));
+            fields.flat_map(|(key, it)| misread(it, &read[key])).collect()
         }
-        (Json::Array(all), Json::Array(others)) => {
-            all.len() == others.len() && all.iter().zip(others).all(|(a, b)| is_read_back(a, b))
+        (Json::Array(all), Json::Array(others)) if all.len() == others.len() => {
+            all.iter().zip(others).flat_map(|(a, b)| misread(a, b)).collect()
         }
-        _ => made == read || !read.is_null() && (*made == 0 || *made == ""),
+        _ if made == read || !read.is_null() && (*made == 0 || *made == "") => vec![],
+        _ => vec![read],
     }
 }
 

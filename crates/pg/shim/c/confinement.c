@@ -304,7 +304,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     else if (strcmp(name, "tidemark.stored") == 0)
         visitors_replace_stored(set->args);
     else if (strcmp(name, "tidemark.makes_table") == 0)
-        visitors_check_modifiers();
+        visitors_tell_modifiers();
     else
         next_utility_hook(plan, text, read_only_tree, context, parameters, environment, destination, completion);
 }

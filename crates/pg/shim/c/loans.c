@@ -1,8 +1,9 @@
 /*
  * What a view lends in a query node's PostgreSQL, at a position that the session has named.
  *
- * One table may decide who sees another's rows, as a list of members does, and in the past that would go by who was
- * let in then. So a view lends its owner's privileges only if it reads one table, once, and consults nothing else.
+ * One row may decide who sees another, as a list of members does, and in the past that would go by who was let in
+ * then. So a view lends its owner's privileges only if it reads one table, once, consults nothing else, and takes each
+ * row by itself. Last of all it may total them, if nothing chooses by those totals.
  */
 #include "shim.h"
 
@@ -16,23 +17,33 @@
 #include "miscadmin.h"
 #include "nodes/nodeFuncs.h"
 #include "rewrite/rewriteHandler.h"
+#include "rewrite/rewriteManip.h"
 #include "utils/acl.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
 #include "utils/rls.h"
 #include "utils/syscache.h"
 
+/* The most that is done to some rows before the reader gets them. */
+typedef enum Use { SHOWN, ONE_BY_ONE, COMBINED } Use;
+
 typedef struct Loan {
     /* The view whose query is being walked, and how many others are around it. */
     Oid view;
     int depth;
+    /* Whatever else is consulted counts as one more. */
     int reads;
+    /* Of the rows that the query which is being walked reads. */
+    Use use;
     /* The outermost view names something that the reader could not read. */
     bool is_used;
 } Loan;
 
 /* Parts of the names of PostgreSQL's own functions that look up rights, or read a table of the caller's choice. */
 static const char *const CONSULTING[] = {"has_", "_description", "_to_xml", "pg_get_", "row_security_", "to_reg"};
+
+/* Aggregates whose result does not hold several rows' values, for a function to pick from. */
+static const char *const TOTALS[] = {"avg", "count", "max", "min", "sum"};
 
 static void walk_view(Oid view, Loan *loan);
 
@@ -59,17 +70,73 @@ static bool may_read_all(Oid relation)
            check_enable_rls(relation, InvalidOid, true) != RLS_ENABLED;
 }
 
+/* Whether it is one total, changed only by constants and the count of rows, as in `round(sum(n) / count(*), 2)`. */
+static bool is_one_total(Node *node, int *totals)
+{
+    ListCell *cell;
+    bool is_known = false;
+
+    check_stack_depth();
+    if (IsA(node, Aggref)) {
+        for (size_t index = 0; index < lengthof(TOTALS); index++)
+            is_known |= strcmp(get_func_name(((Aggref *) node)->aggfnoid), TOTALS[index]) == 0;
+        *totals += !((Aggref *) node)->aggstar || ((Aggref *) node)->aggfilter != NULL;
+        return is_known && *totals <= 1;
+    }
+    if (!IsA(node, FuncExpr) && !IsA(node, OpExpr) && !IsA(node, CoalesceExpr))
+        return IsA(node, Const);
+    foreach (cell, IsA(node, FuncExpr) ? ((FuncExpr *) node)->args
+                   : IsA(node, OpExpr) ? ((OpExpr *) node)->args
+                                       : ((CoalesceExpr *) node)->args) {
+        if (!is_one_total(lfirst(cell), totals))
+            return false;
+    }
+    return true;
+}
+
+/* What a query does to the rows that it reads, given what is done to its own. */
+static Use use_in(Query *query, Use of_result)
+{
+    List *from = query->jointree->fromlist;
+    bool only_shows = of_result == SHOWN && query->jointree->quals == NULL && query->cteList == NIL &&
+                      list_length(from) == 1 && IsA(linitial(from), RangeTblRef);
+    ListCell *cell;
+
+    if (of_result == COMBINED || (query->hasAggs && of_result != SHOWN) || query->havingQual || query->hasWindowFuncs ||
+        query->hasDistinctOn || query->limitCount || query->limitOffset || query->setOperations)
+        return COMBINED;
+    foreach (cell, query->targetList) {
+        Node *value = (Node *) lfirst_node(TargetEntry, cell)->expr;
+        int totals = 0;
+
+        only_shows &= IsA(value, Var);
+        if (!IsA(value, Aggref) && contain_aggs_of_level(value, 0) && !is_one_total(value, &totals))
+            return COMBINED;
+    }
+    return only_shows ? SHOWN : ONE_BY_ONE;
+}
+
 static bool walk(Node *node, void *context)
 {
     Loan *loan = context;
 
     if (node == NULL)
         return false;
-    if (IsA(node, Query))
-        return query_tree_walker((Query *) node, walk, loan, QTW_EXAMINE_RTES_BEFORE);
+    if (IsA(node, Query) || IsA(node, SubLink)) {
+        Use outer = loan->use;
+
+        loan->use = IsA(node, Query) ? use_in((Query *) node, outer) : COMBINED;
+        if (IsA(node, Query))
+            query_tree_walker((Query *) node, walk, loan, QTW_EXAMINE_RTES_BEFORE);
+        else
+            expression_tree_walker(node, walk, loan);
+        loan->use = outer;
+        return false;
+    }
     if (IsA(node, RangeTblEntry)) {
         RangeTblEntry *entry = (RangeTblEntry *) node;
 
+        loan->reads += entry->rtekind == RTE_CTE && loan->use == COMBINED;
         /* In 15 a view's query lists the view itself. */
         if (entry->rtekind != RTE_RELATION || entry->relid == loan->view)
             return false;
@@ -77,7 +144,7 @@ static bool walk(Node *node, void *context)
         if (entry->relkind == RELKIND_VIEW && entry->relid >= FirstNormalObjectId && loan->reads < 2)
             walk_view(entry->relid, loan);
         else
-            loan->reads++;
+            loan->reads += loan->use == COMBINED ? 2 : 1;
         return false;
     }
     if (IsA(node, CommonTableExpr))
@@ -114,6 +181,6 @@ void loans_check(Oid relation)
     if (loan.is_used && loan.reads > 1)
         ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
                 errmsg("at an earlier position, the view \"%s\" takes your own privileges on what it reads, since it "
-                       "consults more than one table",
+                       "lets one row or table decide about another",
                        get_rel_name(relation)));
 }

@@ -289,7 +289,7 @@ void loans_check(Oid relation);
 /* visitors.c */
 struct List;
 void visitors_replace_stored(struct List *pairs);
-void visitors_check_modifiers(void);
+void visitors_tell_modifiers(void);
 
 /* chains.c */
 void chains_init(void);

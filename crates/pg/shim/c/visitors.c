@@ -10,6 +10,9 @@
 #include "utils/guc.h"
 #include "utils/guc_tables.h"
 
+/* The query node knows this code. */
+#define MODIFIERS MAKE_SQLSTATE('T', 'M', '0', '0', '1')
+
 static planner_hook_type next_planner_hook;
 
 /* Of a user or a library, from ALTER ROLE or ALTER DATABASE. */
@@ -46,25 +49,24 @@ void visitors_replace_stored(List *pairs)
 
 static PlannedStmt *plan_for_table(Query *query, const char *text, int options, ParamListInfo parameters)
 {
-    List *described = copyObject(query->targetList);
+    StringInfo modifiers = makeStringInfo();
     PlannedStmt *plan;
-    ListCell *before, *after;
+    ListCell *cell;
 
     /* The client's query is the first. Those of its functions make no table. */
     planner_hook = next_planner_hook;
     plan = planner(query, text, options, parameters);
-    forboth (before, described, after, plan->planTree->targetlist) {
-        TargetEntry *column = lfirst(before);
+    foreach (cell, plan->planTree->targetlist) {
+        TargetEntry *column = lfirst(cell);
 
-        if (!column->resjunk && exprTypmod((Node *) column->expr) != exprTypmod((Node *) lfirst_node(TargetEntry, after)->expr))
-            ereport(ERROR, errcode(ERRCODE_INDETERMINATE_DATATYPE),
-                    errmsg("could not determine the length or scale of \"%s\": cast it to a type that has one", column->resname));
+        if (!column->resjunk)
+            appendStringInfo(modifiers, "%d ", exprTypmod((Node *) column->expr));
     }
-    return plan;
+    ereport(ERROR, errcode(MODIFIERS), errmsg("%s", modifiers->data));
 }
 
-/* The node has made a table from the next query's description. PostgreSQL would take its modifiers from the plan. */
-void visitors_check_modifiers(void)
+/* PostgreSQL takes a new table's modifiers from the plan. The next query is only planned, and fails with a list of them. */
+void visitors_tell_modifiers(void)
 {
     next_planner_hook = planner_hook;
     planner_hook = plan_for_table;

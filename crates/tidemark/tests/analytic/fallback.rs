@@ -290,9 +290,11 @@ async fn a_temporary_table_stores_postgresqls_values_or_none() {
     let script = "!CREATE TABLE sale AS SELECT 1 AS id, 100::numeric(10, 2) AS amount
 !CREATE FUNCTION itself(x numeric) RETURNS numeric LANGUAGE sql STRICT AS 'SELECT x'
 !CREATE FUNCTION nvl(x anyelement, y anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT coalesce(x, y)'
-CREATE TEMP TABLE a AS SELECT itself(amount) FROM sale -- 42P18
-CREATE TEMP TABLE b AS SELECT nvl(amount, amount) FROM sale -- 42P18
-CREATE TEMP TABLE c AS SELECT CASE WHEN id > 0 OR 1 = 1 THEN amount ELSE 0 END FROM sale -- 42P18
+CREATE TEMP TABLE a AS SELECT itself(amount) FROM sale
+CREATE TEMP TABLE b AS SELECT nvl(amount, amount) FROM sale
+CREATE TEMP TABLE c (n) AS SELECT CASE WHEN id > 0 OR 1 = 1 THEN amount ELSE 0 END FROM sale
+UPDATE a SET itself = itself / 3; UPDATE b SET nvl = nvl / 3; UPDATE c SET n = n / 3
+SELECT * FROM a, b, c
 CREATE TEMP TABLE d AS SELECT amount, same(amount), CASE WHEN id > 0 THEN amount ELSE 0 END AS either FROM sale
 TABLE d
 CREATE TEMP TABLE t (word text)

@@ -72,6 +72,10 @@ async fn a_view_or_a_schema_is_closed_in_the_past_too() {
         format!("CREATE FUNCTION f() RETURNS bool STABLE LANGUAGE {body}; {view}")
     };
     let twice = "WITH h AS (TABLE hidden) SELECT n FROM h WHERE EXISTS (SELECT FROM h WHERE m = 0)";
+    let of_staff = |query| {
+        let table = "CREATE TABLE staff (who, n) AS VALUES ('ann', 1), ('boss', 7)";
+        (format!("{table}; {}", view(query)), "s.v", "DELETE FROM staff WHERE who = 'ann'")
+    };
     let nested = "CREATE VIEW within AS SELECT n FROM hidden, member";
     check_closed(&[
         (view("SELECT n FROM hidden WHERE current_user IN (TABLE member)"), "s.v", LEAVE),
@@ -80,6 +84,11 @@ async fn a_view_or_a_schema_is_closed_in_the_past_too() {
         (by_function("sql RETURN current_user IN (TABLE member)"), "s.v", LEAVE),
         (by_function("plpgsql AS 'BEGIN RETURN current_user IN (TABLE s.member); END'"), "s.v", LEAVE),
         (view(twice), "s.v", "UPDATE hidden SET m = 1"),
+        of_staff("SELECT CASE WHEN bool_or(who = current_user) THEN max(n) END AS n FROM staff"),
+        of_staff("SELECT max(n) * count(*) FILTER (WHERE who = current_user) AS n FROM staff"),
+        of_staff("SELECT n FROM (SELECT max(n) n, min(who::text) FROM staff) s WHERE min = current_user"),
+        of_staff("SELECT n FROM staff ORDER BY who <> current_user OFFSET 1"),
+        of_staff("WITH w AS (TABLE staff) SELECT * FROM (SELECT max(n) n FROM w HAVING bool_or(who = current_user)) s"),
         (
             view("SELECT n FROM hidden WHERE has_table_privilege('s.member', 'SELECT')"),
             "s.v",
@@ -110,6 +119,8 @@ async fn what_is_open_today_stays_open_in_the_past() {
     let twins = Twins::of(&cluster, "ann").await;
     let objects = "CREATE VIEW one AS SELECT n FROM hidden; CREATE VIEW above AS TABLE one;
         CREATE VIEW joined AS SELECT n FROM one, member; GRANT SELECT ON one, above, joined TO ann;
+        CREATE VIEW sums AS SELECT m, round(sum(n) / count(*), 2), array_agg(n) FROM hidden GROUP BY m;
+        CREATE VIEW shown AS TABLE sums; GRANT SELECT ON shown TO ann;
         CREATE AGGREGATE total(int) (sfunc = int4pl, stype = int);
         CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql SET work_mem = 64 AS 'BEGIN RETURN 7; END'";
     answer(&twins.admin, &format!("{SETUP}; {objects}")).await;
@@ -117,6 +128,7 @@ async fn what_is_open_today_stays_open_in_the_past() {
     let script = "!CREATE SCHEMA other
 SELECT * FROM s.one, s.above, s.joined
 SELECT * FROM same(1), s.one, s.above, s.joined
+TABLE s.shown
 SELECT s.total(s.f())";
     twins.play(script).await;
 }

@@ -101,12 +101,42 @@ async fn a_scale_that_postgresql_takes_from_its_plan_is_not_dropped() {
     let script = "!CREATE TABLE sale AS SELECT 100.00::numeric(10, 2) AS amount
 !CREATE FUNCTION itself(x numeric) RETURNS numeric LANGUAGE sql AS 'SELECT x'
 !CREATE FUNCTION doubled(x numeric) RETURNS numeric LANGUAGE sql AS 'SELECT 2 * x'
-CREATE TEMP TABLE a AS SELECT itself(amount) FROM sale -- 42P18
-CREATE TEMP TABLE b AS SELECT CASE WHEN true THEN amount ELSE 0 END FROM sale -- 42P18
-CREATE TEMP TABLE c AS SELECT coalesce(NULL, amount) FROM sale -- 42P18
+CREATE TEMP TABLE a (p, q, r, s) AS SELECT itself(amount), CASE WHEN true THEN amount ELSE 0 END, coalesce(NULL, amount),
+    CASE WHEN true THEN 'x'::char(3) END FROM sale
+UPDATE a SET p = p / 3, q = q / 3, r = r / 3
+INSERT INTO a (s) VALUES ('y')
+TABLE a
+CREATE TEMP TABLE b AS TABLE sale UNION ALL SELECT 1.5 WHERE false
+CREATE TEMP TABLE c (n) AS SELECT CASE WHEN doubled(amount) > 0 AND current_date > '2000-01-01' THEN amount END FROM sale
+UPDATE b SET amount = amount / 3; UPDATE c SET n = n / 3
+SELECT * FROM b, c
+SET tidemark.fallback = off
+CREATE TEMP TABLE e AS SELECT itself(amount) FROM sale -- 42P18
+CREATE TEMP TABLE f AS SELECT CASE WHEN coalesce(amount, 0) IN (TABLE sale) THEN amount END FROM sale
 CREATE TEMP TABLE d AS SELECT doubled(amount) AS p, amount::numeric AS q, coalesce(amount, 0) AS r,
     itself(amount)::numeric(12, 3) AS s FROM sale
 UPDATE d SET p = p / 3, q = q / 3, r = r / 3, s = s / 3
 TABLE d";
     Twins::of(&cluster, "postgres").await.play(script).await;
+}
+
+#[tokio::test]
+async fn the_row_store_gives_the_rows_of_a_change_that_the_engine_cannot() {
+    let script = "!CREATE TABLE big AS SELECT n, 30000 - n AS d FROM generate_series(1, 30000) n
+!CREATE VIEW shares AS SELECT n, d, 60 / d AS share FROM big
+CREATE TEMP TABLE t (id serial, n int, day date)
+INSERT INTO t (n, day) SELECT CASE WHEN d > 0 THEN share END, '2027-01-01' FROM shares
+SELECT min(id), max(id), sum(n), count(day) FROM t
+DELETE FROM t WHERE same(id) < 29990
+UPDATE t SET n = CASE WHEN d > 0 THEN share END, day = '2027-02-02' FROM shares s WHERE s.n = t.id
+UPDATE t own SET n = same(length(own::text)), day = NULL WHERE id = 29995 AND 't'::boolean
+UPDATE t SET n = same(row_number() OVER ()) -- 0A000
+UPDATE t SET n = generate_series(1, 2)
+UPDATE t SET n = share FROM shares s WHERE s.n = t.id
+TABLE t
+SELECT same(1), 'f'::boolean, 't'::boolean IS TRUE AS b INTO TEMP flags
+SELECT bool, b FROM flags
+CREATE TEMP TABLE made AS SELECT CASE WHEN d > 0 THEN share END FROM shares
+SELECT d = 0 OR share > 1 FROM shares";
+    Twins::of(&crate::fallback::cluster().await, "postgres").await.play(script).await;
 }

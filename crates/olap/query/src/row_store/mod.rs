@@ -255,9 +255,6 @@ impl Request {
         let mut beginning = format!(
             "BEGIN ISOLATION LEVEL REPEATABLE READ; SET tidemark.times = '{transaction_start} {statement_start}'"
         );
-        if self.query.makes_table() {
-            beginning += "; SET tidemark.makes_table = on";
-        }
         if self.reach == Reach::Everything {
             let mut closed = withdrawn::objects(&self.tables)?;
             closed.extend(self.tables.hidden_by_temporaries().map(|it| it.id.oid));

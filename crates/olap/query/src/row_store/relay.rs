@@ -12,7 +12,7 @@ use sql::{Field, Format};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use types::text::Encoding;
-use types::{Error, PgType, Result, Value, text};
+use types::{Error, PgType, Result, SqlState, Value, text};
 
 use super::connection::Reply;
 use super::{Reach, Request};
@@ -23,12 +23,17 @@ const BATCH_BYTES: usize = 64 << 10;
 /// A result that fits gives up its turn, however slowly the client reads.
 const BATCHES_AHEAD: usize = 256;
 
+/// Of the error by which the shim's `visitors.c` tells a plan's modifiers.
+const MODIFIERS: SqlState = SqlState("TM001");
+
 /// How the values are wanted.
 #[derive(Clone, PartialEq)]
 pub struct Form {
     pub formats: Vec<Format>,
     pub encoding: Encoding,
 }
+
+type Sent = (Format, Option<Vec<u8>>);
 
 pub enum Relayed {
     Rows(RecordBatch),
@@ -61,6 +66,28 @@ impl Request {
         futures::stream::try_unfold((given, task), next).boxed()
     }
 
+    /// Those of the columns of a table that is made of the query. It is planned, and not run.
+    pub async fn modifiers(&self, parameters: &[(PgType, Value)]) -> Result<Vec<i32>> {
+        self.in_time(async {
+            let declared = Vec::from_iter(parameters.iter().map(|(ty, _)| ty.oid()));
+            let (mut visit, encoding) =
+                (self.visit(None, false, &declared).await??, Encoding::default());
+            visit.connection.command("SET tidemark.makes_table = on").await??;
+            visit.connection.execute(&self.all_sent(parameters, encoding)?, &[], encoding).await?;
+            let list = loop {
+                match visit.connection.reply().await {
+                    Ok(Reply::Notice(_)) => {}
+                    Ok(_) => return Err(Error::internal("the row store has told of no plan")),
+                    Err(told) if told.code == MODIFIERS => break told.message,
+                    Err(error) => return Err(error),
+                }
+            };
+            visit.connection.close().await;
+            list.split_whitespace().map(|it| it.parse().map_err(Error::internal)).collect()
+        })
+        .await
+    }
+
     async fn relay(
         &self,
         parameters: &[(PgType, Value)],
@@ -72,8 +99,7 @@ impl Request {
         let mut visit = self.visit(None, true, &declared).await??;
         Field::check_same(columns, &visit.description.columns)?;
         METRICS.fallbacks.inc_by((self.reach == Reach::Everything).into());
-        let values = parameters.iter().map(|(ty, value)| self.sent(value, ty, form.encoding));
-        let values = values.collect::<Result<Vec<_>>>()?;
+        let values = self.all_sent(parameters, form.encoding)?;
         visit.connection.execute(&values, &form.formats, form.encoding).await?;
 
         let mut batch = Batch::new(columns.len());
@@ -105,7 +131,11 @@ impl Request {
         Ok(())
     }
 
-    fn sent(&self, value: &Value, ty: &PgType, to: Encoding) -> Result<(Format, Option<Vec<u8>>)> {
+    fn all_sent(&self, parameters: &[(PgType, Value)], to: Encoding) -> Result<Vec<Sent>> {
+        parameters.iter().map(|(ty, value)| self.sent(value, ty, to)).collect()
+    }
+
+    fn sent(&self, value: &Value, ty: &PgType, to: Encoding) -> Result<Sent> {
         let (zone, mut bytes) = (self.plain_zone(), vec![]);
         match (value, ty) {
             (Value::Null, _) => return Ok((Format::Text, None)),

@@ -5,11 +5,12 @@
 use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array};
 use datafusion::arrow::compute::{cast, filter};
 use datafusion::arrow::datatypes::Int64Type;
-use sql::{Action, Change, Creation, Edit, Insertion, Query, STAGED, Shape, TableColumn};
+use sql::{Action, Change, Creation, EDITED, Edit, Insertion, Query, STAGED, Shape, TableColumn};
 use types::{ColumnBuilder, Error, PgType, Result, SqlState, Value};
 
 use super::portal::Parameters;
 use super::queries::Context;
+use super::rows::{Rows, doubt, is_of_value};
 use super::{Session, check_room};
 use crate::engine::work::apart;
 use crate::rights::denied;
@@ -27,6 +28,7 @@ impl Session {
         change: &Change,
         types: &[u32],
     ) -> Result<Vec<PgType>> {
+        let before = self.temporaries.clone();
         let description = match &change.action {
             Ok(Action::Create(creation)) => self.describe_query(&creation.query, types).await,
             Ok(Action::Insert(insertion)) => {
@@ -42,12 +44,19 @@ impl Session {
             Ok(Action::Edit(edit)) => {
                 let (_, table) = self.targets(change).await?.remove(0);
                 self.temporaries.set(STAGED, Some(table.emptied().numbered()));
-                self.describe_query(&edit.query(&table.shape)?, types).await
+                match self.describe_query(&edit.query(&table.shape)?, types).await {
+                    Err(error) if error.code == SqlState::FEATURE_NOT_SUPPORTED => {
+                        edit.keep_refusal(error);
+                        self.temporaries.set(EDITED, Some(table.emptied().to_edit_in_row_store()));
+                        self.describe_query(&edit.source(&table.shape)?, types).await
+                    }
+                    outcome => outcome,
+                }
             }
             Ok(_) => return Ok(vec![]),
             Err(refusal) => self.targets(change).await.and(Err(refusal.clone())),
         };
-        self.temporaries.set(STAGED, None);
+        self.temporaries = before;
         Ok(description?.parameters)
     }
 
@@ -141,21 +150,31 @@ impl Session {
         check_room(self.temporaries.count(), "temporary tables")?;
         let types = parameters.iter().map(|(ty, _)| ty.clone()).collect();
         let (query, Context { tables, session, .. }) = (creation.query.clone(), context.clone());
-        let columns =
-            match apart(&context.memory, move || query.table_columns(&tables, &session, types))
-                .await
-            {
-                Ok(columns) => columns,
-                // The row store would describe the query, and not the table that is made of it.
-                Err(error) if error.code == SqlState::INDETERMINATE_DATATYPE => return Err(error),
-                Err(refusal) => {
-                    self.columns_by_row_store(&creation.query, parameters, refusal, &context)
-                        .await?
-                }
-            };
+        let known = apart(&context.memory, move || query.table_columns(&tables, &session, types));
+        let (described, doubted) = match known.await {
+            Ok(all) => {
+                let doubted = all.iter().position(|(_, is_in_doubt)| *is_in_doubt);
+                (all.into_iter().map(|(column, _)| column).collect(), doubted)
+            }
+            Err(refusal) => {
+                let all = self.columns_by_row_store(&creation.query, parameters, refusal, &context);
+                (all.await?, Some(0))
+            }
+        };
+        let mut columns = Vec::clone(&described);
+        if let Some(TableColumn { name, .. }) = doubted.and_then(|place| described.get(place)) {
+            self.take_planned_modifiers(
+                &mut columns,
+                name,
+                (&creation.query, parameters),
+                &context,
+            )
+            .await?;
+        }
         let mut table = Temporary::new(rights.role, creation.shape(columns)?);
         if creation.has_data {
-            self.fill(&mut table, &creation.query.clone().for_new_table(), parameters, &[]).await?;
+            let rows = self.start_giving(&described, &creation.query, parameters).await?;
+            self.take_rows(&mut table, rows, &[]).await?;
         }
         let count = creation.has_data.then_some(table.rows());
         self.keep(name, table).await.map(|()| count)
@@ -168,24 +187,52 @@ impl Session {
         insertion: &Insertion,
         parameters: &Parameters,
     ) -> Result<usize> {
-        let (mut table, counted) = (before.clone(), insertion.counted(&before.shape)?);
-        match self.fill(&mut table, &insertion.query(&before.shape)?, parameters, &counted).await {
-            // The row store may have the rows, which the engine then only has to convert.
-            Err(error) if may_fall_back(&error) && insertion.can_be_staged() => {
-                let context = self.context_to_describe().await?;
-                let rows = self.referred(&insertion.source, parameters, error, &context).await?;
-                let mut staged =
-                    staging(before.owner, rows.columns.iter().map(|it| it.ty.clone()))?;
-                self.take_rows(&mut staged, rows, &[]).await?;
-                self.temporaries.set(STAGED, Some(staged));
-                let query = Insertion::of_staged(insertion.columns.clone()).query(&before.shape)?;
+        let (mut table, shape) = (before.clone(), &before.shape);
+        let (counted, drawn, query) =
+            (insertion.counted(shape)?, shape.drawn(), insertion.query(shape)?);
+        let rows = self.start_giving(&shape.columns, &query, parameters).await;
+        let is_doubted = doubt_of(&rows);
+        match async { self.take_rows(&mut table, rows?, &counted).await }.await {
+            Err(error)
+                if (may_fall_back(&error) || is_doubted(&error)) && insertion.can_be_staged() =>
+            {
                 table = before.clone();
-                self.fill(&mut table, &query, &vec![], &counted).await?
+                let source = self.stage(&insertion.source, None, parameters, error).await?;
+                let query = Insertion { source, ..insertion.clone() }.query(shape)?;
+                let rows = self.start_giving(&shape.columns, &query, &vec![]).await?;
+                shape.give_back(drawn);
+                self.take_rows(&mut table, rows, &counted).await?
             }
             outcome => outcome?,
         }
         let count = table.rows() - before.rows();
         self.keep(name, table).await.map(|()| count)
+    }
+
+    /// Has the row store give the rows that the engine has failed to, which then only has to convert them.
+    /// Gives a query that reads them.
+    async fn stage(
+        &mut self,
+        source: &Query,
+        edited: Option<&Temporary>,
+        parameters: &Parameters,
+        error: Error,
+    ) -> Result<Query> {
+        let is_doubted = is_of_value(&error);
+        let refusal = if is_doubted { doubt(&error) } else { error.clone() };
+        let staged = async {
+            let mut context = self.context_to_describe().await?;
+            context.tables.temporaries.set(EDITED, edited.map(Temporary::to_edit_in_row_store));
+            let rows = self.referred(source, parameters, refusal, &context).await?;
+            let types = rows.columns.iter().map(|it| it.ty.clone());
+            let mut staged = staging(context.tables.readers_rights().role, types)?;
+            self.take_rows(&mut staged, rows, &[]).await.map(|()| staged)
+        };
+        let staged =
+            staged.await.map_err(|it| if is_doubted && !is_of_value(&it) { error } else { it })?;
+        let query = source.once_staged(&staged.shape);
+        self.temporaries.set(STAGED, Some(staged));
+        Ok(query)
     }
 
     async fn edit(
@@ -196,7 +243,29 @@ impl Session {
         parameters: &Parameters,
     ) -> Result<usize> {
         self.temporaries.set(STAGED, Some(table.numbered()));
-        let mut rows = self.start_query(&edit.query(&table.shape)?, parameters).await?;
+        let rows = self.start_query(&edit.query(&table.shape)?, parameters).await;
+        let is_doubted = doubt_of(&rows);
+        let (is_kept, new) = match async { self.take_edits(&table, rows?).await }.await {
+            Err(error) if error.code == SqlState::FEATURE_NOT_SUPPORTED || is_doubted(&error) => {
+                let source = edit.source(&table.shape)?;
+                let staged = self.stage(&source, Some(&table), parameters, error).await?;
+                let rows = self.start_query(&edit.stored(staged, &table.shape), &[]).await?;
+                self.take_edits(&table, rows).await?
+            }
+            outcome => outcome?,
+        };
+        let (count, room) = (is_kept.iter().filter(|it| !**it).count(), self.room.clone());
+        let edited =
+            apart(&self.seat.occupant.memory, move || table.edited(&is_kept, new, &room)).await?;
+        self.keep(name, edited).await.map(|()| count)
+    }
+
+    /// Which of its rows stay, and the new ones.
+    async fn take_edits(
+        &mut self,
+        table: &Temporary,
+        mut rows: Rows,
+    ) -> Result<(Vec<bool>, Temporary)> {
         let (mut is_kept, mut new) = (vec![true; table.rows()], table.emptied());
         while let Some((columns, _)) = rows.values(u64::MAX, &mut self.output).await? {
             let numbers = columns[0].as_primitive::<Int64Type>().values().iter();
@@ -210,36 +279,32 @@ impl Session {
                 )?;
             }
         }
-        let (count, room) = (is_kept.iter().filter(|it| !**it).count(), self.room.clone());
-        let edited =
-            apart(&self.seat.occupant.memory, move || table.edited(&is_kept, new, &room)).await?;
-        self.keep(name, edited).await.map(|()| count)
+        Ok((is_kept, new))
     }
 
-    async fn fill(
+    async fn start_giving(
         &mut self,
-        table: &mut Temporary,
+        columns: &[TableColumn],
         query: &Query,
         parameters: &Parameters,
-        counted: &[usize],
-    ) -> Result<()> {
+    ) -> Result<Rows> {
         let rows = self.start_query(query, parameters).await?;
-        self.take_rows(table, rows, counted).await
+        let (given, wanted) =
+            (rows.columns.iter().map(|it| &it.ty), columns.iter().map(|it| &it.ty));
+        let described = |ty: &PgType| (ty.oid(), ty.modifier());
+        match given.map(described).eq(wanted.map(described)) {
+            true => Ok(rows),
+            false => Err(Error::unsupported("a query whose columns change while it is stored")),
+        }
     }
 
     async fn take_rows(
         &mut self,
         table: &mut Temporary,
-        mut rows: super::rows::Rows,
+        mut rows: Rows,
         counted: &[usize],
     ) -> Result<()> {
         let shape = table.shape.clone();
-        let (given, wanted) =
-            (rows.columns.iter().map(|it| &it.ty), shape.columns.iter().map(|it| &it.ty));
-        let described = |ty: &PgType| (ty.oid(), ty.modifier());
-        if !given.map(described).eq(wanted.map(described)) {
-            return Err(Error::unsupported("a query whose columns change while it is stored"));
-        }
         while let Some((columns, _)) = rows.values(u64::MAX, &mut self.output).await? {
             let fitted = |(place, values): (usize, _)| {
                 reformed(values, &rows.columns[place].ty, &shape.columns[place].ty)
@@ -285,6 +350,12 @@ impl Context {
             _ => self.tables.table(schema, name),
         }
     }
+}
+
+/// Tells whether an error of these rows may be one that PostgreSQL never comes to.
+fn doubt_of(rows: &Result<Rows>) -> impl Fn(&Error) -> bool + use<> {
+    let may_fail_needlessly = rows.as_ref().is_ok_and(|it| it.may_fail_needlessly);
+    move |error| may_fail_needlessly && is_of_value(error)
 }
 
 fn may_fall_back(error: &Error) -> bool {

@@ -102,6 +102,38 @@ impl Session {
         if rows.skip(None, &mut self.output).await? == 1 { Ok(columns) } else { Err(refusal()) }
     }
 
+    /// Gives a new table's columns the modifiers of PostgreSQL's plan. `doubted` names one that may differ.
+    pub(super) async fn take_planned_modifiers(
+        &mut self,
+        columns: &mut [TableColumn],
+        doubted: &str,
+        (query, parameters): (&Query, &Parameters),
+        context: &Context,
+    ) -> Result<()> {
+        let unknown = || {
+            SqlState::INDETERMINATE_DATATYPE.error(format!(
+                "could not determine the length or scale of \"{doubted}\" without the row store: cast it to a type that has one"
+            ))
+        };
+        let request = self.fallback(query, context).pop().ok_or_else(unknown)?;
+        let modifiers = match request.modifiers(parameters).await {
+            Ok(modifiers) if modifiers.len() == columns.len() => modifiers,
+            Err(error)
+                if error.code != SqlState::FEATURE_NOT_SUPPORTED && !blames_query(&error) =>
+            {
+                return Err(error);
+            }
+            _ => return Err(unknown()),
+        };
+        for (column, modifier) in columns.iter_mut().zip(modifiers) {
+            // A domain has none of its own, and here goes by that of its base type.
+            if column.domain.is_none() && column.ty.modifier() != modifier {
+                column.ty = column.ty.with_modifier(modifier);
+            }
+        }
+        Ok(())
+    }
+
     /// Their names. The catalog that is kept with each cut does not say which they are.
     pub(super) async fn generated_columns(
         &mut self,

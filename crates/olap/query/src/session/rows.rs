@@ -94,13 +94,13 @@ impl Rows {
     /// that is printed. But the row store prints too.
     pub fn hold(&mut self, zone: &Zone) {
         if !self.is_refused {
-            self.instead.clear();
             self.computed_in.take_if(|then| computes_alike(then, zone));
         }
     }
 
     /// PostgreSQL would compute some of the rest under the new settings, and its plan decides which.
-    pub fn check_settings(&self, zone: &Zone) -> Result<()> {
+    pub fn check_settings(&mut self, zone: &Zone) -> Result<()> {
+        self.instead.retain(|(request, _)| computes_alike(&request.session.zone, zone));
         match self.computed_in.as_ref().is_none_or(|then| computes_alike(then, zone)) {
             true => Ok(()),
             false => {
@@ -158,8 +158,7 @@ impl Rows {
         output: &mut Output,
     ) -> Result<()> {
         let is_refusal = error.code == SqlState::FEATURE_NOT_SUPPORTED;
-        let is_of_value =
-            error.code.0.starts_with("22") || error.code == SqlState::CARDINALITY_VIOLATION;
+        let is_of_value = is_of_value(&error);
         let is_doubted = std::mem::take(&mut self.may_fail_needlessly) && is_of_value;
         let Some((request, parameters)) =
             self.instead.pop_front().filter(|_| is_refusal || is_doubted)
@@ -169,9 +168,7 @@ impl Rows {
         self.doubted = is_doubted.then(|| error.clone());
         if request.reach == Reach::Everything && !error.message.is_empty() {
             let why = match is_doubted {
-                true => format!(
-                    "the columnar engine has failed on a value that may not be needed ({error})"
-                ),
+                true => doubt(&error).message,
                 false => {
                     error.message.replace("on the analytic endpoint", "by the columnar engine")
                 }
@@ -326,6 +323,18 @@ impl Rows {
         output.signal(Signal::CopyDone);
         Ok(count)
     }
+}
+
+/// Whether computing some value has failed: for its count of rows, its data, a domain's constraint or its size.
+pub fn is_of_value(error: &Error) -> bool {
+    ["21", "22", "23", "54"].iter().any(|class| error.code.0.starts_with(class))
+}
+
+/// Why the row store is asked after such an error.
+pub fn doubt(error: &Error) -> Error {
+    SqlState::FEATURE_NOT_SUPPORTED.error(format!(
+        "the columnar engine has failed on a value that may not be needed ({error})"
+    ))
 }
 
 fn computes_alike(a: &Zone, b: &Zone) -> bool {

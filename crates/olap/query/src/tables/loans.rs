@@ -1,13 +1,12 @@
 //! What a view lends at a named position.
 //!
-//! One table may decide who sees another's rows, as a list of members does, and in the past that would
-//! go by who was let in then. So there a view lends its owner's privileges only if it reads one table,
-//! once. The shim's `loans.c` has the rule for the row store, which has the last word.
+//! One row may decide who sees another, as a list of members does, and in the past that would go by who was let in
+//! then. So there a view lends its owner's privileges only if it reads one table, once, and takes each row by itself.
+//! The shim's `loans.c` has the rule for the row store, which has the last word, and also allows plain totals.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rows::catalog::View;
 use rows::{Table, TableKind};
 use types::{Error, Result};
 
@@ -17,7 +16,7 @@ use crate::rights::Rights;
 /// Of one use of a view.
 pub struct Loan {
     view: String,
-    /// Of tables, also through other views and functions.
+    /// Of tables, also through other views and functions. Combining rows counts as one more.
     reads: usize,
     /// The view itself names something that the reader could not read.
     is_used: bool,
@@ -25,7 +24,7 @@ pub struct Loan {
 
 impl Tables {
     pub(super) fn begin_loan(&mut self, view: &Table) {
-        let loan = || Loan { view: view.name.clone(), reads: further_reads(view), is_used: false };
+        let loan = || Loan { view: view.name.clone(), reads: 0, is_used: false };
         self.loans.extend(self.is_in_the_past.then(|| Arc::new(Mutex::new(loan()))));
     }
 
@@ -34,23 +33,19 @@ impl Tables {
         let Some(innermost) = self.loans.last() else { return Ok(()) };
         innermost.lock().is_used |=
             rights.role != self.reader && !self.readers_rights().may_read_all(table);
+        self.count_reads((!matches!(table.kind, TableKind::View(_))).into())
+    }
+
+    pub(super) fn count_reads(&self, reads: usize) -> Result<()> {
         for mut loan in self.loans.iter().map(|it| it.lock()) {
-            loan.reads += further_reads(table);
+            loan.reads += reads;
             if loan.is_used && loan.reads > 1 {
                 return Err(Error::unsupported(format!(
-                    "the view \"{}\", which reads several tables with its owner's privileges, at an earlier position,",
+                    "the view \"{}\", which combines rows with its owner's privileges, at an earlier position,",
                     loan.view
                 )));
             }
         }
         Ok(())
-    }
-}
-
-/// A `WITH` query is looked up once, however often it is read.
-fn further_reads(table: &Table) -> usize {
-    match &table.kind {
-        TableKind::View(View { sql: Ok(sql), .. }) => sql.contains("WITH ").into(),
-        _ => 1,
     }
 }

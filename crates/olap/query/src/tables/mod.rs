@@ -550,6 +550,10 @@ impl sql::Catalog for Tables {
         sql::Session { search_path: path, ..session }
     }
 
+    fn check_combining_rows(&self) -> Result<()> {
+        self.count_reads(1)
+    }
+
     /// A view lends its owner's privileges, unless that could show more than was meant: a grant is on
     /// the view as it is now, not as it once was.
     fn inside_view(&self, schema: &str, name: &str) -> Option<Box<dyn sql::Catalog>> {

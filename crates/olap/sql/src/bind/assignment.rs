@@ -4,7 +4,7 @@ use super::scope::Field;
 use super::*;
 use crate::TableColumn;
 use crate::functions::{cast, kernel};
-use crate::plan::{Collated, Id, Node, Rel};
+use crate::plan::{Collated, Id, Named, Node, Rel};
 
 #[derive(Debug)]
 pub struct Assignment {
@@ -78,8 +78,12 @@ impl Binder<'_> {
         }
     }
 
-    /// That of a table which is made of a query.
-    pub fn column_for(&self, Field { name, value }: &Field, from: &Rel) -> Result<TableColumn> {
+    /// That of a table which is made of a query, and whether its modifier is in doubt.
+    pub fn column_for(
+        &self,
+        Field { name, value }: &Field,
+        from: &Rel,
+    ) -> Result<(TableColumn, bool)> {
         let refusal = || Error::unsupported(format!("keeping the type or collation of \"{name}\""));
         let collation = match Collated::of(std::slice::from_ref(value)) {
             Collated::Default => None,
@@ -87,15 +91,13 @@ impl Binder<'_> {
             _ => return Err(refusal()),
         };
         let domain = value.domain.or_else(|| self.domain_of_elements(&value.ty));
-        if value.ty.modifier() < 0 && may_fold_to_modifier(value, from, false) {
-            return Err(SqlState::INDETERMINATE_DATATYPE.error(format!("could not determine the length or scale of \"{name}\": cast it to a type that has one")));
-        }
         if domain == Some(domain::UNKNOWN_DOMAIN) {
             return Err(refusal());
         }
         // A shape that was only inferred does not hold for the rows that come later.
         let ty = value.ty.with_modifier(value.ty.modifier());
-        Ok(TableColumn { name: name.clone(), ty, domain, collation })
+        let is_in_doubt = value.ty.modifier() < 0 && may_fold_to_modifier(value, from, false);
+        Ok((TableColumn { name: name.clone(), ty, domain, collation }, is_in_doubt))
     }
 }
 
@@ -107,7 +109,15 @@ fn may_fold_to_modifier(value: &Scalar, from: &Rel, has_folded: bool) -> bool {
     quota::checkpoint();
     match (&value.op, &value.args[..]) {
         _ if value.ty.modifier() >= 0 => has_folded,
-        (Op::Column(id), _) => definition(from, *id).is_some_and(|it| beneath(it, has_folded)),
+        (Op::Column(id), _) => match &definitions(from, *id)[..] {
+            [only] => beneath(only, has_folded),
+            // A condition may leave a union only one branch.
+            branches => {
+                let decides = |it: &Scalar| may_be_decided(it, from);
+                branches.iter().any(|it| beneath(it, true))
+                    && from.any(&|it| matches!(it, Node::Filter(all) if all.iter().any(decides)))
+            }
+        },
         (Op::Inlined(function), arguments) => beneath(&function.expanded(arguments.to_vec()), true),
         (Op::Case, parts)
             if has_folded || parts.chunks_exact(2).any(|it| may_be_decided(&it[0], from)) =>
@@ -125,26 +135,35 @@ fn may_fold_to_modifier(value: &Scalar, from: &Rel, has_folded: bool) -> bool {
 /// Whether constants may settle a condition.
 fn may_be_decided(condition: &Scalar, from: &Rel) -> bool {
     let mut parts = condition.args.iter();
+    let is_decided = |it: &Scalar| may_be_decided(it, from);
+    let is_null = |it: &Scalar| it.value() == Some(&Value::Null);
     quota::checkpoint();
     match condition.op {
-        Op::Column(id) => definition(from, id).is_some_and(|it| may_be_decided(it, from)),
+        Op::Column(id) => definitions(from, id).iter().any(is_decided),
         Op::Inlined(_) => true,
-        Op::And | Op::Or | Op::Case => parts.any(|it| may_be_decided(it, from)),
-        _ => {
-            parts.clone().any(|it| it.value() == Some(&Value::Null))
-                || parts.all(|it| may_be_decided(it, from))
+        Op::Subquery(_) | Op::Aggregate(_) | Op::Window(_) => false,
+        // It stays a `CASE` for as long as its first condition does.
+        Op::Case => parts.take(1).any(is_decided),
+        Op::And | Op::Or if !parts.clone().all(is_null) => {
+            parts.any(|it| !is_null(it) && is_decided(it))
         }
+        _ => parts.clone().any(is_null) || parts.all(is_decided),
     }
 }
 
-fn definition(rel: &Rel, column: Id) -> Option<&Scalar> {
-    if let Node::Project(all) = &rel.node
-        && let Some(own) =
-            all.iter().find(|it| it.column.id == column && it.value.op != Op::Column(column))
-    {
-        return Some(&own.value);
+/// One, or one for each branch of a union. None if it is not computed.
+fn definitions(rel: &Rel, column: Id) -> Vec<Scalar> {
+    let defines = |it: &&Named| it.column.id == column && it.value.op != Op::Column(column);
+    match &rel.node {
+        Node::Project(all) if let Some(own) = all.iter().find(defines) => vec![own.value.clone()],
+        Node::Union(all) if let Some(place) = all.iter().position(|it| it.id == column) => {
+            rel.inputs.iter().map(|branch| branch.columns()[place].scalar()).collect()
+        }
+        _ => {
+            let mut all = rel.inputs.iter().map(|input| definitions(input, column));
+            all.find(|it| !it.is_empty()).unwrap_or_default()
+        }
     }
-    rel.inputs.iter().find_map(|input| definition(input, column))
 }
 
 /// Each of its values is converted to its column's type, and not first to the type that its rows share.

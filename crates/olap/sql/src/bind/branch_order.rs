@@ -5,7 +5,9 @@
 //! of that order, or choose rows by it, is refused.
 
 use super::*;
-use crate::plan::{Column, Edge, Named, Origin, SortKey, WindowCall, WindowFunction};
+use crate::plan::{
+    Column, Edge, Named, Node, Origin, Rel, SortKey, WindowCall, WindowFunction, is_endless,
+};
 
 /// The union's keys, and the column of each with its value on either side.
 pub fn of_union(left: &[SortKey], right: &[SortKey]) -> (Vec<SortKey>, Vec<(Column, [Scalar; 2])>) {
@@ -42,8 +44,26 @@ pub fn of_union(left: &[SortKey], right: &[SortKey]) -> (Vec<SortKey>, Vec<(Colu
 
 /// That of a join of sides with these orders. A side's own `ORDER BY` does not outlast a join.
 pub fn of_join(sides: [Vec<SortKey>; 2]) -> Vec<SortKey> {
-    let keys = sides.into_iter().filter(|order| is_of_branches(order)).flatten();
-    keys.map(|sort| SortKey { origin: Origin::Mixed, ..sort }).collect()
+    let has_branches = sides.iter().any(|order| is_of_branches(order));
+    let lasts = |order: &Vec<SortKey>| order.first().is_some_and(|it| it.origin != Origin::Sort);
+    let keys = sides.into_iter().filter(lasts).flatten();
+    if has_branches { keys.map(mixed).collect() } else { keys.collect() }
+}
+
+/// The same where PostgreSQL runs the right side for each left row in turn. `number` tells those apart.
+pub fn of_loop([left, right]: [Vec<SortKey>; 2], number: Scalar) -> Vec<SortKey> {
+    left.into_iter().chain([SortKey::ascending(number)]).chain(right).map(mixed).collect()
+}
+
+/// A sort by branch gives no row before it has all, and PostgreSQL's reader may stop the recursion.
+pub fn check_ends(rel: &Rel) -> Result<()> {
+    quota::checkpoint();
+    match &rel.node {
+        Node::Sort(keys) if is_of_branches(keys) && is_endless(rel) => {
+            Err(Error::unsupported("the order of UNION ALL beside an endless recursion"))
+        }
+        _ => rel.inputs.iter().try_for_each(check_ends),
+    }
 }
 
 /// What is left of the order that a select list has inherited, once its windows are computed.
@@ -58,7 +78,7 @@ pub fn after_windows(inherited: Vec<SortKey>, outputs: &[Named]) -> Result<Vec<S
         check_known(&inherited)?;
     }
     Ok(match has_window(|call| call.keys() > call.inherited_keys) {
-        true => vec![SortKey { origin: Origin::Mixed, ..SortKey::ascending(Scalar::int8(0)) }],
+        true => vec![mixed(SortKey::ascending(Scalar::int8(0)))],
         false => inherited,
     })
 }
@@ -85,10 +105,14 @@ pub fn check_known(order: &[SortKey]) -> Result<()> {
     }
 }
 
+fn mixed(sort: SortKey) -> SortKey {
+    SortKey { origin: Origin::Mixed, ..sort }
+}
+
 fn is_mixed(order: &[SortKey]) -> bool {
     order.first().is_some_and(|first| first.origin == Origin::Mixed)
 }
 
-fn is_of_branches(order: &[SortKey]) -> bool {
-    order.first().is_some_and(|first| first.origin != Origin::Sort)
+pub fn is_of_branches(order: &[SortKey]) -> bool {
+    order.first().is_some_and(|first| matches!(first.origin, Origin::Branches(_) | Origin::Mixed))
 }

@@ -18,7 +18,8 @@ use crate::{Part, Query, ROW_NUMBER, Relation, TEMPORARY_SCHEMA, TableColumn};
 /// Joins are made only once the `WHERE` is known, which keeps rows from the lateral items after them.
 pub struct Joined {
     first: Rel,
-    joins: Vec<(pb::JoinType, Joined, Scalar)>,
+    /// Each with its condition, and with what numbers the rows on its left if their order is kept.
+    joins: Vec<(pb::JoinType, Joined, Scalar, Option<Named>)>,
 }
 
 impl Joined {
@@ -26,10 +27,29 @@ impl Joined {
         Joined { first, joins: vec![] }
     }
 
-    fn join(mut self, kind: pb::JoinType, right: Joined, on: Scalar) -> Joined {
-        self.joins.push((kind, right, on));
+    /// Also gives its order, from those of its sides.
+    fn join(
+        mut self,
+        kind: pb::JoinType,
+        right: Joined,
+        on: Scalar,
+        orders: [Vec<SortKey>; 2],
+    ) -> (Joined, Vec<SortKey>) {
+        let is_loop = branch_order::is_of_branches(&orders[1])
+            && (kind == pb::JoinType::JoinLeft
+                || kind == pb::JoinType::JoinInner && right.is_correlated());
+        let number = is_loop.then(|| Named::fresh(Over::arrival()));
+        let order = match &number {
+            Some(number) => branch_order::of_loop(orders, number.reference()),
+            None => branch_order::of_join(orders),
+        };
+        self.joins.push((kind, right, on, number));
         bounds::check_joins(self.joins.len());
-        self
+        (self, order)
+    }
+
+    fn is_correlated(&self) -> bool {
+        !self.first.outer_columns().is_empty() || self.joins.iter().any(|it| it.1.is_correlated())
     }
 
     /// Takes those of `conditions` that can be tested before a lateral item is run.
@@ -38,7 +58,7 @@ impl Joined {
         // A row that a later outer join makes up must still be tested.
         let last_to_add = self.joins.iter().rposition(|it| !matches!(it.0, JoinInner | JoinLeft));
         let mut rel = self.first;
-        for (place, (kind, right, mut on)) in self.joins.into_iter().enumerate() {
+        for (place, (kind, right, mut on, number)) in self.joins.into_iter().enumerate() {
             let may_test = Some(place) > last_to_add;
             let right = match may_test && kind == JoinInner {
                 true => right.plan(conditions)?,
@@ -53,7 +73,7 @@ impl Joined {
                 let own = filters::take_for(&rel, conditions);
                 rel = rel.filter(own);
             }
-            rel = combine(kind, rel, right, on)?;
+            rel = combine(kind, rel, right, on, number)?;
         }
         Ok(rel)
     }
@@ -123,12 +143,13 @@ impl Binder<'_> {
             };
             self.enter(sources)?;
             let earlier = std::mem::take(&mut self.scope().order);
-            self.scope().order =
-                if all.is_none() { order } else { branch_order::of_join([earlier, order]) };
-            all = Some(match all {
-                Some(left) => left.join(pb::JoinType::JoinInner, rel, Scalar::and(vec![])),
-                None => rel,
-            });
+            let (rel, order) = match all {
+                Some(left) => {
+                    left.join(pb::JoinType::JoinInner, rel, Scalar::and(vec![]), [earlier, order])
+                }
+                None => (rel, order),
+            };
+            (all, self.scope().order) = (Some(rel), order);
         }
         Ok((all.unwrap_or_else(|| Joined::of(Rel::unit())), condition))
     }
@@ -321,7 +342,19 @@ impl Binder<'_> {
     fn view(&mut self, schema: &str, name: &str, sql: &str) -> Result<Bound> {
         let query = Query::parse(sql)?;
         let own = self.catalog.inside_view(schema, name);
-        self.for_stored_sql(own.as_deref().unwrap_or(self.catalog)).subquery(query.tree())
+        let catalog = own.as_deref().unwrap_or(self.catalog);
+        let view = self.for_stored_sql(catalog).subquery(query.tree())?;
+        let goes_row_by_row = |node: &Node| {
+            use Node::*;
+            matches!(
+                node,
+                Scan(_) | Values { .. } | Union(_) | Project(_) | Filter(_) | Barrier | Unnest(_)
+            )
+        };
+        if view.rel.any(&|node| !goes_row_by_row(node)) {
+            catalog.check_combining_rows()?;
+        }
+        Ok(view)
     }
 
     fn join(&mut self, join: &pb::JoinExpr) -> Result<Item> {
@@ -374,7 +407,9 @@ impl Binder<'_> {
                 "JOIN conditions",
             )?);
         }
-        let mut rel = left.rel.join(join.jointype(), right.rel, Scalar::and(conditions));
+        let orders = [left.order, right.order];
+        let (mut rel, order) =
+            left.rel.join(join.jointype(), right.rel, Scalar::and(conditions), orders);
         // An enclosing outer join must be able to make them null.
         let mut computed = vec![];
         for field in merged.iter_mut().filter(|field| !matches!(field.value.op, Op::Column(_))) {
@@ -394,7 +429,6 @@ impl Binder<'_> {
         };
         sources.extend(join.join_using_alias.as_ref().map(named));
         let fields = [merged, left_fields, right_fields].concat();
-        let order = branch_order::of_join([left.order, right.order]);
         let bound = Bound { rel: Rel::unit(), fields, order };
         let mut item = Item { rel, ..Item::new(bound, Source::default(), join.alias.as_ref())? };
         if join.alias.is_none() {
@@ -450,7 +484,13 @@ fn take_field(fields: &mut Vec<Field>, name: &str) -> Result<Field> {
     Ok(taken)
 }
 
-fn combine(kind: pb::JoinType, left: Rel, right: Rel, mut on: Scalar) -> Result<Rel> {
+fn combine(
+    kind: pb::JoinType,
+    left: Rel,
+    right: Rel,
+    mut on: Scalar,
+    number: Option<Named>,
+) -> Result<Rel> {
     let (kind, mut kept, mut optional) = match kind {
         pb::JoinType::JoinLeft => (JoinKind::Left, left, right),
         pb::JoinType::JoinFull => (JoinKind::Full, left, right),
@@ -461,7 +501,7 @@ fn combine(kind: pb::JoinType, left: Rel, right: Rel, mut on: Scalar) -> Result<
                 .error("a LATERAL reference needs an INNER or LEFT join"));
         }
         pb::JoinType::JoinRight => (JoinKind::Left, right, left),
-        _ => return left.lateral_join(JoinKind::Inner, right, vec![])?.restrict(on),
+        _ => return left.lateral_join(JoinKind::Inner, right, vec![], number)?.restrict(on),
     };
     if has_subquery(&on) {
         let is_lateral =
@@ -484,7 +524,7 @@ fn combine(kind: pb::JoinType, left: Rel, right: Rel, mut on: Scalar) -> Result<
             return full_join_in_two(left, right, on);
         }
     }
-    kept.lateral_join(kind, optional, on.conjuncts())
+    kept.lateral_join(kind, optional, on.conjuncts(), number)
 }
 
 /// A left join, and the rows of the right side that are not in it. The condition is tested only once,
@@ -494,7 +534,7 @@ fn full_join_in_two(left: Rel, right: Rel, on: Scalar) -> Result<Rel> {
     let all = [own.clone(), other.clone()].concat();
     let mut number = Over::row_number(vec![], vec![]);
     let right = right.windows([&mut number]).repeatable();
-    let matched = combine(pb::JoinType::JoinLeft, left, right.clone(), on)?.repeatable();
+    let matched = combine(pb::JoinType::JoinLeft, left, right.clone(), on, None)?.repeatable();
     let taken = Named::fresh(number.clone());
     let is_taken = number.compare(Comparison::Equal, taken.reference());
     let unmatched =

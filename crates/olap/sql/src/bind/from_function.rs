@@ -11,7 +11,7 @@ use crate::functions::aggregate::{field_of, is_row};
 use crate::functions::named_cast::to_record;
 use crate::functions::{Call, TABLE, cast, json};
 use crate::lower::Series;
-use crate::plan::{Column, Named, Node, Rel, Scan, SortKey};
+use crate::plan::{Column, Named, Node, Origin, Rel, Scan, SortKey};
 
 impl Binder<'_> {
     pub(super) fn table_function(&mut self, item: &pb::RangeFunction) -> Result<Item> {
@@ -104,7 +104,8 @@ impl Binder<'_> {
         let mut order = vec![];
         if item.ordinality || is_correlated {
             let value = elements.push_mut(ordinality(&arrays)).column.scalar();
-            order.extend(is_correlated.then(|| SortKey::ascending(value.clone())));
+            let sort = SortKey { origin: Origin::Elements, ..SortKey::ascending(value.clone()) };
+            order.extend(is_correlated.then_some(sort));
             fields.extend(item.ordinality.then(|| Field { name: "ordinality".to_owned(), value }));
         }
         let rel = match self.series(&arrays, &elements)? {

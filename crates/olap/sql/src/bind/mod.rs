@@ -41,6 +41,7 @@ use pg_query::protobuf::{self as pb, Node as AstNode};
 use types::{Definitions, Error, PgType, Result, SqlState, Value, Zone};
 
 pub use assignment::{Assignment, is_bare_values};
+pub use branch_order::check_ends;
 use domain::common_domain;
 pub use query::Bound;
 

@@ -66,7 +66,17 @@ impl Binder<'_> {
         Ok(bound.projected())
     }
 
+    /// For `EXISTS`, to which it is all the same which rows a `LIMIT` keeps.
+    pub(super) fn unordered_subquery(&mut self, select: &pb::SelectStmt) -> Result<Bound> {
+        let bound = self.whole_query(select, !select.sort_clause.is_empty())?;
+        self.settled(bound)
+    }
+
     pub(super) fn query(&mut self, select: &pb::SelectStmt) -> Result<Bound> {
+        self.whole_query(select, true)
+    }
+
+    fn whole_query(&mut self, select: &pb::SelectStmt, keeps_order: bool) -> Result<Bound> {
         if select.into_clause.is_some() {
             return Err(read_only("SELECT INTO"));
         }
@@ -77,7 +87,8 @@ impl Binder<'_> {
         let bound = self.deeper(|binder| {
             select.with_clause.iter().try_for_each(|with| binder.with(with))?;
             binder.scopes.push(Scope::default());
-            let bound = binder.body(select)?;
+            let mut bound = binder.body(select)?;
+            bound.order.retain(|_| keeps_order);
             let own = std::mem::take(binder.scope());
             let bound = binder.limit(bound, select)?;
             if binder.infers_types {

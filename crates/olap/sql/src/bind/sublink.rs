@@ -94,7 +94,11 @@ impl Binder<'_> {
     }
 
     fn new_sublink(&mut self, link: &pb::SubLink) -> Result<Scalar> {
-        let mut inner = self.subquery(select_statement(child(&link.subselect)?)?)?;
+        let select = select_statement(child(&link.subselect)?)?;
+        let mut inner = match link.sub_link_type() {
+            Kind::ExistsSublink => self.unordered_subquery(select)?,
+            _ => self.subquery(select)?,
+        };
         if link.sub_link_type() != Kind::ArraySublink {
             inner.rel.cut_short();
         }

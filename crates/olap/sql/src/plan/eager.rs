@@ -3,7 +3,7 @@
 //! Within one operator, conditions protect what follows them. But a subquery becomes a join, and a view's or
 //! a virtual column is computed beneath its uses, so there a condition may come too late.
 
-use super::{Node, Op, Rel, Scalar};
+use super::{Column, JoinKind, Named, Node, Op, Rel, Scalar, SortKey, is_endless};
 
 impl Rel {
     pub fn may_fail_needlessly(&self) -> bool {
@@ -15,5 +15,53 @@ impl Rel {
             _ if spares => self.inputs.iter().any(|input| input.any_scalar(&Scalar::may_fail)),
             _ => self.inputs.iter().any(Rel::may_fail_needlessly),
         }
+    }
+
+    /// The row store can take over only until the first row. So if a condition is meant to protect what is
+    /// computed beneath it, all rows are computed first. A sort does that, and spills.
+    pub fn held_back_if_guarded(self) -> Rel {
+        if self.fallible_columns().is_some() || is_endless(&self) {
+            return self;
+        }
+        let (key, own) = (Named::fresh(Scalar::int8(0)), self.columns());
+        let order = vec![SortKey::ascending(key.reference())];
+        self.extend(vec![key]).sort(order).project(own.iter().map(Named::kept).collect())
+    }
+
+    /// Those that may still fail once it has given a row. `None` if a condition guards the use of one.
+    fn fallible_columns(&self) -> Option<Vec<Column>> {
+        quota::checkpoint();
+        if matches!(self.node, Node::Aggregate { .. } | Node::Sort(_)) {
+            return Some(vec![]);
+        }
+        let beneath = self.inputs.iter().map(Rel::fallible_columns).collect::<Option<Vec<_>>>()?;
+        let mut all = beneath.concat();
+        let mut guards = |it: &Scalar| {
+            matches!(it.op, Op::Case | Op::And | Op::Or)
+                && it.args.iter().skip(1).any(|later| later.reads_any(&all))
+        };
+        let scalars = self.node.scalars();
+        if !all.is_empty() && scalars.iter().any(|it| it.any(&mut guards)) {
+            return None;
+        }
+        let fails = |it: &Scalar| it.may_fail() || it.reads_any(&all);
+        let added = match &self.node {
+            Node::Project(list) | Node::Window(list) | Node::Unnest(list) => {
+                list.iter().filter(|it| fails(&it.value)).map(|it| it.column.clone()).collect()
+            }
+            Node::Join { kind: JoinKind::Mark(mark), .. }
+                if scalars.into_iter().any(fails)
+                    || self.inputs[1].any_scalar(&Scalar::may_fail) =>
+            {
+                vec![mark.clone()]
+            }
+            Node::Union(columns) => {
+                let pairs = self.inputs.iter().flat_map(|it| columns.iter().zip(it.columns()));
+                pairs.filter(|(_, own)| all.contains(own)).map(|it| it.0.clone()).collect()
+            }
+            _ => vec![],
+        };
+        all.extend(added);
+        Some(self.columns().into_iter().filter(|it| all.contains(it)).collect())
     }
 }

@@ -49,6 +49,11 @@ pub fn push(mut rel: Rel, conditions: Vec<Scalar>, session: &Session) -> Rel {
             below[0] = conditions.extract_if(.., |condition| is_plain(condition)).collect()
         }
         Node::Unnest(_) | Node::Sort(_) => below[0] = take_for(&inputs[0], &mut conditions),
+        Node::Window(calls)
+            if calls.iter().all(|it| matches!(&it.value.op, Op::Window(it) if it.only_orders)) =>
+        {
+            below[0] = take_for(&inputs[0], &mut conditions)
+        }
         Node::Union(columns) => {
             for (input, below) in inputs.iter().zip(&mut below) {
                 let pairs = columns.iter().zip(input.columns());

@@ -163,7 +163,9 @@ pub enum Origin {
     Sort,
     /// It numbers so many branches of `UNION ALL`, from 0.
     Branches(i64),
-    /// They were so beneath a join or a window, which may have mixed them.
+    /// It numbers what a function gives for an outer row. A join keeps that order, as a nested loop does.
+    Elements,
+    /// Branches were in turn beneath a join or a window, which may have mixed them.
     Mixed,
 }
 

@@ -289,13 +289,21 @@ impl Rel {
         Ok(rel)
     }
 
-    /// An inner or left join whose right side may read the left side's columns.
-    pub fn lateral_join(self, kind: JoinKind, mut right: Rel, mut on: Vec<Scalar>) -> Result<Rel> {
+    /// An inner or left join whose right side may read the left side's columns. `number` is a window on the left.
+    pub fn lateral_join(
+        self,
+        kind: JoinKind,
+        mut right: Rel,
+        mut on: Vec<Scalar>,
+        number: Option<Named>,
+    ) -> Result<Rel> {
+        let numbered =
+            |left| number.into_iter().fold(left, |left, it| Node::Window(vec![it]).over([left]));
         let own = self.columns();
         let mut arguments = right.outer_columns();
         arguments.retain(|outer| own.iter().any(|own| own.id == outer.id));
         if arguments.is_empty() {
-            return Ok(self.join(kind, right, on));
+            return Ok(numbered(self).join(kind, right, on));
         }
         if kind == JoinKind::Full {
             return Err(Error::unsupported("a full join that is lateral or has a subquery"));
@@ -305,7 +313,7 @@ impl Rel {
 
         let (right, same) = correlate(&outer, right, &parameters, arguments, &kind)?;
         on.splice(0..0, same);
-        Ok(outer.join(kind, right, on))
+        Ok(numbered(outer).join(kind, right, on))
     }
 
     /// A plan that may be copied: its copies agree, and are small.

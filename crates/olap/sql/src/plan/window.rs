@@ -15,6 +15,8 @@ pub struct WindowCall {
     /// So many of its last keys are not its own, but keep the order of a sorted subquery.
     pub inherited_keys: usize,
     pub frame: Frame,
+    /// Its values are only sorted by, so it may just as well number fewer rows.
+    pub only_orders: bool,
 }
 
 impl WindowCall {
@@ -110,12 +112,22 @@ impl Over {
             order: order.iter().map(|sort| sort.direction).collect(),
             inherited_keys: inherited.len(),
             frame,
+            only_orders: false,
         };
         Scalar::new(Op::Window(Arc::new(call)), args, ty)
     }
 
     pub fn whole(partition: Vec<Scalar>, order: Vec<SortKey>) -> Over {
         Over { partition, order, inherited: vec![], frame: Frame::WHOLE, frame_keys: vec![] }
+    }
+
+    /// A key that keeps rows in the order in which they come.
+    pub fn arrival() -> Scalar {
+        let mut number = Over::row_number(vec![], vec![]);
+        if let Op::Window(call) = &mut number.op {
+            Arc::make_mut(call).only_orders = true;
+        }
+        number
     }
 
     pub fn row_number(partition: Vec<Scalar>, order: Vec<SortKey>) -> Scalar {

@@ -20,6 +20,9 @@ pub const STAGED: &str = "\0staged";
 /// A last column of that table, which is no part of its rows.
 pub const ROW_NUMBER: &str = "\0number";
 
+/// The numbered rows of a table that the row store is asked to edit.
+pub const EDITED: &str = "tidemark edited";
+
 #[derive(Clone, Debug)]
 pub struct Change {
     /// Such as `DROP TABLE`.

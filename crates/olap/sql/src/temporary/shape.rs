@@ -47,6 +47,8 @@ pub struct Edit {
     alias: String,
     others: Vec<AstNode>,
     condition: Option<Box<AstNode>>,
+    /// It is empty, and only keeps a refusal for the queries that are made from it.
+    origin: Query,
 }
 
 impl Shape {
@@ -68,7 +70,6 @@ impl Shape {
 
     /// A query that gives a row if some key is there twice.
     pub fn duplicates(table: &str, key: &[String]) -> Result<Query> {
-        let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
         let key = Vec::from_iter(key.iter().map(|name| quoted(name)));
         Query::parse(&format!(
             "SELECT FROM {TEMPORARY_SCHEMA}.{} WHERE {} IS DISTINCT FROM NULL GROUP BY {}
@@ -88,6 +89,24 @@ impl Shape {
     pub fn draw(&self, place: usize, rows: usize) -> impl Iterator<Item = i64> {
         let counter = &self.counters[&self.columns[place].name];
         (counter.last.fetch_add(rows as i64, Ordering::Relaxed) + 1..).take(rows)
+    }
+
+    /// How far its counters are.
+    pub fn drawn(&self) -> Vec<i64> {
+        self.counters.values().map(|it| it.last.load(Ordering::Relaxed)).collect()
+    }
+
+    /// For a statement that begins again.
+    pub fn give_back(&self, drawn: Vec<i64>) {
+        self.counters
+            .values()
+            .zip(drawn)
+            .for_each(|(it, last)| it.last.store(last, Ordering::Relaxed));
+    }
+
+    /// Gives its columns the names that they have in [`EDITED`].
+    pub fn hide_names(&mut self) {
+        self.columns.iter_mut().zip(0..).for_each(|(it, place)| it.name = hidden_name(place));
     }
 
     fn check_not_generated(&self, places: &[usize]) -> Result<()> {
@@ -191,6 +210,26 @@ impl Insertion {
     }
 }
 
+impl Query {
+    /// One that reads its rows from [`STAGED`], which has that shape. A literal stays, to take its column's type.
+    pub fn once_staged(&self, staged: &Shape) -> Query {
+        let pb::SelectStmt { target_list: targets, distinct_clause, .. } = self.tree();
+        let are_aligned = targets.len() == staged.columns.len() && distinct_clause.is_empty();
+        let value = |(place, own): (usize, &TableColumn)| {
+            let written = targets.get(place).and_then(|it| assigned(it).ok()?.val.as_deref());
+            let literal =
+                written.filter(|it| are_aligned && matches!(it.node, Some(Ast::AConst(_))));
+            target(literal.cloned().unwrap_or_else(|| column([word(&own.name)])))
+        };
+        let target_list = staged.columns.iter().enumerate().map(value).collect();
+        query_of(pb::SelectStmt {
+            target_list,
+            from_clause: vec![staged_as(STAGED)],
+            ..Default::default()
+        })
+    }
+}
+
 impl Edit {
     pub(super) fn of_update(it: &pb::UpdateStmt) -> Result<Action> {
         refuse_if(
@@ -202,7 +241,14 @@ impl Edit {
         let assignments = Some(it.target_list.iter().map(pair).collect::<Result<_>>()?);
         let (others, condition) = (it.from_clause.clone(), it.where_clause.clone());
         Ok(Action::Edit(
-            Edit { assignments, alias: alias(&it.relation)?, others, condition }.into(),
+            Edit {
+                assignments,
+                alias: alias(&it.relation)?,
+                others,
+                condition,
+                origin: query_of(Default::default()),
+            }
+            .into(),
         ))
     }
 
@@ -213,15 +259,80 @@ impl Edit {
         )?;
         let (others, condition) = (it.using_clause.clone(), it.where_clause.clone());
         Ok(Action::Edit(
-            Edit { assignments: None, alias: alias(&it.relation)?, others, condition }.into(),
+            Edit {
+                assignments: None,
+                alias: alias(&it.relation)?,
+                others,
+                condition,
+                origin: query_of(Default::default()),
+            }
+            .into(),
         ))
     }
 
     /// It reads the table [`STAGED`] with its [`ROW_NUMBER`]. It gives the number of each row that ends, as
     /// often as that has partners, and for an update the row that takes its place.
     pub fn query(&self, shape: &Shape) -> Result<Query> {
-        let mut values = vec![column([word(ROW_NUMBER)])];
+        let values = self.values(ROW_NUMBER, shape)?;
+        let query = self.select(values, vec![staged_as(&self.alias)], self.condition.clone());
+        Ok(self.stored(query, shape))
+    }
+
+    /// The same for the row store, from the table [`EDITED`], and with values that are yet to be [stored](Edit::stored).
+    pub fn source(&self, shape: &Shape) -> Result<Query> {
+        let shown = |(place, it): (usize, &TableColumn)| {
+            format!("\"{}\" AS {}", hidden_name(place), quoted(&it.name))
+        };
+        let shown = Vec::from_iter(shape.columns.iter().enumerate().map(shown)).join(", ");
+        let own = format!(
+            "SELECT FROM \"{EDITED}\", LATERAL (SELECT {shown}) {} WHERE true",
+            quoted(&self.alias)
+        );
+        let pb::SelectStmt { from_clause, where_clause, .. } = Query::parse(&own)?.tree().clone();
+        let values = self.values(&hidden_name(shape.columns.len()), shape)?;
+        // A select list may have windows and sets, which `SET` may not. Nor may a condition, even one that is never tested.
+        let computed = values.iter().filter(|it| !matches!(it.node, Some(Ast::ParamRef(_))));
+        let tests = computed.map(|it| {
+            let (arg, nulltesttype) = (Some(it.clone().into()), pb::NullTestType::IsNull.into());
+            node(Ast::NullTest(pb::NullTest { arg, nulltesttype, ..Default::default() }.into()))
+        });
+        let junction = |kind: pb::BoolExprType, args| {
+            node(Ast::BoolExpr(
+                pb::BoolExpr { boolop: kind.into(), args, ..Default::default() }.into(),
+            ))
+        };
+        let always = junction(
+            pb::BoolExprType::OrExpr,
+            where_clause.map(|it| *it).into_iter().chain(tests).collect(),
+        );
+        let condition = match self.condition.clone() {
+            Some(own) => junction(pb::BoolExprType::AndExpr, vec![always, *own]),
+            None => always,
+        };
+        Ok(self.select(values, from_clause, Some(condition.into())))
+    }
+
+    /// See [`Query::keep_refusal`].
+    pub fn keep_refusal(&self, refusal: Error) {
+        self.origin.keep_refusal(refusal)
+    }
+
+    /// Makes its values fit the table.
+    pub fn stored(&self, query: Query, shape: &Shape) -> Query {
         let mut columns = vec![TableColumn::plain(ROW_NUMBER, PgType::Int8)];
+        columns.extend(shape.columns.iter().filter(|_| self.assignments.is_some()).cloned());
+        let places = (0..columns.len()).collect();
+        query.stored_as(Assignment {
+            columns,
+            places,
+            are_all_given: true,
+            defaults: vec![],
+            is_numbered: false,
+        })
+    }
+
+    fn values(&self, number: &str, shape: &Shape) -> Result<Vec<AstNode>> {
+        let mut values = vec![column([word(number)])];
         if let Some(assignments) = &self.assignments {
             let places =
                 shape.places(&Vec::from_iter(assignments.iter().map(|it| it.0.clone())))?;
@@ -232,23 +343,32 @@ impl Edit {
                     None => column([word(&self.alias), word(&own.name)]),
                 });
             }
-            columns.extend(shape.columns.clone());
         }
+        Ok(values)
+    }
+
+    fn select(
+        &self,
+        values: Vec<AstNode>,
+        own: Vec<AstNode>,
+        condition: Option<Box<AstNode>>,
+    ) -> Query {
         let query = query_of(pb::SelectStmt {
             target_list: values.into_iter().map(target).collect(),
-            from_clause: [vec![staged_as(&self.alias)], self.others.clone()].concat(),
-            where_clause: self.condition.clone(),
+            from_clause: [own, self.others.clone()].concat(),
+            where_clause: condition,
             ..Default::default()
         });
-        let places = (0..columns.len()).collect();
-        Ok(query.stored_as(Assignment {
-            columns,
-            places,
-            are_all_given: true,
-            defaults: vec![],
-            is_numbered: false,
-        }))
+        self.origin.rewritten(query.tree().clone())
     }
+}
+
+fn hidden_name(place: usize) -> String {
+    format!("{EDITED} {place}")
+}
+
+fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 fn is_default(value: &AstNode) -> bool {

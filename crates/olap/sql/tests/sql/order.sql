@@ -116,3 +116,8 @@ select n, sum(n) over (), rank() over (order by n) from (select 1 n union all se
 select n from (select 1 n union all select 2) u, o limit 1 -- refused
 select array_agg(n) from (select 1 n union all select 2) u join o on c = n -- refused
 select rank() over (order by -n) from (select 1 n union all select 2) u limit 1 -- refused
+SELECT ts, x FROM (SELECT * FROM o ORDER BY ts DESC) o, LATERAL (VALUES (c), (-ts)) s (x)
+SELECT c, x FROM (SELECT c FROM o ORDER BY c) o, LATERAL (SELECT -c UNION ALL SELECT 0) s (x) WHERE c > 0
+SELECT ts, n FROM (SELECT * FROM o ORDER BY ts DESC) o LEFT JOIN (SELECT 2 n UNION ALL SELECT 1) u ON true
+select exists (select from (select 1 n union all select 2) u, o limit 1)
+with recursive r (n) as (select 1 union all select n + 1 from r) select 0 union all select n from r limit 5 -- refused
