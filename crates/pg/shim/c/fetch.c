@@ -15,6 +15,9 @@
 /* How many windows a scan keeps on their way. */
 #define WINDOWS_AHEAD 3
 
+/* Even the smallest cache reads ahead, or a scan would wait for each page in turn. */
+#define SMALL_CACHE_WINDOW 4
+
 typedef struct {
     PageKey first;
     uint32 count;
@@ -212,7 +215,7 @@ static bool is_in_flight(PageKey key)
 /* Told of every read. The window grows by a page with each step of a scan, and shuts at a jump. */
 void read_ahead_note(ReadAhead *ahead, PageKey key)
 {
-    uint32 window_max = Min(channel->cache_pages_max / 64, REQUEST_PAGES_MAX);
+    uint32 window_max = Min(Max(channel->cache_pages_max / 64, SMALL_CACHE_WINDOW), REQUEST_PAGES_MAX);
 
     if (key.block - ahead->last_block - 1 < SCAN_GAP_BLOCKS_MAX)
         ahead->window = Min(ahead->window + 1, window_max);

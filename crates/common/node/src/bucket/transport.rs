@@ -222,9 +222,9 @@ mod tests {
 
     use super::*;
 
-    const SILENCE: Duration = Duration::from_secs(3);
+    const SILENCE: Duration = Duration::from_secs(1);
     const STEPS: usize = 60;
-    const STEP: Duration = Duration::from_millis(150);
+    const STEP: Duration = Duration::from_millis(50);
 
     async fn ask<F>(upload: Vec<u8>, serve: impl Fn(TcpStream) -> F) -> Result<Bytes, HttpError>
     where
