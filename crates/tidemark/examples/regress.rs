@@ -10,6 +10,6 @@ async fn main() {
     let source_tree =
         PathBuf::from(std::env::args_os().nth(1).expect("usage: regress SOURCE_TREE"));
     let source_tree = source_tree.canonicalize().expect("the source tree exists");
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     suite::run(&cluster, &source_tree).await.conclude();
 }

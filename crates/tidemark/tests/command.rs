@@ -37,8 +37,6 @@ fn files_below(dir: &Path) -> Vec<PathBuf> {
 
 fn spawn_up(cluster: &Cluster) -> Child {
     let mut up = cluster.command(&["up", "--port", &cluster.port().to_string()]);
-    // As the test kit's `up` does, which may find these nodes running.
-    up.args(["--set", "tidemark.fallback=off"]);
     up.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap()
 }
 

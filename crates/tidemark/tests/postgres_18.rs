@@ -175,7 +175,7 @@ async fn what_is_new_is_answered_as_by_the_primary_or_refused() {
 
 #[tokio::test]
 async fn a_virtual_column_is_neither_cut_short_nor_unmasked() {
-    let cluster = start(&["--set", "tidemark.fallback=on"]).await;
+    let cluster = start(&[]).await;
     cluster
         .psql(
             "CREATE TABLE item (word text, code varchar(3) GENERATED ALWAYS AS (word), padded char(3) GENERATED ALWAYS AS (word),

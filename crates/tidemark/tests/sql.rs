@@ -13,9 +13,35 @@ async fn endpoints(cluster: &Cluster, database: &str) -> (Client, Client) {
     (rows, cluster.connect_olap_to(database).await)
 }
 
+/// Gives the engine's own answers, and checks that a session under the defaults gets no wrong one.
+struct BothWays<'a> {
+    rows: &'a Client,
+    engine: &'a Client,
+    usual: Client,
+}
+
+impl<'a> BothWays<'a> {
+    async fn new(cluster: &Cluster, rows: &'a Client, engine: &'a Client) -> BothWays<'a> {
+        let database = rows.query_one("SELECT current_database()::text", &[]).await.unwrap();
+        let usual = cluster.connect_olap_to(database.get(0)).await;
+        usual.batch_execute("SET tidemark.fallback = on").await.unwrap();
+        BothWays { rows, engine, usual }
+    }
+}
+
+impl Endpoint for BothWays<'_> {
+    async fn ask(&mut self, sql: &str) -> differential::Answer {
+        let (own, usual) = (self.engine.ask(sql).await, (&self.usual).ask(sql).await);
+        if usual != own && usual.code().is_none() {
+            assert_eq!(differential::difference(sql, &self.rows.ask(sql).await, &usual), None);
+        }
+        own
+    }
+}
+
 #[tokio::test]
 async fn scripts_get_the_same_answers() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     let mut differences = vec![];
     for (index, script) in differential::scripts().iter().enumerate() {
         cluster.psql(&format!("CREATE DATABASE script_{index}")).await;
@@ -25,19 +51,21 @@ async fn scripts_get_the_same_answers() {
         if index % 2 == 0 {
             cluster.checkpoint().await;
         }
-        differences.extend(run_script(script, &rows, &mut &columns).await);
+        let mut both = BothWays::new(&cluster, &rows, &columns).await;
+        differences.extend(run_script(script, &rows, &mut both).await);
     }
     assert!(differences.is_empty(), "{}", differences.join("\n"));
 }
 
 #[tokio::test]
 async fn generated_queries_get_the_same_answers() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     let lane = async |lane| {
         cluster.psql(&generate::create_database(lane)).await;
         let (rows, columns) = endpoints(&cluster, &format!("lane_{lane}")).await;
         let cut = async || _ = cluster.checkpoint().await;
-        generate::run_lane(lane, seeds(1500), &rows, &mut &columns, cut).await
+        let mut both = BothWays::new(&cluster, &rows, &columns).await;
+        generate::run_lane(lane, seeds(1500), &rows, &mut both, cut).await
     };
     Tally::conclude(futures::future::join_all((0..LANES).map(lane)).await);
 }
@@ -62,7 +90,7 @@ impl Endpoint for ThroughViews<'_> {
 
 #[tokio::test]
 async fn generated_views_get_the_same_answers() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     let lane = async |lane| {
         cluster.psql(&generate::create_database(lane)).await;
         let (rows, columns) = endpoints(&cluster, &format!("lane_{lane}")).await;
@@ -74,7 +102,7 @@ async fn generated_views_get_the_same_answers() {
 
 #[tokio::test]
 async fn tpch_gets_the_same_answers_after_updates_and_deletes() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     let rows = cluster.connect().await;
     tpch::load(&rows).await;
     cluster.checkpoint().await;
@@ -85,7 +113,7 @@ async fn tpch_gets_the_same_answers_after_updates_and_deletes() {
 
 #[tokio::test]
 async fn a_parent_is_read_with_or_without_its_children() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     let (rows, columns) = (cluster.connect().await, cluster.connect_olap().await);
     let setup = "CREATE TABLE parent AS SELECT 1 AS n; CREATE TABLE heir () INHERITS (parent);
         CREATE TABLE whole (n int) PARTITION BY LIST (n); CREATE TABLE part PARTITION OF whole DEFAULT;

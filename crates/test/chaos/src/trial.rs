@@ -122,11 +122,12 @@ async fn endure(
             let began = recorder.now();
             let kinds = faults::inject(machines, &clients.shared, &faults).await?;
             let healed = recorder.now();
-            recover(machines, clients).await.context("after healing")?;
+            // One that the cluster does not outlive is judged too.
+            let outcome = recover(machines, clients).await.context("after healing");
             let recovered = recorder.now();
             let episode = Episode { number, kinds, is_contained, began, healed, recovered };
             recorder.record(Event::Episode(episode));
-            Ok(())
+            outcome
         };
         if !recorder.inspect(&format!("the cluster survives episode {number}"), episode.await) {
             return false;

@@ -18,6 +18,7 @@ pub struct Cluster {
     dir: PathBuf,
     ports: Ports,
     environment: Vec<(String, String)>,
+    is_engine_alone: bool,
     /// Cleans up when its stdin closes, which it does even if this process is killed.
     janitor: Child,
 }
@@ -31,6 +32,14 @@ impl Cluster {
     /// With more options for `up`, such as `["--set", "shared_buffers=1MB"]`.
     pub async fn start_with(options: &[&str]) -> Cluster {
         let cluster = Cluster::prepare().await;
+        cluster.up(options).await;
+        cluster
+    }
+
+    /// For a test that compares the engine with the rows: the row store does not answer in its place.
+    pub async fn start_engine_alone(options: &[&str]) -> Cluster {
+        let mut cluster = Cluster::prepare().await;
+        cluster.is_engine_alone = true;
         cluster.up(options).await;
         cluster
     }
@@ -63,7 +72,13 @@ impl Cluster {
             .process_group(0)
             .spawn()
             .expect("sh runs");
-        Cluster { dir, ports: Ports::reserve(), environment: Vec::new(), janitor }
+        Cluster {
+            dir,
+            ports: Ports::reserve(),
+            environment: Vec::new(),
+            is_engine_alone: false,
+            janitor,
+        }
     }
 
     /// The `tidemark` that was built with the running test or benchmark.
@@ -108,9 +123,10 @@ impl Cluster {
 
     pub async fn try_up(&self, options: &[&str]) -> Result<String, String> {
         let port = self.port().to_string();
-        // The row store would hide a refusal by the engine. A test's own options come later, and win.
-        let strictly = ["up", "--detach", "--port", &port, "--set", "tidemark.fallback=off"];
-        let mut up = [&strictly, options].concat();
+        let mut up = [&["up", "--detach", "--port", &port], options].concat();
+        if self.is_engine_alone {
+            up.extend(["--set", "tidemark.fallback=off"]);
+        }
         if std::env::var_os("TIDEMARK_POOL_ALL").is_some() && !up.contains(&"--own-backends") {
             up.extend(["--own-backends", "0"]);
         }

@@ -49,8 +49,12 @@ impl Cluster {
 
     /// Kills the leading primary, deletes its directory, waits for another to lead and for the
     /// gateway to follow, and starts the first again as a waiting one. Gives the new leader.
-    /// That has none of the old one's pages, so all that it reads is from the pageservers.
     pub async fn failover(&self) -> NodeStatus {
+        self.failover_restarting(&[]).await
+    }
+
+    /// Likewise, but the new leader has none of the old one's pages: all that it reads is from the pageservers.
+    pub async fn cold_failover(&self) -> NodeStatus {
         let mut warm = Vec::new();
         for node in self.status().await.nodes.into_iter().filter(|it| it.state == State::Waiting) {
             if self.reported_metric(&node.name, "tidemark_primary_hot_pages").await > Some(0.0) {

@@ -762,7 +762,7 @@ async fn nothing_that_a_tenant_defines_changes_anothers_view() {
     ] {
         answer(&admin, &format!("CREATE OR REPLACE VIEW later AS SELECT {test} AS t FROM doc"))
             .await;
-        assert_eq!(refusal(&reader, "TABLE later").await, "0A000", "{test}");
+        crate::left_to_the_row_store(&reader, &admin, "TABLE later").await;
     }
     let genuine = "CREATE VIEW genuine AS SELECT count(*) FROM doc WHERE path::citext LIKE 'u/%'";
     answer(&admin, genuine).await;

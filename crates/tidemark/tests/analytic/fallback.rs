@@ -11,7 +11,7 @@ const SETUP: &str = "CREATE ROLE ann LOGIN PASSWORD 'x';
     CREATE FUNCTION same(anyelement) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'";
 
 pub async fn cluster() -> Cluster {
-    let cluster = Cluster::start_with(&["--set", "tidemark.fallback=on"]).await;
+    let cluster = Cluster::start().await;
     cluster.psql(SETUP).await;
     cluster
 }

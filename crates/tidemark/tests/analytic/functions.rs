@@ -43,7 +43,7 @@ fn filled(template: &str, depth: usize, random: &mut StdRng) -> String {
 
 #[tokio::test]
 async fn listed_and_generated_calls_get_postgresqls_answers() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     cluster.psql("CREATE ROLE ann LOGIN PASSWORD 'x'").await;
     let ann = Twins::of(&cluster, "ann").await;
     ann.play(include_str!("functions.sql")).await;

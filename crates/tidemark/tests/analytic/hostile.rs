@@ -59,8 +59,10 @@ async fn withstands(limit_bytes: u64) {
         // One whose message alone is too much for it loses its session.
         if let Err(error) = patiently(line, session.batch_execute(&sql)).await
             && let Some(code) = error.code().map(|code| code.code())
+            && !["0A", "22", "53", "54", "57"].contains(&&code[..2])
         {
-            assert!(["0A", "22", "53", "54", "57"].contains(&&code[..2]), "{line}: {error:?}");
+            let expected = cluster.connect().await.batch_execute(&sql).await.expect_err(line);
+            assert_eq!(error.code(), expected.code(), "{line}: {error:?}");
         }
         assert_eq!(
             answer(&bystander, "SELECT s FROM t WHERE n = 1").await.len(),
@@ -213,7 +215,7 @@ async fn constants_of_users_types_take_no_more_than_they_are_counted_as() {
     answer(&session, &expand(view)).await;
     answer(&session, &expand("CREATE VIEW many AS SELECT cardinality('{«a,»2000a}'::t0[])")).await;
     answer(&session, &expand("ALTER TYPE t0 RENAME VALUE 'a' TO '«\"»63'")).await;
-    let (_, message) = attempt(&reader, "TABLE v").await.unwrap_err();
+    let message = crate::left_to_the_row_store(&reader, &session, "TABLE v").await;
     assert!(message.contains("so long a constant"), "{message}");
     assert_eq!(answer(&reader, "TABLE many").await, "2001");
 }

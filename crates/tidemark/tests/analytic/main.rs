@@ -59,6 +59,20 @@ async fn refusal(client: &Client, sql: &str) -> String {
     attempt(client, sql).await.expect_err(sql).0
 }
 
+/// The engine must refuse it. Under the defaults it is refused too, or has the oracle's answer.
+/// Gives the engine's message.
+async fn left_to_the_row_store(reader: &Client, oracle: &Client, sql: &str) -> String {
+    match attempt(reader, sql).await {
+        Ok(rows) => assert_eq!(rows, answer(oracle, sql).await, "{sql}"),
+        Err((code, message)) => assert_eq!(code, "0A000", "{sql}: {message}"),
+    }
+    answer(reader, "SET tidemark.fallback = off").await;
+    let (code, message) = attempt(reader, sql).await.expect_err(sql);
+    assert_eq!(code, "0A000", "{sql}: {message}");
+    answer(reader, "RESET tidemark.fallback").await;
+    message
+}
+
 async fn position(client: &Client, sql: &str) -> Lsn {
     answer(client, sql).await.parse().expect("a position")
 }

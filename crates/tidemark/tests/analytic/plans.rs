@@ -40,7 +40,7 @@ pub async fn load(cluster: &Cluster) -> tokio_postgres::Client {
 
 #[tokio::test]
 async fn generated_joins_subqueries_and_groupings_get_the_row_stores_answers() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     let (oracle, reader) = (load(&cluster).await, cluster.connect_olap().await);
     answer(&reader, "SET tidemark.max_wait = '2min'").await;
     let grammar = Grammar::new(include_str!("plans.txt"));

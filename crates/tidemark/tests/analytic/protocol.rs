@@ -194,7 +194,8 @@ async fn a_built_in_is_not_taken_for_a_users_function_of_the_same_name() {
         )
         .await;
     assert_eq!(answer(&reader, "SELECT DISTINCT upper(note::varchar) FROM t").await, "mine");
-    assert_eq!(refusal(&reader, "SELECT note::varchar <> note::varchar FROM t").await, "0A000");
+    let unlike = "SELECT note::varchar <> note::varchar FROM t";
+    crate::left_to_the_row_store(&reader, &cluster.connect().await, unlike).await;
     assert_eq!(cluster.olap("SELECT max(id) FROM t WHERE note || 'x' = note || 'x'").await, "1000");
 }
 
@@ -205,8 +206,8 @@ async fn what_cannot_be_read_fails_only_the_queries_that_touch_it() {
         .psql("CREATE UNLOGGED TABLE u AS SELECT 1; ALTER TABLE t ADD q tsquery DEFAULT 'a & b'")
         .await;
     for (query, cause) in [("TABLE u", "unlogged"), ("TABLE t", "tsquery")] {
-        let (code, message) = attempt(&reader, query).await.unwrap_err();
-        assert!(code == "0A000" && message.contains(cause), "{query}: {message}");
+        let message = crate::left_to_the_row_store(&reader, &cluster.connect().await, query).await;
+        assert!(message.contains(cause), "{query}: {message}");
     }
     assert_eq!(answer(&reader, "SELECT sum(id) FROM t").await, "500500");
 }

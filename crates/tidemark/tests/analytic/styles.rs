@@ -40,7 +40,7 @@ async fn copied(client: &Client, query: &str, options: &str) -> Result<Vec<u8>, 
 
 #[tokio::test]
 async fn every_value_is_sent_as_postgresql_sends_it() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     cluster.psql(include_str!("../exactness/values.sql")).await;
     cluster.psql("CREATE ROLE dated VALID UNTIL '2030-01-02 03:04+00'").await;
     let (oracle, reader) = (cluster.connect().await, cluster.connect_olap().await);
@@ -78,7 +78,7 @@ async fn every_value_is_sent_as_postgresql_sends_it() {
 
 #[tokio::test]
 async fn every_character_of_an_encoding_is_postgresqls() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     let (oracle, reader) = (cluster.connect().await, cluster.connect_olap().await);
     let convert =
         "CREATE FUNCTION letter(byte int, encoding name) RETURNS text LANGUAGE plpgsql AS $$

@@ -14,7 +14,7 @@ async fn rows(cluster: &Cluster, table: &str) -> Option<u64> {
 }
 
 async fn cluster_with(tables: &[&str], more: &str) -> Cluster {
-    let cluster = Cluster::start_with(&["--cut-interval", "200ms", "--shards", "2"]).await;
+    let cluster = Cluster::start_engine_alone(&["--cut-interval", "200ms", "--shards", "2"]).await;
     let create = |table| format!("CREATE TABLE {table} (n integer UNIQUE, note text);");
     cluster.psql(&format!("{}{more}", String::from_iter(tables.iter().map(create)))).await;
     cluster.checkpoint().await;

@@ -72,10 +72,7 @@ async fn the_catalogs_are_no_way_to_files_secrets_or_tables() {
     for query in [
         "SELECT @@@ '/etc/hostname' FROM pg_am",
         "SELECT ### 'SELECT to_tsvector(n::text) FROM secret' FROM pg_am",
-        "SELECT length(oid) FROM pg_am",
-        "SELECT * FROM unnest(1::oid), pg_am",
         "SELECT '/etc/hostname'::probe FROM pg_am",
-        "SELECT oid::point FROM pg_am",
         "COPY secret TO '/tmp/secret'",
         "COPY secret TO PROGRAM 'true'",
         "SELECT dblink('host=127.0.0.1', 'SELECT') FROM pg_am",
@@ -88,12 +85,20 @@ async fn the_catalogs_are_no_way_to_files_secrets_or_tables() {
         "SELECT path.pg_read_file FROM unnest(ARRAY['/etc/hostname']) path, pg_am",
         "SELECT ('/etc'::text).pg_ls_dir FROM pg_am",
         "SELECT query_to_xml('TABLE secret', true, true, '') FROM pg_am",
-        "SELECT table_to_xml('secret'::regclass, true, true, '')",
         "SELECT set_config('role', 'postgres', false) FROM pg_am",
+    ] {
+        assert_eq!(refusal(&reader, query).await, "0A000", "{query}");
+    }
+    let oracle = cluster.connect().await;
+    for query in [
+        "SELECT length(oid) FROM pg_am",
+        "SELECT * FROM unnest(1::oid), pg_am",
+        "SELECT table_to_xml('secret'::regclass, true, true, '')",
+        "SELECT oid::point FROM pg_am",
         "WITH secret AS (TABLE secret) SELECT * FROM secret, pg_am",
         "SELECT * FROM pg_own, pg_am",
     ] {
-        assert_eq!(refusal(&reader, query).await, "0A000", "{query}");
+        crate::left_to_the_row_store(&reader, &oracle, query).await;
     }
     assert_eq!(refusal(&reader, "SELECT 'missing'::regclass").await, "42P01");
     assert_eq!(

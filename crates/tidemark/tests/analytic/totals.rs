@@ -53,7 +53,7 @@ async fn counted(client: &Client, sql: &str, counter: &str) -> f64 {
 
 #[tokio::test]
 async fn generated_aggregates_stay_exact_under_updates_and_deletes() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     let (fact, parted) = (rows(1, 540_000), rows(1, 100_000));
     let tables = format!(
         "CREATE TABLE fact AS {fact}; CREATE TABLE parted (LIKE fact) PARTITION BY RANGE (id);
@@ -104,7 +104,7 @@ async fn generated_aggregates_stay_exact_under_updates_and_deletes() {
 }
 
 async fn cluster_with_facts() -> (Cluster, Client, Client) {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     cluster.psql(&format!("CREATE TABLE t AS {}", rows(1, 70_000))).await;
     cluster.checkpoint().await;
     let (oracle, reader) = (cluster.connect().await, cluster.connect_olap().await);

@@ -27,7 +27,7 @@ async fn a_disk_a_third_of_the_table_evicts_pages_and_rebuilds_them_again_and_ag
     for _ in 0..2 {
         wait_until("the disk to be within its bound", async || on_disk() <= DISK_BYTES).await;
         let before = metric(&cluster, name, "rebuilt_pages_total").await;
-        cluster.failover().await;
+        cluster.cold_failover().await;
         assert_eq!(checksums(&cluster).await, expected);
         let rebuilt_bytes = (metric(&cluster, name, "rebuilt_pages_total").await - before) * 8192;
         assert!(rebuilt_bytes > DISK_BYTES, "{rebuilt_bytes}");
@@ -59,6 +59,6 @@ async fn a_new_replica_warms_up_unasked_and_serves_before_that_if_it_is_alone() 
     };
     wait_until("warming up to end", is_warm).await;
     cluster.tidemark(&["store-faults", "--stall"]).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert_eq!(checksums(&cluster).await, expected);
 }

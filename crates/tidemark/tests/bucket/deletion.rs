@@ -306,6 +306,6 @@ async fn new_nodes_catch_up_though_objects_expire_faster_than_the_store_gives_th
     assert_eq!(cluster.metric("pageserver-2", "tidemark_pageserver_rebuilds_total").await, 1.0);
     assert_eq!(read(&begin(cluster.connect_olap().await).await, "t").await.unwrap(), n);
     cluster.kill("pageserver-1").await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert_eq!(read(&cluster.connect().await, "t").await.unwrap(), n);
 }

@@ -69,7 +69,7 @@ async fn a_free_space_map_begins_as_a_hole_of_the_right_size() {
     let cluster = Cluster::start_with(OPTIONS).await;
     let _library = cluster.prepare_sparse_table().await;
     cluster.psql(&format!("INSERT INTO t SELECT 0, skip_to('t', {LAST_BLOCK})")).await;
-    let leader = cluster.failover().await.name;
+    let leader = cluster.cold_failover().await.name;
     let fill = "INSERT INTO t SELECT n, 0, repeat('x', 1500) FROM generate_series(1, 8) n";
     cluster.psql(&format!("{fill}; CHECKPOINT")).await;
 

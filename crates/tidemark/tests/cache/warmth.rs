@@ -47,13 +47,13 @@ async fn held_pages_follow_the_log() {
             generate_series(0, pg_relation_size(name::regclass, fork) / 8192 - 1) block
         GROUP BY 1, 2 ORDER BY 1, 2";
     cluster.psql("ALTER SYSTEM SET shared_buffers = '1MB'").await;
-    cluster.failover_restarting(&[]).await;
+    cluster.failover().await;
     let held = cluster.psql(bytes).await;
     assert_eq!(cluster.psql("SELECT count(*), sum(n) FROM t").await, "9405|9900");
     assert_few_were_fetched(&cluster, successor).await;
 
     // With so few buffers, the next one begins cold.
-    let cold = cluster.failover_restarting(&[]).await.name;
+    let cold = cluster.failover().await.name;
     assert_eq!(cluster.psql(bytes).await, held);
     assert!(cluster.metric(&cold, "tidemark_primary_fetched_pages_total").await > PAGES * 0.9);
 }
@@ -65,7 +65,7 @@ async fn inherited_pages_that_are_changed_or_cut_off_stay_so() {
     // The successor then writes each change to its cache at once, and reads it back from there.
     cluster.psql("ALTER SYSTEM SET shared_buffers = '1MB'").await;
     cluster.psql("DELETE FROM t WHERE id > 9000;\nVACUUM t").await;
-    cluster.failover_restarting(&[]).await;
+    cluster.failover().await;
     cluster
         .psql("UPDATE t SET n = 1 WHERE id % 2 = 0; DELETE FROM t WHERE id > 8900;\nVACUUM t")
         .await;
@@ -97,7 +97,7 @@ async fn a_database_that_takes_a_dropped_ones_number_gets_none_of_its_pages() {
         async || cluster.metric(successor, "tidemark_primary_held_pages").await >= 2.0 * PAGES;
     wait_until("the waiting primary to hold both tables", holds).await;
     cluster.psql(&format!("DROP DATABASE copy;\n{copy}")).await;
-    cluster.failover_restarting(&[]).await;
+    cluster.failover().await;
     assert_eq!(cluster.psql("\\connect copy\nTABLE u").await, "1");
 }
 
@@ -108,7 +108,7 @@ async fn all_of_postgresql_goes_on_from_held_pages() {
     workload.wait_for_rounds(1).await;
     let successor = wait_until_held(&cluster).await;
     workload.wait_for_rounds(2).await;
-    cluster.failover_restarting(&[]).await;
+    cluster.failover().await;
     assert!(cluster.log(successor).contains("begins with "));
     workload.wait_for_rounds(1).await;
     workload.stop().await;

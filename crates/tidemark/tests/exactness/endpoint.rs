@@ -128,7 +128,7 @@ async fn check_position(cluster: &Cluster, at: Lsn) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn random_writes_read_the_same_at_random_positions() {
-    let cluster = Cluster::start_with(&OPTIONS).await;
+    let cluster = Cluster::start_engine_alone(&OPTIONS).await;
     let churn = Churn::start(&cluster, churn::ROWS, 6).await;
     let history = make_history(&cluster, churn, &[]).await;
     let end = cluster.position().await;
@@ -151,7 +151,7 @@ async fn random_writes_read_the_same_at_random_positions() {
 #[tokio::test(flavor = "multi_thread")]
 async fn tables_that_keep_falling_behind_read_the_same() {
     let options = ["--step-blocks", "4", "--cut-interval", "300ms", "--shards", "2"];
-    let cluster = Cluster::start_with(&options).await;
+    let cluster = Cluster::start_engine_alone(&options).await;
     let churn = Churn::start(&cluster, churn::ROWS, 6).await;
     check_the_tip(&cluster, 30 * scale()).await;
     churn.stop().await;
@@ -162,7 +162,7 @@ async fn tables_that_keep_falling_behind_read_the_same() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn random_schema_changes_read_the_same_at_random_positions() {
-    let cluster = Cluster::start_with(&OPTIONS).await;
+    let cluster = Cluster::start_engine_alone(&OPTIONS).await;
     let churn = Churn::start(&cluster, churn::SCHEMAS, 3).await;
     let history = make_history(&cluster, churn, &["pageserver-1", "query-1"]).await;
     let end = cluster.position().await;
@@ -180,7 +180,7 @@ async fn random_schema_changes_read_the_same_at_random_positions() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_schema_change_shows_at_exactly_its_commit() {
-    let cluster = Cluster::start_with(&["--set", "autovacuum=off"]).await;
+    let cluster = Cluster::start_engine_alone(&["--set", "autovacuum=off"]).await;
     let start = cluster.position().await;
     // So each change meets rows in files and rows in the tail.
     for part in include_str!("changes.sql").split("\n\n") {
@@ -196,7 +196,7 @@ async fn every_schema_change_shows_at_exactly_its_commit() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_value_survives_the_tail_and_the_files() {
-    let cluster = Cluster::start_with(&["--cut-interval", "200ms"]).await;
+    let cluster = Cluster::start_engine_alone(&["--cut-interval", "200ms"]).await;
     cluster.checkpoint().await;
     cluster.tidemark(&["store-faults", "--stall"]).await;
     cluster.psql(include_str!("values.sql")).await;
@@ -213,7 +213,7 @@ async fn every_value_survives_the_tail_and_the_files() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_view_gives_postgresqls_rows_or_is_refused() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     cluster.psql(include_str!("views.sql")).await;
     let (analytic, reference) = (cluster.connect_olap().await, cluster.connect().await);
     let mut refused = Vec::new();
@@ -240,7 +240,7 @@ async fn a_view_gives_postgresqls_rows_or_is_refused() {
 
 #[tokio::test]
 async fn a_scale_that_is_raised_in_the_catalog_adds_no_digit() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     cluster.psql("CREATE TABLE t (n numeric(4, 1)); INSERT INTO t VALUES (123.4)").await;
     assert_eq!(cluster.olap("TABLE t").await, "123.4");
     let raise = "UPDATE pg_attribute SET atttypmod = (6 << 16) + 2 + 4 WHERE attrelid = 't'::regclass AND attnum = 1";

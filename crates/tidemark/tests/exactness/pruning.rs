@@ -39,7 +39,7 @@ async fn assert_same_answers(cluster: &Cluster) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn statistics_skip_much_and_lose_nothing() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     let setup = "
         CREATE TABLE t (n int, small smallint, at timestamptz, amount numeric(12, 2), word text, rare int);
         INSERT INTO t
@@ -80,7 +80,7 @@ async fn statistics_skip_much_and_lose_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_file_fails_the_queries_that_need_it_by_name() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     cluster.stop_node("query-1").await;
     cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n").await;
     cluster.checkpoint().await;

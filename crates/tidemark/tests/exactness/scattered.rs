@@ -18,7 +18,7 @@ const TOTALS: &str = "SELECT count(*), sum(v), sum(id * v) FROM t WHERE id >= 0"
 /// Each stripe of `t` is a file. `t` is also the one heir of `parent`.
 async fn start() -> (Cluster, TempPath) {
     let options = [&OFTEN[..], &["--replicas", "1"]].concat();
-    let cluster = Cluster::start_with(&options).await;
+    let cluster = Cluster::start_engine_alone(&options).await;
     let library = cluster.prepare_sparse_table().await;
     let load = format!(
         "ALTER DATABASE postgres SET enable_seqscan = off;

@@ -1,5 +1,7 @@
 //! The machine's cores are divided while transactions keep them busy, and freed afterwards.
+//! Only one cluster can have them, so the faults in that mode are here too.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs;
 
@@ -17,6 +19,41 @@ fn cores_of(cluster: &Cluster, node: &str, name: &str) -> BTreeSet<usize> {
     });
     let ids = threads.map(|thread| thread.file_name().to_string_lossy().parse().unwrap());
     ids.flat_map(cores::allowed_for).collect()
+}
+
+/// Each fault begins while the cores are divided, beside a writer whose every commit must last.
+async fn strike_while_divided(cluster: &Cluster) {
+    let writer = cluster.connect().await;
+    writer.batch_execute("CREATE TABLE t (n int PRIMARY KEY, note text)").await.unwrap();
+    let written = Cell::new(0);
+    let write = async || {
+        let n = written.get() + 1;
+        let sql = format!(
+            "INSERT INTO t VALUES ({n}, repeat('x', 1000)); UPDATE t SET note = '{n}' WHERE n = {n} / 2"
+        );
+        writer.batch_execute(&sql).await.unwrap();
+        written.set(n);
+    };
+    for name in ["pageserver-1", "safekeeper-2", "query-1"] {
+        let is_over = Cell::new(false);
+        let strike = async {
+            wait_until("the claim", async || gauge(cluster, "cores_divided").await == 1).await;
+            cluster.kill(name).await;
+            cluster.start_node(name).await;
+            cluster.tidemark(&["checkpoint", "--compact"]).await;
+            is_over.set(true);
+        };
+        tokio::join!(strike, async {
+            while !is_over.get() {
+                write().await;
+            }
+        });
+    }
+    let digest = "SELECT count(*), md5(string_agg(note, ',' ORDER BY n)) FROM t";
+    let rows = cluster.psql(digest).await;
+    assert!(rows.starts_with(&format!("{}|", written.get())), "{rows}");
+    assert_eq!(cluster.olap(digest).await, rows);
+    cluster.tidemark(&["verify"]).await;
 }
 
 #[tokio::test]
@@ -45,7 +82,10 @@ async fn a_load_divides_the_cores_and_its_end_frees_them() {
     };
     tokio::select! {
         _ = load => panic!("the load has failed"),
-        () = wait_until("the cores to be divided", are_divided) => {}
+        () = async {
+            wait_until("the cores to be divided", are_divided).await;
+            strike_while_divided(&cluster).await;
+        } => {}
     }
 
     drop(clients);

@@ -161,7 +161,7 @@ async fn spoil_and_mend(rows_in_lake: u32, falsify: impl Fn(&Table, Changes) -> 
     // The pages are safe meanwhile, and the table is made anew from them even if the find is forgotten.
     cluster.checkpoint().await;
     forget(&cluster, &pageservers(&cluster)).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     let passes = async || cluster.try_tidemark(&["checkpoint", "--compact"]).await.is_ok();
     wait_until("the table to be written anew", passes).await;
     assert_is_tidy(&cluster, "t").await;

@@ -68,7 +68,7 @@ async fn with_no_replica_that_has_the_pages_the_error_names_the_object() {
     cluster.psql(&noise("spared", 500)).await;
     let spared = cluster.psql(&summary("spared")).await;
     let victims = lose_objects(&cluster, &pageservers(&cluster), true).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
 
     let client = cluster.connect().await;
     for (table, _, path) in victims {
@@ -88,7 +88,7 @@ async fn with_no_replica_that_has_the_pages_a_young_image_is_made_again_or_named
     cluster.psql(&noise("spared", 500)).await;
     let spared = cluster.psql(&summary("spared")).await;
     let victims = lose_objects(&cluster, &pageservers(&cluster), false).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
 
     let client = cluster.connect().await;
     for (table, rows, path) in victims {
@@ -123,7 +123,7 @@ async fn is_mended_though_forgotten_by(forgetful: &[&str]) {
     }
 
     forget(&cluster, &[pageservers(&cluster), vec!["query-1".into()]].concat()).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     for (table, rows, _) in victims {
         assert_eq!(cluster.psql(&summary(&table)).await, rows);
         assert_eq!(cluster.olap(&summary(&table)).await, rows);
@@ -174,7 +174,7 @@ async fn a_replica_keeps_its_pages_when_it_is_offered_a_lost_image() {
     };
     wait_until("the table to be imaged again", is_replaced).await;
     forget(&cluster, &[pageservers(&cluster), vec!["query-1".into()]].concat()).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert_eq!(cluster.psql(&summary("t")).await, rows);
 }
 

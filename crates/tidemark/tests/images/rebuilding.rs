@@ -34,7 +34,7 @@ async fn all_of_postgresql_comes_back_with_its_heap_addresses() {
     let after = cluster.psql(addressed).await;
 
     forget(&cluster, &pageservers(&cluster)).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert!(total(&cluster, "pageserver_rebuilt_pages_total").await >= 10_000);
     assert_eq!(cluster.psql(addressed).await, after);
     assert_eq!(psql(&cluster.rows_at(imaged).await.url, addressed).await, before);

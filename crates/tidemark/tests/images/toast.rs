@@ -68,7 +68,7 @@ async fn chunks_come_back_from_the_tables_parquet() {
     let expected = for_each_table(&cluster, summary).await;
 
     forget(&cluster, &pageservers(&cluster)).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert_eq!(for_each_table(&cluster, summary).await, expected);
     let rebuilt_bytes = total(&cluster, "pageserver_rebuilt_pages_total").await * 8192;
     assert!(rebuilt_bytes >= toast_bytes * 9 / 10, "only {rebuilt_bytes} of {toast_bytes}");

@@ -30,7 +30,7 @@ async fn a_hot_page_has_a_short_chain_at_every_position() {
         patiently("a page", client.pages(hot, 0, 1, ReadAt::exactly(at))).await.unwrap();
     }
     assert_eq!(long_chains().await, 0);
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert_eq!(cluster.psql("SELECT n FROM hot").await, "30000");
 }
 
@@ -47,7 +47,7 @@ async fn a_disk_smaller_than_the_data_evicts_and_fetches() {
     drop(load);
     cluster.checkpoint().await;
 
-    cluster.failover().await;
+    cluster.cold_failover().await;
     audit(&cluster).await;
     assert_eq!(number(&cluster, "SELECT count(*) FROM filler").await, 100_000);
     for name in REPLICAS {
@@ -250,7 +250,7 @@ async fn retention_clears_what_no_readable_position_needs() {
     for name in REPLICAS {
         cluster.wait_for_state(name, node::State::Up).await;
         cluster.kill(name).await;
-        cluster.failover().await;
+        cluster.cold_failover().await;
         audit(&cluster).await;
         assert_eq!(testkit::psql(&in_database("copy"), "SELECT sum(n) FROM t").await, "50005000");
         cluster.start_node(name).await;

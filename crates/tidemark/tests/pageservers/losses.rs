@@ -58,7 +58,7 @@ async fn forget_all(cluster: &Cluster) {
 /// By the heap and by the index, from the bucket alone.
 async fn assert_bucket_has_table(cluster: &Cluster) {
     forget_all(cluster).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert_eq!(cluster.psql("SELECT count(*) FROM t WHERE v = md5(id::text)").await, "20000");
     let by_index = "SET enable_seqscan = off; SELECT count(*) FROM t WHERE id > 0";
     assert_eq!(cluster.psql(by_index).await, "20000");
@@ -326,7 +326,7 @@ async fn nothing_expires_in_favour_of_a_damaged_image() {
     wait_until("the changes to expire", has_expired).await;
     cluster.wipe(name).await;
     cluster.start_node(name).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     let by_index = "SET enable_seqscan = off; SELECT count(*) FROM t WHERE id > 0";
     assert_eq!(cluster.psql(by_index).await, "20000");
 }
@@ -619,7 +619,7 @@ async fn a_replica_that_was_down_for_longer_than_the_retention_makes_unchanged_i
     cluster.wait_for_state(follower, node::State::Up).await;
     // A read fails only once every replica has refused it.
     cluster.start_node(uploader).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert_eq!(cluster.psql("SELECT count(*) FROM t WHERE v = md5(id::text)").await, "40000");
     let by_index = "SET enable_seqscan = off; SELECT count(*) FROM t WHERE v > ''";
     assert_eq!(cluster.psql(by_index).await, "40000");

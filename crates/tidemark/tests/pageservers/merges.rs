@@ -61,7 +61,7 @@ async fn merged_layers_keep_every_position_through_a_takeover_and_the_loss_of_al
     for name in REPLICAS {
         cluster.start_node(name).await;
     }
-    cluster.failover().await;
+    cluster.cold_failover().await;
 
     assert_eq!(number(&cluster, SUM).await as usize, STRIPES * positions.len());
     let (pages, table) = (PageClient::new(&cluster.config()), main_fork(&cluster, "t").await.file);
@@ -95,7 +95,7 @@ async fn a_restore_into_the_middle_of_a_merged_layer_leaves_out_the_rest() {
     assert_eq!(number(&copy, SUM).await, 300);
     // The new history uses the positions that were left out, and is merged in its turn.
     rounds(&copy, 9, "'other'").await;
-    copy.failover().await;
+    copy.cold_failover().await;
     assert_eq!(number(&copy, SUM).await, 1200);
 }
 
@@ -108,7 +108,7 @@ async fn a_merged_layer_that_is_lost_everywhere_is_made_again_from_its_rounds() 
     cluster.wipe(REPLICAS[0]).await;
     merged.iter().for_each(|path| std::fs::remove_file(path).unwrap());
     cluster.start_node(REPLICAS[0]).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert_eq!(number(&cluster, SUM).await as usize, STRIPES * 11);
     wait_until("they are put back", async || merged.iter().all(|path| path.exists())).await;
 }

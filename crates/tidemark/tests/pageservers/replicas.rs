@@ -74,7 +74,7 @@ async fn both_replicas_are_wiped_after_the_log_was_trimmed() {
     for name in REPLICAS {
         cluster.start_node(name).await;
     }
-    cluster.failover().await;
+    cluster.cold_failover().await;
     audit(&cluster).await;
     for name in REPLICAS {
         before.assert_served_by(&cluster, name, at).await;
@@ -158,7 +158,7 @@ async fn each_shard_holds_its_own_stripes() {
         cluster.wipe(&member.name).await;
         cluster.start_node(&member.name).await;
     }
-    cluster.failover().await;
+    cluster.cold_failover().await;
     audit(&cluster).await;
     assert_eq!(cluster.psql(contents).await, before);
     assert!(Fingerprint::take(&pages, at).await.unwrap() == fingerprint);

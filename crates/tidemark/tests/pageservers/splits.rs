@@ -164,7 +164,7 @@ async fn a_split_that_waits_keeps_its_log_and_can_be_given_up_and_begun_again() 
     cluster.compact().await;
     cluster.compact().await;
     reshard(&cluster, 2).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert_sum(&cluster, &sum).await;
 }
 
@@ -305,7 +305,7 @@ async fn a_split_keeps_the_last_copy_of_a_table_and_compaction_fails_once_there_
         cluster.wipe(name).await;
     }
     cluster.up(&[]).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert_eq!(cluster.psql(&sum).await, "120");
 
     for name in pageservers {
@@ -337,7 +337,7 @@ async fn a_shard_gets_the_layers_that_it_has_lost_from_the_one_that_it_was_split
     assert!(lost.len() > 2);
     lost.into_iter().for_each(|path| fs::remove_file(path).unwrap());
     cluster.up(&[]).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     cluster.compact().await;
     assert_sum(&cluster, &sum).await;
 }

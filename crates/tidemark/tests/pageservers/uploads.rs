@@ -104,7 +104,7 @@ async fn a_stalled_store_holds_up_nothing_but_uploads_and_trimming() {
         cluster.start_node(name).await;
         cluster.wait_for_state(name, State::Up).await;
     }
-    cluster.failover().await;
+    cluster.cold_failover().await;
     audit(&cluster).await;
     assert_eq!(number(&cluster, "SELECT count(*) FROM filler").await, 60_000);
     assert!(cluster.node_dir("safekeeper-1").join("wal").join(unpublished_segment).exists());

@@ -130,7 +130,7 @@ async fn hostile_values_loads_and_images_stay_within_the_limit() {
         cluster.start_node(name).await;
     }
     cluster.wait_until_whole().await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert_only_the_values_cost(&cluster).await;
     peak.assert_within_limit("rebuilding");
 }

@@ -34,7 +34,7 @@ pub async fn measure(options: &Options) -> Result<Vec<String>> {
     cluster.start_node(OTHER).await;
     cluster.wait_for_state(OTHER, State::Up).await;
     cluster.tidemark(&["store-faults", "--latency", "2s..5s"]).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     table.push(percentiles("a page into PostgreSQL, idle", reads_by_postgres(&cluster).await?));
 
     let (client, pages) = (PageClient::new(&cluster.config()), kestrels_pages(&cluster).await?);

@@ -111,7 +111,7 @@ async fn measure(database: Database, options: &Options) -> Result<()> {
 
     cluster.psql("CREATE TABLE after_failover (n int)").await;
     let began = Instant::now();
-    cluster.failover().await;
+    cluster.cold_failover().await;
     cluster.psql("INSERT INTO after_failover VALUES (1)").await;
     report.add("seconds for a failover, a restart and a commit", began.elapsed().as_secs_f64());
 
