@@ -97,6 +97,13 @@ check-promises: build
 	@scripts/install-dependencies --faults
 	tests/promises/check target/release/tidemark --seed $(SEED) --minutes $(MINUTES) $(ARGS)
 
+# A minute of that check, and the proof that its judge catches each corruption. It needs root.
+.PHONY: test-promises
+test-promises: build
+	@scripts/install-dependencies --faults
+	tests/promises/check --self-test
+	tests/promises/check target/release/tidemark --out target/promises --seed 470001 --minutes 1 --rate 300 --only kill pause isolate handover
+
 # Clippy has a directory of its own, so that it can run beside the tests' build.
 lint: test-dependencies
 	cargo fmt --all --check
