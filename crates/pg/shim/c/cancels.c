@@ -1,14 +1,16 @@
 /*
  * Finds the statement for a cancel that came before it had begun. PostgreSQL would throw such a cancel away.
  *
- * A driver may send BEGIN or SET as a request of its own, with the user's statement right behind it. If the first
- * failed, the second would still run: outside its transaction, or as another role. So of the requests that were sent
- * before the cancel, it is for the last. An earlier one gets it only by running long, as it would in PostgreSQL.
+ * Of the requests that were sent before the cancel, it is for the first that does any work. A driver may send BEGIN,
+ * SET or set_config as a request of its own, with the user's statement right behind it. If the first failed, the second
+ * would still run: outside its transaction, or as another role. Only running a request shows which kind it is. So any
+ * but the last runs, and takes the cancel before its work can count, or once it has run long.
  */
 #include "pooling.h"
 
 #include <signal.h>
 
+#include "access/xact.h"
 #include "executor/executor.h"
 #include "storage/proc.h"
 #include "tcop/tcopprot.h"
@@ -30,6 +32,12 @@ static volatile sig_atomic_t is_at_first_statement;
 
 /* This request has begun a statement that can take the cancel. */
 static volatile sig_atomic_t is_at_work;
+
+/* This request has changed a setting, on which the next may rely. */
+static bool has_set_stage;
+
+/* Since a BEGIN. A failure there lets nothing out, as the requests behind it fail too. */
+static bool is_in_block;
 
 /* Analysis and planning wait for locks before any statement has begun. */
 static void on_long_run(void)
@@ -87,7 +95,8 @@ void cancels_add_request(void)
 void cancels_between_messages(void)
 {
     count_requests(false);
-    is_at_first_statement = true;
+    /* COPY reads messages in the middle of a query. */
+    is_at_first_statement = debug_query_string == NULL;
     if (requests_left > 0 && !get_timeout_active(long_run))
         start_clock();
 }
@@ -96,14 +105,47 @@ static void end_request(void)
 {
     if (get_timeout_active(long_run))
         disable_timeout(long_run, false);
-    is_at_work = false;
+    is_at_work = has_set_stage = false;
     requests_left = Max(requests_left - 1, 0);
+}
+
+static void take_cancel(void)
+{
+    requests_left = 0;
+    QueryCancelPending = InterruptPending = true;
+    CHECK_FOR_INTERRUPTS();
+}
+
+static void take_cancel_after_work(void)
+{
+    if (requests_left > 0 && is_at_work && (!has_set_stage || TransactionIdIsValid(GetTopTransactionIdIfAny())))
+        take_cancel();
+}
+
+static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
+{
+    is_in_block = false;
+    if (event == XACT_EVENT_PRE_COMMIT)
+        take_cancel_after_work();
+}
+
+void cancels_note_setting(void)
+{
+    has_set_stage = true;
 }
 
 void cancels_note_reply(char type)
 {
     if (type == 'C' || type == 'Z')
         is_at_first_statement = type == 'Z';
+    if ((type == 'C' || type == 's') && is_in_block)
+        take_cancel_after_work();
+    /* The block is open, so the rest of this query may fail. If there is no more, PostgreSQL forgets this. */
+    if (type == 'C' && is_put_off)
+        QueryCancelPending = InterruptPending = true;
+    /* The statement that the cancel was for has ended. */
+    if (type == 'E' && (is_at_work || is_put_off))
+        requests_left = is_put_off = 0;
     if (type == 'Z')
         end_request();
 }
@@ -124,19 +166,23 @@ static void before_statement(void)
         start_clock();
         is_at_work = true;
     }
-    if (requests_left == 1) {
-        requests_left = 0;
-        QueryCancelPending = InterruptPending = true;
-        CHECK_FOR_INTERRUPTS();
-    }
+    if (requests_left == 1)
+        take_cancel();
 }
 
 /* What only sets the stage never takes the cancel. Its statement may still be on the way. */
 void cancels_before_utility(Node *statement)
 {
-    if (!IsA(statement, TransactionStmt) && !IsA(statement, VariableSetStmt) && !IsA(statement, DiscardStmt) &&
-        !IsA(statement, DeallocateStmt))
+    if (IsA(statement, TransactionStmt)) {
+        const TransactionStmtKind kind = castNode(TransactionStmt, statement)->kind;
+
+        is_at_work = false;
+        is_in_block |= kind == TRANS_STMT_BEGIN || kind == TRANS_STMT_START;
+    } else if (IsA(statement, VariableSetStmt)) {
+        cancels_note_setting();
+    } else if (!IsA(statement, DiscardStmt) && !IsA(statement, DeallocateStmt)) {
         before_statement();
+    }
 }
 
 static void on_executor_start(QueryDesc *query, int flags)
@@ -149,6 +195,7 @@ void cancels_begin(void)
 {
     long_run = RegisterTimeout(USER_TIMEOUT, on_long_run);
     pqsignal(SIGINT, on_signal);
+    RegisterXactCallback(on_transaction_event, NULL);
     next_start_hook = ExecutorStart_hook;
     ExecutorStart_hook = on_executor_start;
 }

@@ -161,6 +161,7 @@ void cancels_add_request(void);
 void cancels_owe_requests_in_hand(void);
 void cancels_between_messages(void);
 void cancels_note_reply(char type);
+void cancels_note_setting(void);
 void cancels_forget(void);
 void cancels_before_utility(struct Node *statement);
 

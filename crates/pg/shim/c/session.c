@@ -90,6 +90,7 @@ void session_note_function(Oid function)
     case F_SET_CONFIG:
         /* It may make a custom setting, which cannot be watched until the statement has ended. */
         caches_drop_foreign();
+        cancels_note_setting();
         break;
     case F_LASTVAL:
     case F_SETVAL_REGCLASS_INT8:

@@ -68,7 +68,9 @@ async fn a_signal_reaches_the_session_that_it_names_and_no_other() {
     assert!(signal(&direct, "terminate", id).await.unwrap());
     assert_error(session.until(b'Z', 1).await, "57P01");
     ann.batch_execute("COMMIT").await.unwrap();
-    assert!(!signal(&direct, "terminate", id).await.unwrap());
+    // As in PostgreSQL, a session can still be found for a moment after its last words.
+    wait_until("the session to be gone", async || !signal(&direct, "terminate", id).await.unwrap())
+        .await;
 
     let mut session = log_in(&cluster, "ann").await;
     begin_sleeping(&cluster, &mut session).await;

@@ -76,6 +76,7 @@ async fn a_cancel_passes_over_what_a_driver_puts_before_the_statement() {
     let (cluster, admin) = start().await;
     let address = cluster.config().member("gateway-1").unwrap().address.clone();
     let write = "Q INSERT INTO other SELECT FROM pg_sleep(1000)";
+    let short = "Q INSERT INTO other DEFAULT VALUES";
     // Each with the number of the request that must fail, and how many there are.
     let pipelines = [
         (&["Q BEGIN", write][..], 1, 2),
@@ -88,6 +89,12 @@ async fn a_cancel_passes_over_what_a_driver_puts_before_the_statement() {
         (&[write, "Q SELECT 1"], 0, 2),
         (&["Q BEGIN", "Q TABLE locked"], 1, 2),
         (&["P _ TABLE locked", "B _", "E", "S"], 0, 1),
+        (&["Q SELECT set_config('app.tenant', '1', false)", write], 1, 2),
+        (&["Q SELECT 1; BEGIN", write], 1, 2),
+        (&["Q SELECT 1; COMMIT; BEGIN", write], 1, 2),
+        (&[short, short], 0, 2),
+        (&["P _ SELECT 1", "B _", "E", "S", short], 0, 2),
+        (&["Q BEGIN", short, "Q COMMIT", short], 1, 4),
     ];
     admin.batch_execute("CREATE TABLE other (); CREATE TABLE locked ()").await.unwrap();
     let holder = connect(&cluster.url_of(&cluster.leader().await.name)).await;
