@@ -103,7 +103,7 @@ async fn hand_over(cluster: &ClusterConfig, unlogged: Unlogged, bars: &Bars) -> 
     Ok(new.name.clone())
 }
 
-async fn ask_primaries(cluster: &ClusterConfig) -> Vec<(&Member, Status)> {
+pub async fn ask_primaries(cluster: &ClusterConfig) -> Vec<(&Member, Status)> {
     let ask = async |member| (member, status::ask(cluster, member).await.unwrap_or_default());
     futures::future::join_all(cluster.with_role(Role::Primary).map(ask)).await
 }

@@ -7,11 +7,11 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use nix::sys::signal::Signal;
 use node::processes::{Process, Processes};
-use node::{ClusterConfig, Member, Role};
+use node::{ClusterConfig, Member, Role, State};
 use tokio::time::timeout;
 
 use crate::cluster_dir::ClusterDir;
-use crate::maintenance::leader;
+use crate::maintenance::{ask_primaries, leader};
 
 const STATUS_WITHIN: Duration = Duration::from_secs(5);
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
@@ -70,6 +70,20 @@ impl Unlogged {
         Ok(bars)
     }
 
+    /// For the first step of an upgrade by hand. A leader that cannot read from this release's
+    /// pageservers can save its rows only while the old ones run.
+    pub async fn check_upgrade(self, dir: &ClusterDir, cluster: &ClusterConfig) -> Result<()> {
+        let ours = Some(pageclient::protocol::PROTOCOL.version.into());
+        for (member, status) in ask_primaries(cluster).await {
+            if status.state == State::Leading && status.page_protocol != ours {
+                self.check(dir, cluster, Some(&member.name)).await.context(
+                    "this release is an upgrade, and the leader cannot read from its pageservers",
+                )?;
+            }
+        }
+        Ok(())
+    }
+
     fn guards(self, member: &Member, name: Option<&str>) -> bool {
         !self.discard_unlogged
             && member.role == Role::Primary
@@ -95,18 +109,19 @@ impl Bars {
         };
         let is_here = Processes::scan().started_with(&dir.config_file(name)).is_some();
         let has_rows = match answer {
-            Some(Ok(has_rows)) => has_rows,
+            Some(Ok(has_rows)) => Ok(has_rows),
             // Its rows have ended with its term.
-            None if is_here && leader(cluster).await.is_ok_and(|it| it.name != *name) => false,
-            _ if is_here => self.look_at_files(dir, name),
-            Some(unknown) => unknown.with_context(|| {
-                format!(
-                    "{name} does not say whether unlogged tables have rows; try again, or pass --discard-unlogged"
-                )
-            })?,
+            None if is_here && leader(cluster).await.is_ok_and(|it| it.name != *name) => Ok(false),
+            _ if is_here => self.look_from_outside(dir, name),
+            Some(unknown) => unknown,
             // No signal reaches it from here, and it checks for itself before it hands over.
-            None => false,
+            None => Ok(false),
         };
+        let has_rows = has_rows.with_context(|| {
+            format!(
+                "{name} does not say whether unlogged tables have rows; try again, or pass --discard-unlogged"
+            )
+        })?;
         ensure!(
             !has_rows,
             "unlogged tables have rows or unlogged sequences have been used, and that would end \
@@ -131,15 +146,18 @@ impl Bars {
     }
 
     /// Whether a primary on this machine has rows.
-    fn look_at_files(&mut self, dir: &ClusterDir, name: &str) -> bool {
+    fn look_from_outside(&mut self, dir: &ClusterDir, name: &str) -> Result<bool> {
         let processes = Processes::scan();
-        let Some(node) = processes.started_with(&dir.config_file(name)) else { return false };
-        let Some(postmaster) = processes.postmaster_of(node) else { return false };
-        let has_rows = || primary::has_unlogged_rows(&dir.node_dir(name), postmaster.pid);
-        if self.may_pause && !node.is_paused && !has_rows() {
+        let Some(node) = processes.started_with(&dir.config_file(name)) else { return Ok(false) };
+        let Some(postmaster) = processes.postmaster_of(node) else { return Ok(false) };
+        let has_rows = || match primary::has_unlogged_rows(&dir.node_dir(name), node.pid, postmaster.pid) {
+            Err(_) if !node.is_alive() => Ok(false),
+            outcome => outcome,
+        };
+        if self.may_pause && !node.is_paused && !has_rows()? {
             node.signal(Signal::SIGSTOP);
             self.paused.push(Paused(node.clone()));
         }
-        has_rows()
+        Ok(has_rows()?)
     }
 }

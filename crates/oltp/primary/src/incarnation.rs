@@ -85,7 +85,7 @@ impl Supervisor {
         Ok(Supervisor {
             postgres,
             succession: Succession::new(&config, pages.clone(), throttle.clone()),
-            unlogged: Unlogged::new(config.dir.clone(), status.subscribe()),
+            unlogged: Unlogged::new(status.subscribe()),
             is_forked: fork::watch(config.cluster.clone()),
             throttle,
             pages,

@@ -1,6 +1,5 @@
 //! Answers the shim's cache misses from the pageservers.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,7 +7,6 @@ use base::Lsn;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use pageclient::{Error, PageClient, ReadAt};
-use pgformat::relation::{Fork, RelFork};
 use shim::{PageRequest, REQUESTS_IN_FLIGHT_MAX};
 use tokio::io::BufReader;
 use tokio::net::{UnixListener, UnixStream};
@@ -27,7 +25,6 @@ impl<F: Fn(Lsn) -> ReadAt + Send + Sync + 'static> Positions for F {}
 
 pub struct PageService<P> {
     pub pages: PageClient,
-    pub data_directory: PathBuf,
     pub positions: P,
 }
 
@@ -75,8 +72,7 @@ impl<P: Positions> PageService<P> {
     }
 
     async fn fetch(&self, request: PageRequest) -> Result<Vec<Bytes>, Error> {
-        let source = self.source_of(request.relation);
-        let fetch_at = |at| self.pages.pages(source, request.first_block, request.count, at);
+        let fetch_at = |at| self.pages.pages(request.relation, request.first_block, request.count, at);
         let at = (self.positions)(request.not_before);
         match fetch_at(at).await {
             // A new hash index has blocks that were never written, and so never evicted either.
@@ -85,14 +81,5 @@ impl<P: Positions> PageService<P> {
             }
             outcome => outcome,
         }
-    }
-
-    /// An unlogged relation starts each incarnation as a copy of its init fork. What is written to
-    /// it later never leaves the cache.
-    fn source_of(&self, relation: RelFork) -> RelFork {
-        let init = relation.file.fork(Fork::Init);
-        let is_unlogged = relation.fork == Fork::Main
-            && self.data_directory.join(init.path(0)).symlink_metadata().is_ok();
-        if is_unlogged { init } else { relation }
     }
 }

@@ -65,7 +65,7 @@ impl Server {
         let listener =
             UnixListener::bind(shim.page_socket()).context("cannot make the page socket")?;
         postgres.hand_over(directory.path())?;
-        let service = PageService { pages, data_directory: directory.path().to_owned(), positions };
+        let service = PageService { pages, positions };
 
         let mut command = postgres.server_command("postgres");
         // In a group of its own, it is not told of a Ctrl-C before the gate has been shut.

@@ -17,6 +17,7 @@ use logclient::{Directory, Leader, Messenger, Note};
 use node::admin::GATEWAY_CALLS;
 use node::{ClusterConfig, NodeConfig};
 use pageclient::PageClient;
+use pageclient::protocol::PROTOCOL;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -26,6 +27,8 @@ use crate::fitness::Fitness;
 use crate::throttle::Throttle;
 use crate::unlogged::{Counted, Unlogged};
 use crate::upgrade::{self, Upgrade};
+
+const PAGE_PROTOCOL: u64 = PROTOCOL.version as u64;
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 const OFFER_AGE_MAX: Duration = Duration::from_secs(1);
@@ -44,6 +47,8 @@ enum Message {
     HandOver(Term),
     /// The same, but older leaders take only this one so. Only for one that has bars.
     HandOverIfNothingIsLost(Term),
+    /// Only for a leader that speaks this version of the pageservers' protocol.
+    OfferToAlike(Reach, u64),
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -113,18 +118,16 @@ impl Succession {
     /// For a primary that waits.
     pub async fn keep_offering(&self) -> Infallible {
         let messenger = Messenger::start(&self.safekeepers);
-        let offers = async {
-            loop {
-                if self.safekeepers.census().is_confirmed()
-                    && self.fitness.is_proven()
-                    && self.upgrade.allows_offers()
-                {
-                    messenger.send(Message::Offer(self.reach()).note());
-                }
-                sleep(REPEAT_INTERVAL).await;
+        loop {
+            if self.safekeepers.census().is_confirmed() && self.fitness.is_proven() {
+                let offer = match self.upgrade.is_invited() {
+                    true => Message::Offer(self.reach()),
+                    false => Message::OfferToAlike(self.reach(), PAGE_PROTOCOL),
+                };
+                messenger.send(offer.note());
             }
-        };
-        tokio::join!(offers, self.upgrade.watch_leader(&self.cluster)).0
+            sleep(REPEAT_INTERVAL).await;
+        }
     }
 
     /// For a primary that has been told to stop. Drains and fences its incarnation, if it has one.
@@ -154,7 +157,7 @@ impl Succession {
             };
             let own = self.reach();
             match postcard::from_bytes(&note) {
-                Ok(Message::Offer(rival)) if rival.can_replace(own) => {
+                Ok(Message::Offer(rival) | Message::OfferToAlike(rival, PAGE_PROTOCOL)) if rival.can_replace(own) => {
                     stand_in.extend();
                     if self.fitness.disk_hangs() {
                         return anyhow!("its disk hangs, and another primary's does not");

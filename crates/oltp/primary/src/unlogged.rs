@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use axum::Router;
-use axum::extract::{Path as Asked, Request};
+use axum::extract::Request;
 use axum::routing::get;
 use node::{ClusterConfig, Member, Status};
 use parking_lot::Mutex;
@@ -40,7 +40,6 @@ const STOP_PUT_OFF: &str = "it has been told to stop, and will once no unlogged 
 
 #[derive(Clone)]
 pub struct Unlogged {
-    node_dir: PathBuf,
     status: watch::Receiver<Status>,
     shared: Arc<Mutex<Shared>>,
     /// To each caller of [`UNLOGGED_CONSENT_PATH`]. A question is notified when one has answered it.
@@ -66,8 +65,8 @@ impl Shared {
 }
 
 impl Unlogged {
-    pub fn new(node_dir: PathBuf, status: watch::Receiver<Status>) -> Unlogged {
-        Unlogged { node_dir, status, shared: Arc::default(), questions: broadcast::Sender::new(1) }
+    pub fn new(status: watch::Receiver<Status>) -> Unlogged {
+        Unlogged { status, shared: Arc::default(), questions: broadcast::Sender::new(1) }
     }
 
     /// A bar holds for an incarnation that begins under it, too.
@@ -77,7 +76,7 @@ impl Unlogged {
 
     pub fn routes(&self) -> Router {
         let this = self.clone();
-        let answer = move |Asked(pid): Asked<u32>| async move { this.look(pid).await.to_string() };
+        let answer = move || async move { this.has_rows().await.to_string() };
         let this = self.clone();
         let bar = move |request: Request| async move {
             let bar = this.count(|shared| &mut shared.bars);
@@ -152,14 +151,10 @@ impl Unlogged {
     }
 
     async fn has_rows(&self) -> bool {
-        let Some(pid) = self.status.borrow().postmaster_pid else { return false };
-        self.look(pid).await
-    }
-
-    async fn look(&self, postmaster_pid: u32) -> bool {
-        let node_dir = self.node_dir.clone();
-        let look = move || has_unlogged_rows(&node_dir, postmaster_pid);
-        if tokio::task::spawn_blocking(look).await.unwrap_or(true) {
+        if self.status.borrow().postmaster_pid.is_none() {
+            return false;
+        }
+        if self.shared.lock().channel.upgrade().is_some_and(|it| it.has_unlogged_rows()) {
             return true;
         }
         // The rows may have gone by a SET LOGGED whose commit no majority has yet.
@@ -224,15 +219,21 @@ impl Drop for Counted {
     }
 }
 
-/// Judged by the placeholders' sizes, so it needs no login and waits for no lock. A table's init fork
-/// is empty, unlike an index's. Rows that were deleted count until a vacuum.
-pub fn has_unlogged_rows(node_dir: &Path, postmaster_pid: u32) -> bool {
+/// For a supervisor on this machine that does not answer.
+pub fn has_unlogged_rows(node_dir: &Path, pid: u32, postmaster_pid: u32) -> std::io::Result<bool> {
+    let counted = Channel::has_unlogged_rows_in(pid)?;
+    Ok(counted.unwrap_or_else(|| has_traces_on_disk(node_dir, postmaster_pid)))
+}
+
+/// The leader that an upgrade stops may be of a release that keeps no count, and has only its files' sizes and modes.
+fn has_traces_on_disk(node_dir: &Path, postmaster_pid: u32) -> bool {
+    const USED_SEQUENCE_MODE: u32 = 0o300;
     let is_current = |directory: &PathBuf| {
         node::postgres::lock_file(directory).first() == Some(&postmaster_pid.to_string())
     };
     let bytes = |path: &str| fs::symlink_metadata(path).map(|file| file.len()).ok();
     let is_used = |path: &str| {
-        fs::symlink_metadata(path).is_ok_and(|file| file.mode() & 0o777 == shim::USED_SEQUENCE_MODE)
+        fs::symlink_metadata(path).is_ok_and(|file| file.mode() & 0o777 == USED_SEQUENCE_MODE)
     };
     let is_init_fork_of_rows = |file: PathBuf| {
         let file = file.to_string_lossy();

@@ -189,6 +189,9 @@ static uint32 request_missing(PageKey first, uint32 count_max)
 
     if (request.count == 0)
         return 0;
+    /* An unlogged relation starts each incarnation as a copy of its init fork. What is written later stays in the cache. */
+    if (first.fork == MAIN_FORKNUM && is_unlogged(first))
+        message.fork = INIT_FORKNUM;
     /* Read after the cache was searched, so that it covers the eviction of each of these pages. */
     message.not_before = cache_evicted_through();
 

@@ -195,7 +195,7 @@ static int resize_placeholder(int fd, off_t size)
 {
     const FileId file = open_files[fd].id;
 
-    /* The supervisor looks there for rows in unlogged tables. */
+    /* Nothing relies on this length. It is for whoever lists the directory. */
     if (REAL(ftruncate)(fd, size) < 0)
         return insist(PLACEHOLDER, -1);
     if (inventory_lock(file)) {

@@ -14,13 +14,15 @@
 #include <sys/stat.h>
 
 #include "common/hashfn.h"
+#include "common/string.h"
 
 /* Unused entries take no memory. Temporary files, which any role can make, leave half of them to the others. */
 #define ENTRIES_MAX (1u << 24)
 #define BUCKETS (1u << 18)
 #define LOCKS 1024
 
-#define PATH_BYTES 96
+#define PATH_BYTES 94
+#define INIT_SUFFIX "_init"
 #define INLINE_SUMS 8
 
 /* Each entry's share of the sparse file that has its other sums. PostgreSQL begins a new file after 1 GB. */
@@ -34,6 +36,8 @@ typedef struct {
     _Atomic off_t size;
     _Atomic pg_crc32c first_sums[INLINE_SUMS];
     char path[PATH_BYTES];
+    /* Of an init fork: its sequence has been used, and its relation is among the channel's `unlogged_in_use`. */
+    bool is_marked, is_counted;
 } Entry;
 
 static struct {
@@ -63,10 +67,16 @@ static int release(uint32 bucket, int result)
     return result;
 }
 
+static size_t length_without_init(const char *path)
+{
+    return strlen(path) - (pg_str_endswith(path, INIT_SUFFIX) ? strlen(INIT_SUFFIX) : 0);
+}
+
+/* An init fork is in the bucket of its main fork, so one lock covers both. */
 static uint32 bucket_of(const char *path)
 {
     path = within_directory(path);
-    return hash_bytes((const unsigned char *) path, strlen(path)) % BUCKETS;
+    return hash_bytes((const unsigned char *) path, length_without_init(path)) % BUCKETS;
 }
 
 /* The link that points to the path's entry, or the empty one at the end of its bucket. */
@@ -77,6 +87,27 @@ static uint32 *link_to(uint32 bucket, const char *path)
     while (*link != 0 && strcmp(inventory->entries[*link].path, within_directory(path)) != 0)
         link = &inventory->entries[*link].next;
     return link;
+}
+
+static void set_counted(Entry *init, bool is_counted)
+{
+    if (init->is_counted != is_counted)
+        channel->unlogged_in_use += is_counted ? 1 : -1;
+    init->is_counted = is_counted;
+}
+
+/* Tells the supervisor what a stop would lose. A table's init fork is empty, unlike an index's. */
+static void count_unlogged(uint32 bucket)
+{
+    for (uint32 at = inventory->buckets[bucket]; at != 0; at = inventory->entries[at].next) {
+        Entry *init = &inventory->entries[at];
+        char main_fork[PATH_BYTES];
+
+        if (!pg_str_endswith(init->path, INIT_SUFFIX))
+            continue;
+        strlcpy(main_fork, init->path, length_without_init(init->path) + 1);
+        set_counted(init, init->is_marked || (init->size == 0 && inventory->entries[*link_to(bucket, main_fork)].size > 0));
+    }
 }
 
 static FileId id_of(uint32 bucket, uint32 number)
@@ -132,6 +163,8 @@ static int add(FileId *file, const char *path, FileKind kind)
 static void drop(FileId file)
 {
     take_name(file);
+    inventory->entries[file.number].is_marked = false;
+    set_counted(&inventory->entries[file.number], false);
     inventory_set_size(file, 0);
     acquire(&inventory->spares_lock);
     inventory->entries[file.number].next = inventory->first_spare;
@@ -190,6 +223,7 @@ void inventory_set_size(FileId file, off_t size)
     off_t kept = blocks_in(size), had = blocks_in(entry->size), from = place_of_sum(file, kept);
 
     entry->size = size;
+    count_unlogged(file.bucket);
     for (off_t block = kept; block < INLINE_SUMS; block++)
         entry->first_sums[block] = 0;
     if (had > Max(kept, INLINE_SUMS) &&
@@ -234,6 +268,12 @@ int inventory_open(const char *path, FileKind kind, int flags, mode_t mode, File
         fd = fail(ENOENT);
     else if (add(file, path, kind) == 0 && (fd = REAL(open)(path, plain_flags | O_CREAT | O_TRUNC, mode)) < 0)
         drop(*file);
+    if (flags & O_CREAT) {
+        count_unlogged(file->bucket);
+        /* Only the directories of temporary files are made when they are first missed. */
+        if (fd < 0 && errno != EEXIST && kind != SCRATCH_FILE)
+            blame_disk(fd);
+    }
     return release(file->bucket, fd);
 }
 
@@ -249,6 +289,32 @@ int inventory_put_placeholder(const char *path, off_t size)
         return release(file.bucket, blame_disk(-1));
     inventory_set_size(file, size);
     return release(file.bucket, 0);
+}
+
+bool inventory_lists(const char *path)
+{
+    FileId file = find_and_lock(path);
+
+    return release(file.bucket, file.number != 0);
+}
+
+/* Notes that a sequence has been used. False if it has no init fork, and so is logged. */
+bool inventory_mark_sequence(const char *init_fork)
+{
+    FileId file = find_and_lock(init_fork);
+
+    if (file.number != 0) {
+        inventory->entries[file.number].is_marked = true;
+        count_unlogged(file.bucket);
+    }
+    return release(file.bucket, file.number != 0);
+}
+
+bool inventory_is_marked(const char *path)
+{
+    FileId file = find_and_lock(path);
+
+    return release(file.bucket, inventory->entries[file.number].is_marked);
 }
 
 int inventory_stat(const char *path, struct stat *status)

@@ -34,10 +34,31 @@ static void require_all_files(const char *directory)
     errno = error;
 }
 
+/* PostgreSQL would say that such a database does not exist, or pass over it as a template. */
+static void doubt_missing_directory(const char *path)
+{
+    Oid database;
+
+    if (is_database_directory(path, &database))
+        require_all_files(path);
+}
+
+/* Each would fail every copy of this database. */
+static void remove_strays(DIR *listing, const char *directory)
+{
+    for (struct dirent *file; (file = readdir(listing)) != NULL;) {
+        char path[MAXPGPATH];
+
+        snprintf(path, sizeof(path), "%s/%s", directory, file->d_name);
+        if (is_in_inventory(kind_of_file(path)) && !inventory_lists(path))
+            REAL(unlink)(path);
+    }
+    rewinddir(listing);
+}
+
 static int look_up(const char *path, struct stat *file, __typeof__(stat) *ask_disk)
 {
     const FileKind kind = kind_of_file(path);
-    Oid database;
     int result;
 
     if (is_in_inventory(kind)) {
@@ -46,9 +67,8 @@ static int look_up(const char *path, struct stat *file, __typeof__(stat) *ask_di
         return result < 0 && errno == ENOENT && kind == SCRATCH_FILE ? ask_disk(path, file) : result;
     }
     result = ask_disk(path, file);
-    /* PostgreSQL would pass over a template that has no directory. */
-    if (is_copying_database() && (result < 0 || !S_ISDIR(file->st_mode)) && is_database_directory(path, &database))
-        require_all_files(path);
+    if (result < 0 || !S_ISDIR(file->st_mode))
+        doubt_missing_directory(path);
     return result;
 }
 
@@ -66,8 +86,6 @@ int access(const char *path, int mode)
 {
     struct stat file;
 
-    if (!is_in_inventory(kind_of_file(path)))
-        return REAL(access)(path, mode);
     return stat(path, &file) ?: mode == F_OK ? 0 : REAL(access)(path, mode);
 }
 
@@ -88,6 +106,10 @@ DIR *opendir(const char *path)
     if (lists_template && database == MyDatabaseId)
         FlushDatabaseBuffers(database);
     listing = REAL(opendir)(path);
+    if (listing == NULL)
+        doubt_missing_directory(path);
+    else if (lists_template)
+        remove_strays(listing, path);
     if (lists_template || strcmp(path, "pg_twophase") == 0) {
         strict_listing = listing;
         strlcpy(strict_path, path, sizeof(strict_path));

@@ -134,5 +134,5 @@ bool is_unlogged(PageKey key)
     char path[MAXPGPATH];
 
     snprintf(path, sizeof(path), "base/%u/%u_init", key.database, key.number);
-    return access(path, F_OK) == 0;
+    return inventory_lists(path);
 }

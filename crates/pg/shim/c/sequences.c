@@ -7,8 +7,6 @@
  */
 #include "pooling.h"
 
-#include <sys/stat.h>
-
 #include "access/xact.h"
 #include "catalog/pg_authid.h"
 #include "commands/dbcommands.h"
@@ -72,7 +70,7 @@ void sequences_discard(void)
 /*
  * Tells the gate of the sequences that this transaction has used, since an identity column calls no function.
  *
- * Also tells the supervisor that a planned stop would take an unlogged sequence back, by the mode of its init fork.
+ * Also tells the supervisor that a planned stop would take an unlogged sequence back, by a mark on its init fork.
  * No other sequence has that file. A transaction that aborts has given up its id already, so then all count.
  */
 void sequences_note_used(bool may_lack_value)
@@ -97,7 +95,7 @@ void sequences_note_used(bool may_lack_value)
             if (marked[at].file == entry->file && marked[at].transaction == local_transaction_of(MyProc) && local_transaction_of(MyProc) != InvalidLocalTransactionId)
                 continue;
             snprintf(path, sizeof(path), "base/%u/%u_init", MyDatabaseId, entry->file);
-            has_marked |= chmod(path, USED_SEQUENCE_MODE) == 0;
+            has_marked |= inventory_mark_sequence(path);
             marked[at].file = entry->file;
             marked[at].transaction = local_transaction_of(MyProc);
         }
@@ -126,13 +124,9 @@ void sequences_mark_copies(Node *creation)
     copy = get_database_oid(statement->dbname, true);
     from = psprintf("base/%u", get_database_oid(template, true));
     directory = AllocateDir(from);
-    for (struct dirent *file; (file = ReadDirExtended(directory, from, LOG)) != NULL;) {
-        struct stat status;
-
-        if (strstr(file->d_name, "_init") && stat(psprintf("%s/%s", from, file->d_name), &status) == 0 &&
-            (status.st_mode & 0777) == USED_SEQUENCE_MODE)
-            chmod(psprintf("base/%u/%s", copy, file->d_name), USED_SEQUENCE_MODE);
-    }
+    for (struct dirent *file; (file = ReadDirExtended(directory, from, LOG)) != NULL;)
+        if (inventory_is_marked(psprintf("%s/%s", from, file->d_name)))
+            inventory_mark_sequence(psprintf("base/%u/%s", copy, file->d_name));
     FreeDir(directory);
 }
 

@@ -1,8 +1,8 @@
 /*
  * Lets a planned stop rely on its look at the unlogged relations.
  *
- * The supervisor sets a bar and then looks for their traces. A backend leaves its trace, a file's size or
- * mode, and then looks for the bar. So either the stop is refused, or the work waits and ends unfinished.
+ * The supervisor sets a bar and then looks for their traces. A backend leaves its trace, a size or a
+ * mark in the inventory, and then looks for the bar. So either the stop is refused, or the work waits and ends unfinished.
  */
 #include "pooling.h"
 

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::mem::offset_of;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::SeqCst;
@@ -21,6 +22,9 @@ use crate::layout::{
     RING_BYTES, RING_OFFSET, Word, Words,
 };
 use crate::warmth::{HotPages, Inheritance, ReadyMemory, Warmth};
+
+/// It names the version of the words that another process reads.
+const MEMORY_NAME: &str = "tidemark-channel-2";
 
 const ALL_WAITERS: u32 = u32::MAX;
 const FIRST_WOKEN: i32 = 3;
@@ -64,7 +68,7 @@ impl Channel {
     }
 
     fn create(cache_bytes: u64) -> io::Result<Channel> {
-        let file = File::from(memfd_create(c"tidemark-channel", MFdFlags::MFD_CLOEXEC)?);
+        let file = File::from(memfd_create(MEMORY_NAME, MFdFlags::MFD_CLOEXEC)?);
         file.set_len((RING_OFFSET + RING_BYTES) as u64)?;
         let doorbell = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?.into();
         let channel =
@@ -207,6 +211,36 @@ impl Channel {
     /// While this holds, nothing that is written to an unlogged relation commits or is shown.
     pub fn bar_unlogged(&self, is_barred: bool) {
         self.words().unlogged_barred.set(is_barred.into());
+    }
+
+    /// Whether ending this incarnation would lose anything. Rows that were deleted count until a vacuum.
+    pub fn has_unlogged_rows(&self) -> bool {
+        !self.is_fenced() && self.words().unlogged_in_use.get() != 0
+    }
+
+    /// The same of a supervisor on this machine, which need not run. `None` if it has no such channel.
+    pub fn has_unlogged_rows_in(pid: u32) -> io::Result<Option<bool>> {
+        let mut found = None;
+        for entry in std::fs::read_dir(format!("/proc/{pid}/fd"))? {
+            let path = entry?.path();
+            let read = || {
+                if path.read_link()?.as_os_str() != &*format!("/memfd:{MEMORY_NAME} (deleted)") {
+                    return io::Result::Ok(None);
+                }
+                let file = File::open(&path)?;
+                let is_set = |offset: usize| {
+                    let mut word = [0; 8];
+                    file.read_exact_at(&mut word, offset as u64).map(|()| word != [0; 8])
+                };
+                let is_fenced = is_set(offset_of!(Words, fenced))?;
+                Ok(Some(!is_fenced && is_set(offset_of!(Words, unlogged_in_use))?))
+            };
+            match read() {
+                Err(closed) if closed.kind() == io::ErrorKind::NotFound => {}
+                outcome => found = found.max(outcome?),
+            }
+        }
+        Ok(found)
     }
 
     pub fn is_asked_to_stop(&self) -> bool {

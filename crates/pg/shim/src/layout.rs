@@ -43,8 +43,6 @@ pub const LEFT_OUT_FILE: &str = "tidemark.left_out";
 
 /// A placeholder cannot be opened for reading, so a read that bypasses the shim fails.
 pub const PLACEHOLDER_MODE: u32 = 0o200;
-/// That of an unlogged sequence's init fork, once the sequence has been used.
-pub const USED_SEQUENCE_MODE: u32 = 0o300;
 
 /// After the ring, each placeholder of the boot has these fields, 32 bits each, and its path with
 /// zeros after it. They are in order of the first two. The state is the shim's, and starts as 0.
@@ -204,6 +202,11 @@ macro_rules! channel_words {
 }
 
 channel_words! {
+    /// How many unlogged tables have pages, and unlogged sequences have been used.
+    /// A command of another release may read this word and the next, so they keep their places.
+    unlogged_in_use,
+    /// 1 once this incarnation is over.
+    fenced,
     /// Of this incarnation. Terms begin again in each epoch.
     epoch,
     term,
@@ -228,9 +231,7 @@ channel_words! {
     open_to,
     /// On the boot clock. Nothing may leave after it.
     lease_until_ns,
-    /// 1 once this incarnation is over.
-    fenced,
-    /// Grows after any of the three above has changed. A futex.
+    /// Grows after either of the two above has changed, or `fenced`. A futex.
     gate_changes,
     /// The bits of that futex whose waiters have yet to be woken.
     gate_bits_to_wake,
@@ -296,7 +297,6 @@ pub fn c_header() -> String {
         CACHE_FILE,
         LEFT_OUT_FILE,
         PLACEHOLDER_MODE,
-        USED_SEQUENCE_MODE,
         OPERATOR_APPLICATION,
         PINNED_VARIABLE
     ) + &defines!(

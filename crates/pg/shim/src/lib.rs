@@ -18,7 +18,6 @@ pub use launch::ShimDirectory;
 pub use layout::pooling;
 pub use layout::{
     LEFT_OUT_FILE, OPERATOR_APPLICATION, REQUESTS_IN_FLIGHT_MAX, UNLOGGED_XIDS_MAX,
-    USED_SEQUENCE_MODE,
 };
 pub use request::PageRequest;
 pub use sums::BootFiles;

@@ -16,6 +16,7 @@ use node::Role;
 use pgformat::genesis::Genesis;
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, PRIVATE, ensure_dir, remove_dir};
+use crate::unlogged::Unlogged;
 use crate::{create, interruption, output, progress, status, up};
 use layout::Layout;
 
@@ -25,6 +26,8 @@ pub enum Step {
     Prepare {
         /// Says which nodes run on which machine
         file: PathBuf,
+        #[command(flatten)]
+        unlogged: Unlogged,
     },
     /// Create the database, once the nodes are running, and wait until it answers
     Found,
@@ -32,7 +35,12 @@ pub enum Step {
 
 pub async fn run(dir: &ClusterDir, step: Step) -> Result<()> {
     match step {
-        Step::Prepare { file } => prepare(dir, &file),
+        Step::Prepare { file, unlogged } => {
+            if let Some(cluster) = dir.load_if_created()?.filter(|_| dir.is_deployed()) {
+                unlogged.check_upgrade(dir, &cluster).await?;
+            }
+            prepare(dir, &file)
+        }
         Step::Found => tokio::select! {
             outcome = found(dir) => outcome,
             () = interruption()? => anyhow::bail!("interrupted; running this again is safe"),
