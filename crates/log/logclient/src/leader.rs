@@ -9,15 +9,15 @@ use bytes::Bytes;
 use node::NodeConfig;
 use node::clock::BootTime;
 use pgformat::wal::Encoder;
-use quorum::Time;
+use quorum::{Report, Standing, Time};
 use tokio::sync::{broadcast, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::Directory;
-use crate::proposer::{Proposer, Role};
+use crate::proposer::Proposer;
 use crate::protocol::timing;
 use crate::witnesses::{Hearing, Witnesses};
+use crate::{Census, Directory};
 
 /// Time to send the resignation. If it is lost, the successor only waits for the lease to end.
 const RESIGNATION_WAIT: Duration = Duration::from_millis(20);
@@ -50,8 +50,8 @@ pub async fn campaign_with(config: &NodeConfig, witnesses: Witnesses) -> Result<
     let directory = Directory::of(cluster);
     loop {
         let mut tasks = JoinSet::new();
-        let proposer = Proposer::start(&directory, Role::candidate(timing(cluster)), &mut tasks);
-        let hearing = Hearing::new(cluster, &witnesses, &proposer.role);
+        let proposer = Proposer::start(&directory, timing(cluster), &mut tasks);
+        let hearing = Hearing::new(cluster, &witnesses, &proposer);
         let mut progress = proposer.progress.subscribe();
 
         // The no-op is this term's first record, and commits all that is before it.
@@ -106,6 +106,18 @@ impl Leader {
     /// If [`Progress::answered_round`] reaches the result, no other primary had won a term by now.
     pub fn begin_round(&self) -> Time {
         self.proposer.with_leader(quorum::Leader::begin_round).expect("it has won its term")
+    }
+
+    /// A voter that knows log to be committed which this leader lacks, and that no operator has given up.
+    pub fn contradicted_by(&self, census: &Census) -> Option<String> {
+        let marks = census.known().marks;
+        let knows_better = |voter: &_| {
+            let report = census.reports.get(voter).filter(|it| it.standing != Standing::Rejoining);
+            let lacks =
+                |it: &Report| self.proposer.with_leader(|own| own.history().excludes(it.commit));
+            !marks.is_written_off(*voter) && report.and_then(lacks) == Some(true)
+        };
+        Some(census.roster.seat(census.roster.voters().find(knows_better)?)?.name.clone())
     }
 
     pub fn progress(&self) -> watch::Receiver<Progress> {

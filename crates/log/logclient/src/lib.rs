@@ -3,6 +3,7 @@
 //! through the [`Directory`], and a [`Change`] makes them others.
 
 mod change;
+mod contact;
 mod directory;
 mod latest;
 mod leader;

@@ -20,6 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 use wire::{Receiver, Sender};
 
+use crate::contact::Contact;
 use crate::protocol::{Call, now};
 use crate::{Directory, Link, Progress};
 
@@ -51,7 +52,7 @@ pub enum Role {
 
 impl Role {
     /// It is held back until it has heard its witnesses.
-    pub fn candidate(timing: Timing) -> Role {
+    fn candidate(timing: Timing) -> Role {
         let mut candidate = Candidate::new(timing, LIMITS, rand::random());
         candidate.hold_back(true);
         Role::Candidate(Box::new(candidate))
@@ -63,14 +64,16 @@ pub struct Proposer {
     /// Also signalled when an election is won.
     pub progress: watch::Sender<Progress>,
     pub notes: broadcast::Sender<Bytes>,
+    pub contact: Contact,
     may_have_request: Notify,
 }
 
 impl Proposer {
     /// It runs, at first as a candidate, until `tasks` is dropped.
-    pub fn start(directory: &Directory, role: Role, tasks: &mut JoinSet<()>) -> Arc<Proposer> {
+    pub fn start(directory: &Directory, timing: Timing, tasks: &mut JoinSet<()>) -> Arc<Proposer> {
         let proposer = Arc::new(Proposer {
-            role: Mutex::new(role),
+            role: Mutex::new(Role::candidate(timing)),
+            contact: Contact::new(timing),
             progress: watch::Sender::default(),
             notes: broadcast::Sender::new(QUEUED_NOTES_MAX),
             may_have_request: Notify::new(),
@@ -136,6 +139,7 @@ impl Proposer {
                 ended = self.send_requests(member, sender) => ended,
                 ended = watch_for_silence(&has_answered) => ended,
             };
+            self.contact.note_break(member);
             link.failed(error);
         }
     }
@@ -184,6 +188,9 @@ impl Proposer {
         let role = &mut *self.role.lock();
         match role {
             Role::Candidate(candidate) => {
+                if let Reply::Report(report) = &reply {
+                    self.contact.note_report(member, report);
+                }
                 if let Some(leader) = candidate.reply(now(), member, reply) {
                     *role = Role::Leader(Box::new(leader));
                     self.progress.send_replace(Progress::default());

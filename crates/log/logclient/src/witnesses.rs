@@ -1,21 +1,23 @@
 //! The last check of an election, for when most safekeepers' disks have gone back together, or a machine
 //! has with its memory: no less is adopted than the pageservers, query nodes and gateways that answer have
 //! seen. The bucket is read only if no majority is beyond doubt, so a failover makes no request to the store.
+//! A candidate that has been out of touch also waits a while for the safekeepers that are silent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use base::{Lsn, Term};
 use futures::future::{join_all, select_ok};
-use node::ClusterConfig;
 use node::testimony::Testimony;
+use node::{ClusterConfig, Member};
 use parking_lot::Mutex;
-use quorum::{Candidate, MemberId, Obstacle, Roster};
+use quorum::{Candidate, Gossip, Mark, MemberId, Obstacle, Roster, Seat};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::proposer::Role;
-use crate::protocol::now;
-use crate::{Directory, signpost};
+use crate::contact::WAIT_OUT_OF_TOUCH;
+use crate::proposer::{Proposer, Role};
+use crate::protocol::{configured_seats, now};
+use crate::{Directory, Link, signpost};
 
 /// How often each witness is asked, and how long one that is silent holds up a new candidate.
 const INTERVAL: Duration = Duration::from_millis(400);
@@ -29,7 +31,7 @@ const ANSWER_AGE_MAX: Duration = Duration::from_secs(5);
 
 /// A reading of the bucket takes a few requests to a store that may be slow.
 const BUCKET_WAIT_MAX: Duration = Duration::from_secs(60);
-const ROSTER_WAIT_MAX: Duration = Duration::from_secs(6);
+const ROSTER_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// Nodes that start together do not answer at the same moment, and that is worth no complaint.
 const QUIET_FOR: Duration = Duration::from_secs(2);
@@ -66,7 +68,11 @@ pub fn waiting_for(roster: &Roster, awaited: &[MemberId]) -> String {
 pub(crate) struct Hearing<'a> {
     cluster: &'a ClusterConfig,
     witnesses: &'a Witnesses,
-    role: &'a Mutex<Role>,
+    proposer: &'a Proposer,
+    /// The witnesses that have answered with a past: the bucket's, or a leader's commits.
+    informed: Mutex<BTreeMap<String, Instant>>,
+    /// The strangers that have answered, and know of no later roster.
+    met: Mutex<BTreeSet<MemberId>>,
     /// When a pageserver of each shard last told its position.
     shards: Mutex<BTreeMap<u32, Instant>>,
     /// The members that the bucket names, if the candidate has heard only of earlier ones.
@@ -79,10 +85,10 @@ impl<'a> Hearing<'a> {
     pub fn new(
         cluster: &'a ClusterConfig,
         witnesses: &'a Witnesses,
-        role: &'a Mutex<Role>,
+        proposer: &'a Proposer,
     ) -> Hearing<'a> {
-        let (shards, later_roster, announced) = Default::default();
-        Hearing { cluster, witnesses, role, shards, later_roster, announced }
+        let (informed, met, shards, later_roster, announced) = Default::default();
+        Hearing { cluster, witnesses, proposer, informed, met, shards, later_roster, announced }
     }
 
     /// Never completes.
@@ -96,9 +102,7 @@ impl<'a> Hearing<'a> {
         let heard_of = || cluster.members.iter().filter(|it| !self.cluster.members.contains(it));
         let witnesses =
             || self.cluster.members.iter().chain(heard_of()).filter(|it| it.role.is_witness());
-        let ask = async |witness| {
-            self.hear(Testimony::of(self.cluster, witness, ANSWER_WAIT_MAX).await).ok();
-        };
+        let ask = |witness| self.ask(witness);
         timeout(INTERVAL, join_all(witnesses().map(ask))).await.ok();
 
         let keep_asking = |witness| async move {
@@ -138,7 +142,77 @@ impl<'a> Hearing<'a> {
                 self.announce(problem.filter(|_| unhindered_at.elapsed() > QUIET_FOR));
             }
         };
-        tokio::join!(join_all(witnesses().map(keep_asking)), keep_checking, keep_announcing);
+        let keep_calling = async {
+            loop {
+                join_all(self.strangers().iter().map(|it| self.call(it))).await;
+                sleep(INTERVAL).await;
+            }
+        };
+        let keep_asking = join_all(witnesses().map(keep_asking));
+        tokio::join!(keep_asking, keep_calling, keep_checking, keep_announcing);
+    }
+
+    async fn ask(&self, witness: &Member) {
+        let asked = Instant::now();
+        let answer = Testimony::of(self.cluster, witness, ANSWER_WAIT_MAX).await;
+        let is_informed = answer.as_ref().is_ok_and(|it| match witness.role {
+            node::Role::Pageserver => it.has_read_bucket,
+            _ => it.seen > Lsn::ZERO,
+        });
+        self.hear(answer).ok();
+        match is_informed {
+            true => self.informed.lock().insert(witness.name.clone(), asked),
+            false => self.informed.lock().remove(&witness.name),
+        };
+    }
+
+    /// The safekeepers of this node's file that the voters have never heard of, and that have yet to answer.
+    fn strangers(&self) -> Vec<Seat> {
+        let known = self.with_candidate(|it| it.known().clone()).unwrap_or_default();
+        let mut seats = configured_seats(self.cluster);
+        seats.retain(|it| known.roster.duty(it.id).is_none());
+        seats.retain(|it| known.marks.of(it.id) == Mark::default());
+        seats.retain(|it| !self.met.lock().contains(&it.id));
+        seats
+    }
+
+    async fn call(&self, stranger: &Seat) {
+        let answer = Link::to(self.cluster, stranger).poll(0, Gossip::default()).await;
+        let Ok(roster) = answer.map(|it| it.known.roster) else { return };
+        if self.is_later(&roster) {
+            Directory::of(self.cluster).learn(&roster);
+        } else {
+            self.met.lock().insert(stranger.id);
+        }
+    }
+
+    fn is_later(&self, roster: &Roster) -> bool {
+        Some(roster.edition().number) > self.with_candidate(|it| it.known().roster.edition().number)
+    }
+
+    /// Who may know better than the voters that answer, if the candidate has been out of touch.
+    fn missed(&self) -> Vec<String> {
+        let heard = self.with_candidate(|it| (it.known().roster.clone(), it.heard(now())));
+        let Some((roster, heard)) = heard else { return Vec::new() };
+        let is_informed = |witness: &Member| {
+            self.informed.lock().get(&witness.name).is_some_and(|at| at.elapsed() < INTERVAL * 2)
+        };
+        // Between them they have passed on every acknowledgement.
+        let mut gateways = self.cluster.with_role(node::Role::Gateway).peekable();
+        let gateways_vouch = gateways.peek().is_some() && gateways.all(is_informed);
+        // An election in doubt hears them all anyway.
+        if gateways_vouch
+            || heard.rests_on_doubt()
+            || self.proposer.contact.has_seen_leader(&roster)
+        {
+            return Vec::new();
+        }
+        let mut missed = Vec::from_iter(self.strangers().into_iter().map(|it| it.name));
+        missed.extend(roster.names_of(heard.unheard()).into_iter().map(str::to_owned));
+        if !self.cluster.in_service().with_role(node::Role::Pageserver).any(is_informed) {
+            missed.push("a pageserver that has read the bucket".to_owned());
+        }
+        missed
     }
 
     pub fn announce(&self, problem: Option<String>) {
@@ -161,6 +235,15 @@ impl<'a> Hearing<'a> {
                 "the bucket names {roster} as the safekeepers, and those that answer are from before \
                  that, so a disk has been rolled back; start the others"
             ),
+            Obstacle::Unchecked(_) if self.has_few_voters() && let [stranger, ..] = &*self.strangers() => format!(
+                "the safekeepers that answer have never heard of {}, so a disk may have been rolled back; \
+                 start it, or take it out of the primaries' configuration if it was never a member",
+                stranger.name
+            ),
+            Obstacle::HeldBack if !self.is_silent(0) => format!(
+                "the election waits up to {WAIT_OUT_OF_TOUCH:?} for {}, in case a machine has been rolled back",
+                self.missed().join(" and ")
+            ),
             Obstacle::Unchecked(_) if silent_shard.is_none() => "most safekeepers cannot vouch for their disks, so no primary is \
                 elected until a pageserver has read in the bucket that they are not old ones; mend the store"
                 .to_owned(),
@@ -172,22 +255,25 @@ impl<'a> Hearing<'a> {
         })
     }
 
-    /// An old disk may be from when its member was the only voter. A store that is away says nothing.
+    /// Of three or more, some other voter knows of each change.
+    fn has_few_voters(&self) -> bool {
+        self.with_candidate(|it| it.known().roster.voters().count()) <= Some(2)
+    }
+
+    /// An old disk may be from when its member was the only voter. Silence does not show that it is not.
     async fn knows_listed_roster(&self) -> bool {
-        // Of three or more, some other voter knows of each change.
-        if self.with_candidate(|it| it.known().roster.voters().count()) > Some(2) {
+        if !self.has_few_voters() {
             self.later_roster.lock().take();
             return true;
         }
-        let mut later = self.later_roster.lock().clone();
-        if let Ok(Ok(listed)) = timeout(ROSTER_WAIT_MAX, signpost::roster(self.cluster)).await {
-            later = Some(listed);
-        }
-        let known = self.with_candidate(|it| it.known().roster.edition().number);
-        later.take_if(|listed| Some(listed.edition().number) <= known);
+        let Ok(Ok(listed)) = timeout(ROSTER_WAIT_MAX, signpost::roster(self.cluster)).await else {
+            return false;
+        };
+        let later = Some(listed).filter(|it| self.is_later(it));
         later.iter().for_each(|roster| Directory::of(self.cluster).learn(roster));
         self.later_roster.lock().clone_from(&later);
-        later.is_none()
+        // The store may have been away since the change.
+        later.is_none() && self.strangers().is_empty()
     }
 
     /// Returns once a pageserver of each shard has, since each may have come further than the others.
@@ -229,9 +315,14 @@ impl<'a> Hearing<'a> {
 
     /// Brings the candidate up to date first.
     fn obstacle(&self) -> Option<Obstacle> {
+        let misses_some = !self.missed().is_empty();
         self.with_candidate(|candidate| {
             match self.witnesses {
-                Witnesses::Awaited(_) => candidate.hold_back(self.is_silent(0)),
+                Witnesses::Awaited(_) => {
+                    let has_waited = self.proposer.contact.has_waited(&candidate.known().roster);
+                    candidate.hold_back(self.is_silent(0) || misses_some && !has_waited);
+                    candidate.skip_terms(misses_some);
+                }
                 Witnesses::Asked(seen) => {
                     candidate.witness_consumed(Term(0), *seen);
                     candidate.hold_back(false);
@@ -242,7 +333,7 @@ impl<'a> Hearing<'a> {
     }
 
     fn with_candidate<T>(&self, change: impl FnOnce(&mut Candidate) -> T) -> Option<T> {
-        let Role::Candidate(candidate) = &mut *self.role.lock() else { return None };
+        let Role::Candidate(candidate) = &mut *self.proposer.role.lock() else { return None };
         Some(change(candidate))
     }
 

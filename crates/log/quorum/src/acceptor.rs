@@ -34,6 +34,8 @@ pub struct Acceptor {
     rejoin: Option<Rejoin>,
     imprint: Option<Imprint>,
     damaged: bool,
+    /// Why it does not follow the latest leader.
+    refusal: Option<String>,
     flushed: LogEnd,
     received: Lsn,
     /// It may be beyond this member's log.
@@ -70,6 +72,7 @@ impl Acceptor {
             rejoin: (recall != Recall::Sure).then(|| Rejoin::new(me, recall)),
             imprint: disk.imprint,
             damaged: false,
+            refusal: None,
             flushed: disk.flushed,
             received: disk.flushed.end,
             leader_commit: disk.commit,
@@ -113,6 +116,10 @@ impl Acceptor {
     /// The peers that it has yet to hear only because it, or others, are in doubt.
     pub fn awaited(&self) -> Vec<MemberId> {
         self.rejoin.as_ref().map(|it| it.attendance(&self.known).awaited()).unwrap_or_default()
+    }
+
+    pub fn refusal(&self) -> Option<&str> {
+        self.refusal.as_deref()
     }
 
     pub fn promised(&self) -> Term {
@@ -381,27 +388,32 @@ impl Acceptor {
         true
     }
 
+    fn refuse(&mut self, why: String) {
+        self.effects.push(Effect::Warn(self.refusal.insert(why).clone()));
+    }
+
     fn follow(&mut self, history: TermHistory) {
         let term = history.leader_term();
         if term <= self.followed() {
             return;
         }
         let Some(shared) = self.history().shared_with(&history, self.flushed) else {
-            return self.effects.push(Effect::Warn(format!(
+            return self.refuse(format!(
                 "the leader of term {term} is not followed, since it has forgotten term {} and all \
                  before: if the other safekeepers are well, empty this one's directory",
                 self.followed()
-            )));
+            ));
         };
         if shared.end < self.commit() {
-            return self.effects.push(Effect::Warn(format!(
+            return self.refuse(format!(
                 "the leader of term {term} lacks the committed log from {} to {}, and is not \
                  followed: most disks were rolled back, or an operator went on without this one; \
                  to give that log up, empty this safekeeper's directory",
                 shared.end,
                 self.commit()
-            )));
+            ));
         }
+        self.refusal = None;
         // The promise is saved before the cut, so that the mark never falls. The cut is made before
         // the history is saved, so that a crash never leaves old records under a new term's name.
         if term > self.saved.promised {

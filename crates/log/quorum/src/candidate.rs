@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use base::{Lsn, Term};
 
+use crate::rejoin::TERMS_SKIPPED;
 use crate::rules::Rule;
 use crate::{
     Attendance, Gossip, Leader, Limits, Marks, MemberId, Poll, Recall, Reply, Report, Request,
@@ -54,6 +55,7 @@ pub struct Candidate {
     /// The incarnations that were known when the archive was last asked.
     checked: Option<Marks>,
     is_held_back: bool,
+    terms_skipped: u64,
 }
 
 impl Candidate {
@@ -72,6 +74,7 @@ impl Candidate {
             consumed: Tip::default(),
             checked: None,
             is_held_back: false,
+            terms_skipped: 0,
         }
     }
 
@@ -88,6 +91,12 @@ impl Candidate {
     /// For one that could do nothing with a term just now.
     pub fn hold_back(&mut self, is_held_back: bool) {
         self.is_held_back = is_held_back;
+    }
+
+    /// For one whose voters may have forgotten a term. It must not get a second leader, whose log a
+    /// member that recalls the first would take for its own.
+    pub fn skip_terms(&mut self, skips: bool) {
+        self.terms_skipped = if skips { TERMS_SKIPPED } else { 0 };
     }
 
     pub fn known(&self) -> &Gossip {
@@ -127,7 +136,7 @@ impl Candidate {
 
     pub fn obstacle(&self, now: Time) -> Option<Obstacle> {
         let Some(best) = self.best_of_willing(now) else {
-            let awaited = self.attendance(|voter| self.fresh_report(now, voter)).awaited();
+            let awaited = self.heard(now).awaited();
             return (!awaited.is_empty()).then_some(Obstacle::Unheard(awaited));
         };
         if !self.may_adopt(best) {
@@ -139,6 +148,11 @@ impl Candidate {
         } else {
             None
         }
+    }
+
+    /// The voters that have answered within a lease.
+    pub fn heard(&self, now: Time) -> Attendance {
+        self.attendance(|voter| self.fresh_report(now, voter))
     }
 
     fn fresh_report(&self, now: Time, voter: MemberId) -> Option<&Report> {
@@ -197,7 +211,7 @@ impl Candidate {
             let highest = promised.chain(self.ballot.as_ref().map(|ballot| ballot.term));
             let highest = highest.fold(self.known.roster.edition().term, Term::max);
             self.ballot = Some(Ballot {
-                term: highest.next(),
+                term: Term(highest.0.saturating_add(self.terms_skipped)).next(),
                 opened: now,
                 unasked: self.known.roster.voters().collect(),
                 votes: BTreeMap::new(),

@@ -99,8 +99,12 @@ impl Attendance {
     }
 
     /// Whether it takes members in doubt to make a majority.
-    pub(crate) fn rests_on_doubt(&self) -> bool {
+    pub fn rests_on_doubt(&self) -> bool {
         self.has_majority() && !self.is_beyond_doubt()
+    }
+
+    pub fn unheard(&self) -> &[MemberId] {
+        &self.unheard
     }
 
     /// Those who are waited for only because others are in doubt.

@@ -46,6 +46,12 @@ impl TermHistory {
         Tip { term: reign.map_or(Term(0), |reign| reign.term), end }
     }
 
+    /// Whether the log that ends at `tip` is known to be no part of this one.
+    pub fn excludes(&self, tip: Tip) -> bool {
+        let own = self.tip(tip.end).term;
+        tip.term <= self.leader_term() && own != tip.term && own.min(tip.term) > Term(0)
+    }
+
     /// The terms that begin at or after `position`, each with the end of the log that it inherited.
     pub fn terms_from(&self, position: Lsn) -> impl Iterator<Item = (Term, LogEnd)> {
         let earlier = self.0.partition_point(|reign| reign.from.end < position);

@@ -7,8 +7,8 @@ use base::{Lsn, Term};
 use crate::rules::Rule;
 use crate::{Append, Attendance, Gossip, Incarnation, MemberId, Recall, Report};
 
-/// More than a member that is written off can have taken part in, unknown to the others.
-const TERMS_SKIPPED: u64 = 1_000_000;
+/// More than a member that is not heard can have taken part in, unknown to the others.
+pub(crate) const TERMS_SKIPPED: u64 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {

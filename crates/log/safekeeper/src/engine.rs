@@ -177,6 +177,7 @@ impl Engine {
                 tracing::info!("its recall is {:?}", view.recall);
             }
             view.awaited = acceptor.awaited();
+            view.refusal = acceptor.refusal().map(str::to_owned);
             if view.roster.edition() != acceptor.known().roster.edition() {
                 view.roster = acceptor.known().roster.clone();
                 tracing::info!("the members are {}", view.roster);

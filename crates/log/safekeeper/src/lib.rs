@@ -78,6 +78,7 @@ fn status(me: MemberId, store: &Store, chores: &Chores) -> Status {
     let waiting = logclient::waiting_for(&view.roster, &view.awaited);
     let problem = match view.standing {
         _ if duty.is_none() && !view.roster.seats().is_empty() => Some(Status::NOT_A_MEMBER),
+        _ if view.refusal.is_some() => view.refusal.as_deref(),
         _ if duty == Some(Duty::Joining) => {
             Some("it is being added, and votes once it has caught up")
         }

@@ -1,9 +1,10 @@
-//! Whether a pageserver has found the bucket to be of another history than the log. A commit could
-//! then never be archived, and would be given up with the log, so none is taken.
+//! Whether a pageserver has found the bucket to be of another history than the log, or a safekeeper has
+//! commits that the log lacks. A new commit would then be given up with the log, so none is taken.
 
 use std::time::Duration;
 
 use futures::future::join_all;
+use logclient::{Directory, Leader};
 use node::testimony::Testimony;
 use node::{ClusterConfig, Role};
 use tokio::sync::watch;
@@ -16,6 +17,34 @@ const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
 const FINDING_AGE_MAX: Duration = Duration::from_secs(60);
 
 pub const COMPLAINT: &str = "writes are refused because the bucket is of another history";
+
+/// Finds a safekeeper that has commits which the leader lacks.
+pub struct Dissent {
+    safekeepers: Directory,
+    found: Option<(String, Instant)>,
+}
+
+impl Dissent {
+    pub fn new(cluster: &ClusterConfig) -> Dissent {
+        Dissent { safekeepers: Directory::of(cluster), found: None }
+    }
+
+    pub fn complaint(&mut self, leader: &Leader) -> Option<String> {
+        let census = self.safekeepers.census();
+        let earlier = self.found.take().filter(|(name, at)| {
+            let member = logclient::protocol::member_id(name);
+            let is_silent =
+                census.roster.duty(member).is_some() && !census.reports.contains_key(&member);
+            is_silent && at.elapsed() < FINDING_AGE_MAX
+        });
+        self.found = leader.contradicted_by(&census).map(|it| (it, Instant::now())).or(earlier);
+        let (name, _) = self.found.as_ref()?;
+        Some(format!(
+            "writes are refused because {name} has commits that the other safekeepers have lost; \
+             to give those up, empty its directory"
+        ))
+    }
+}
 
 pub fn watch(cluster: ClusterConfig) -> watch::Receiver<bool> {
     let (sender, is_forked) = watch::channel(false);

@@ -34,6 +34,8 @@ pub struct View {
     pub recall: Recall,
     /// The peers that it waits for because of a doubt.
     pub awaited: Vec<MemberId>,
+    /// Why it does not follow the latest leader.
+    pub refusal: Option<String>,
     pub roster: Roster,
     pub is_behind: bool,
     /// Raised before any log is cut or trimmed. A read is good only if it is the same afterwards.
@@ -95,6 +97,7 @@ impl Store {
                 standing: Standing::Starting,
                 recall: Recall::InDoubt,
                 awaited: Vec::new(),
+                refusal: None,
                 roster: Roster::default(),
                 is_behind: false,
                 generation: 0,

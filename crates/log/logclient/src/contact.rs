@@ -1,0 +1,59 @@
+//! Whether a candidate has been in touch with the safekeepers since they last had a leader.
+//!
+//! A machine that goes back with its memory is sure of its disk, but it loses its connections. So only a
+//! candidate whose connections are new can be misled by it, and that one waits longer for those who know better.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quorum::{MemberId, Report, Roster, Timing};
+use tokio::time::Instant;
+
+/// It has an end, since a node that is silent may be gone for good.
+pub const WAIT_OUT_OF_TOUCH: Duration = Duration::from_secs(30);
+
+pub struct Contact {
+    timing: Timing,
+    connections: Mutex<BTreeMap<MemberId, Connection>>,
+}
+
+struct Connection {
+    first_heard: Instant,
+    has_seen_leader: bool,
+}
+
+impl Contact {
+    pub fn new(timing: Timing) -> Contact {
+        Contact { timing, connections: Mutex::default() }
+    }
+
+    pub fn note_report(&self, member: MemberId, report: &Report) {
+        let mut connections = self.connections.lock();
+        let new = Connection { first_heard: Instant::now(), has_seen_leader: false };
+        let connection = connections.entry(member).or_insert(new);
+        let age = connection.first_heard.elapsed();
+        // By then neither its own start nor a lease from before this connection keeps it from voting.
+        connection.has_seen_leader |=
+            !report.would_vote && report.is_sure && age > self.timing.lease * 3 / 2;
+    }
+
+    pub fn note_break(&self, member: MemberId) {
+        self.connections.lock().remove(&member);
+    }
+
+    pub fn has_seen_leader(&self, roster: &Roster) -> bool {
+        self.majority_has(roster, |it| it.has_seen_leader)
+    }
+
+    pub fn has_waited(&self, roster: &Roster) -> bool {
+        self.majority_has(roster, |it| {
+            it.has_seen_leader || it.first_heard.elapsed() > WAIT_OUT_OF_TOUCH
+        })
+    }
+
+    fn majority_has(&self, roster: &Roster, holds: impl Fn(&Connection) -> bool) -> bool {
+        let connections = self.connections.lock();
+        roster.has_majority(|voter| connections.get(&voter).is_some_and(&holds))
+    }
+}

@@ -1,0 +1,33 @@
+# L61: a machine went back with its memory, and a commit was lost
+
+**Found by** independent testing of the known issues.
+
+**How it showed.** One safekeeper was down during a commit, and a second went back with its imprint. The primaries restarted, and the four nodes that knew of the commit were paused for 8 s.
+Rows `a b` became `a c`. When those nodes answered again, writes went on, and the status called them behind.
+
+**Cause.** The two were a majority that was sure of its disks, and silent witnesses held an election up for 0.4 s. The third safekeeper refused the new leader, and only logged that.
+
+**What cannot be done.** To the two, this is just what a dead third member looks like, and the cluster must survive that. So any wait must end.
+
+**Fix.**
+
+1. A machine that goes back loses its connections. A candidate whose connections to a majority have not seen a leader waits up to 30 s for every voter, unless every gateway answers with the commits that it has passed on.
+2. If it gives up, it skips a million terms.
+3. The leader holds each voter's committed position against its history, and refuses writes while one lies outside it. Both say so in their status. A member that was written off does not count.
+
+**Wrong guess.** The first version lacked step 2. In the new script the majority had also forgotten a term, and gave it a second leader, whose records had the same lengths.
+The third safekeeper came back, saw its own term and position, and followed, with another commit in its log.
+
+| Considered, not built | Why not |
+|---|---|
+| Waiting for ever, as after a reboot | One dead safekeeper and a restart of the primaries and a gateway would need an operator |
+| Waiting in every election that lacks a voter | A machine that dies with a safekeeper and the leader would stop writes for 30 s |
+| Holding a pageserver's testimony against the history | Its position may be the bucket's and its term its own, so it could stop writes wrongly |
+
+**Cost.** Up to 30 s for an election with a safekeeper away, if no candidate has stayed connected and a gateway is down or new. Nothing on a commit's path. No format or protocol changed.
+
+**Remains.** The commit is still missed if all who know better stay away for 30 s, or every gateway went back too. If only a pageserver returns with it, writes stop only once it has reached the bucket.
+
+**A moved safekeeper** that is started on its old directory was excepted from the promise too. It loses nothing, and the exception is gone.
+
+**Tests.** In `tests/bugs/admitted`: `machine_that_goes_back_with_its_memory_loses_a_commit.sh`, `lost_commits_stop_no_writes.sh` and `moved_safekeeper_returns_to_its_old_directory.sh`.
