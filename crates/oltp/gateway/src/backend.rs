@@ -131,7 +131,14 @@ impl Dialer {
         );
         let (code, negotiation) = protocol::negotiate(startup);
         let startup = Packet { code, body: [ours.as_bytes(), &startup.body].concat() };
-        let mut link = self.connect(&leader.address).await?;
+        let mut connecting = Box::pin(self.connect(&leader.address));
+        let mut link = match timeout(SECOND_TRY_AFTER, &mut connecting).await {
+            Ok(link) => link?,
+            Err(_) => {
+                leader.slow_to_connect.notify_one();
+                connecting.await?
+            }
+        };
         link.send(&startup.encode()).await?;
         let first = link.receive(GREETING_BYTES_MAX).await?;
         if protocol::is_error(&first, protocol::CANNOT_CONNECT_NOW) {

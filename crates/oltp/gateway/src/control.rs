@@ -69,7 +69,10 @@ pub async fn keep_connected(gateway: Arc<Gateway>, mut questions: mpsc::Receiver
             if let Some(leader) = leader
                 && let Some(link) = try_to_open(&gateway, &leader).await
             {
-                let Err(error) = converse(link, leader.term, &gateway, &mut questions).await;
+                let Err(error) = tokio::select! {
+                    ended = converse(link, leader.term, &gateway, &mut questions) => ended,
+                    never = probe_when_slow(&leader) => match never {},
+                };
                 tracing::debug!("the control connection to {} has ended: {error}", leader.name);
             }
             sleep(leader::RETRY_EVERY).await;
@@ -84,9 +87,24 @@ pub async fn keep_connected(gateway: Arc<Gateway>, mut questions: mpsc::Receiver
 /// A refusal, such as of a server that is full, shows that it can be reached.
 async fn try_to_open(gateway: &Gateway, leader: &Leader) -> Option<Link> {
     let opened = timeout(OPEN_WITHIN, open(gateway, leader)).await.unwrap_or(Err(End::Quietly));
-    let mut since = leader.silent_since.lock();
-    *since = matches!(opened, Err(End::Quietly)).then(|| since.unwrap_or_else(Instant::now));
+    note_attempt(leader, matches!(opened, Err(End::Quietly)));
     opened.ok()
+}
+
+/// A firewall may drop new connections and keep this one. The kernel answers these, however busy PostgreSQL is.
+async fn probe_when_slow(leader: &Leader) -> Infallible {
+    loop {
+        if leader.silent_since.lock().is_none() {
+            leader.slow_to_connect.notified().await;
+        }
+        let connecting = tokio::net::TcpStream::connect(&leader.address);
+        note_attempt(leader, timeout(OPEN_WITHIN, connecting).await.is_err());
+    }
+}
+
+fn note_attempt(leader: &Leader, was_silent: bool) {
+    let mut since = leader.silent_since.lock();
+    *since = was_silent.then(|| since.unwrap_or_else(Instant::now));
 }
 
 async fn open(gateway: &Gateway, leader: &Leader) -> Result<Link, End> {

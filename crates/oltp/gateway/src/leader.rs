@@ -45,8 +45,9 @@ pub struct Leader {
     pub term: Term,
     pub gate: Arc<Gate>,
     pub pause: Arc<Pause>,
-    /// Since when its PostgreSQL has said nothing to any attempt at a control connection.
+    /// Since when its PostgreSQL has said nothing to any attempt at a control connection, or taken no new connection.
     pub silent_since: Arc<Mutex<Option<Instant>>>,
+    pub slow_to_connect: Arc<tokio::sync::Notify>,
 }
 
 impl PartialEq for Leader {
@@ -137,6 +138,7 @@ impl Claim {
             gate,
             pause: Arc::default(),
             silent_since: Arc::default(),
+            slow_to_connect: Arc::default(),
         };
         tokio::spawn(drain::follow(leader.clone(), cluster.clone(), primary.clone()));
         Some(leader)
