@@ -6,6 +6,10 @@
 
 **Cause, by reading.** `safekeepers/local.rs` takes any configured safekeeper that has no seat.
 
-**Open.** No fix has been tried. One to try: pass over those that are marked as removed.
+**Fix.** One whose mark shows that it has had log is not taken. It is deleted at the end of the change.
 
-**Test.** `tests/bugs/tools/replace_brings_back_the_safekeeper_that_was_replaced.sh`, expected to fail.
+**Not taken.** Always making a new one. The late wish of a command that has died could then add a second.
+
+**Remains.** A mark shows no log if its safekeeper stopped between a vote and following the winner.
+
+**Test.** `tests/bugs/tools/replace_brings_back_the_safekeeper_that_was_replaced.sh`.

@@ -180,9 +180,11 @@ pub async fn await_free_ports(member: &Member) -> Result<()> {
 
 /// `tidemark node start`. Returns once the node answers, which may be before it has caught up.
 pub async fn start(dir: &ClusterDir, name: &str) -> Result<()> {
+    dir.load()?.member(name)?;
+    let _lock = dir.lock().await?;
+    // Whoever had the lock may have deleted this node.
     let cluster = dir.load()?;
     let member = cluster.member(name)?;
-    let _lock = dir.lock().await?;
 
     // A process that does not answer may be dying of a signal that was sent just now.
     let deadline = Instant::now() + PORT_FREE_WITHIN;
@@ -210,7 +212,7 @@ pub async fn start(dir: &ClusterDir, name: &str) -> Result<()> {
 
 /// Has a new process take over a gateway's port and sessions. False if this is no gateway that can give them.
 pub async fn renew_gateway(dir: &ClusterDir, name: &str) -> Result<bool> {
-    let (cluster, _lock) = (dir.load()?, dir.lock().await?);
+    let (_lock, cluster) = (dir.lock().await?, dir.load()?);
     if gateway::Predecessor::find(&dir.node_config(&cluster, name)).is_none() {
         return Ok(false);
     }

@@ -150,10 +150,11 @@ impl Bars {
         let processes = Processes::scan();
         let Some(node) = processes.started_with(&dir.config_file(name)) else { return Ok(false) };
         let Some(postmaster) = processes.postmaster_of(node) else { return Ok(false) };
-        let has_rows = || match primary::has_unlogged_rows(&dir.node_dir(name), node.pid, postmaster.pid) {
-            Err(_) if !node.is_alive() => Ok(false),
-            outcome => outcome,
-        };
+        let has_rows =
+            || match primary::has_unlogged_rows(&dir.node_dir(name), node.pid, postmaster.pid) {
+                Err(_) if !node.is_alive() => Ok(false),
+                outcome => outcome,
+            };
         if self.may_pause && !node.is_paused && !has_rows()? {
             node.signal(Signal::SIGSTOP);
             self.paused.push(Paused(node.clone()));

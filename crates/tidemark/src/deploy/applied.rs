@@ -1,18 +1,24 @@
-//! The options that the last `prepare` applied, so that one which is deleted from the layout goes back to its default.
+//! What `prepare` remembers: the options that it applied, so that one which is deleted from the layout goes
+//! back to its default, and the safekeepers that have left the layout.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, FromArgMatches};
+use node::{ClusterConfig, Member, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_dir::{ClusterDir, write_private};
 use crate::options::UpOptions;
 
-#[derive(Serialize, Deserialize)]
-struct Applied {
-    options: Vec<String>,
+#[derive(Default, Serialize, Deserialize)]
+pub struct Applied {
+    pub options: Vec<String>,
+    /// The address of each, by its name.
+    #[serde(default)]
+    retired: BTreeMap<String, String>,
 }
 
 fn file(dir: &ClusterDir) -> PathBuf {
@@ -26,14 +32,32 @@ pub fn parse(options: &[String]) -> Result<UpOptions> {
     options.map_err(crate::one_sentence).context("the options are wrong")
 }
 
-pub fn read(dir: &ClusterDir) -> Result<UpOptions> {
+pub fn read(dir: &ClusterDir) -> Result<Applied> {
     let read = || match std::fs::read(file(dir)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(UpOptions::default()),
-        bytes => parse(&serde_json::from_slice::<Applied>(&bytes?)?.options),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Applied::default()),
+        bytes => anyhow::Ok(serde_json::from_slice(&bytes?)?),
     };
     read().with_context(|| format!("cannot read {}", file(dir).display()))
 }
 
-pub fn write(dir: &ClusterDir, options: &[String]) -> Result<()> {
-    write_private(&file(dir), &serde_json::to_vec(&Applied { options: options.to_vec() })?)
+impl Applied {
+    /// Notes the safekeepers that have left, and refuses another under such a name.
+    pub fn retire(&mut self, before: &[Member], cluster: &ClusterConfig) -> Result<()> {
+        for Member { name, address, .. } in cluster.with_role(Role::Safekeeper) {
+            let Some(old) = self.retired.remove(name) else { continue };
+            ensure!(
+                old == *address,
+                "this cluster has had a {name}, and running nodes would look for it at {old}; use a new name"
+            );
+        }
+        let has_left =
+            |it: &&Member| it.role == Role::Safekeeper && cluster.member(&it.name).is_err();
+        self.retired
+            .extend(before.iter().filter(has_left).map(|it| (it.name.clone(), it.address.clone())));
+        Ok(())
+    }
+
+    pub fn write(&self, dir: &ClusterDir) -> Result<()> {
+        write_private(&file(dir), &serde_json::to_vec(self)?)
+    }
 }

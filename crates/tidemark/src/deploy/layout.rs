@@ -92,7 +92,6 @@ impl Layout {
             cluster.shards = shards.last().map_or(1, |last| last + 1);
             cluster.founders =
                 cluster.with_role(Role::Safekeeper).map(|it| it.name.clone()).collect();
-            self.certify(cluster)?;
         }
         let count = (shards.len() as u32).next_multiple_of(cluster.shards).max(cluster.shards);
         ensure!(
@@ -142,7 +141,7 @@ impl Layout {
     }
 
     /// Makes certificates that clients can verify under the machines' names.
-    fn certify(&self, cluster: &mut ClusterConfig) -> Result<()> {
+    pub fn certify(&self, cluster: &mut ClusterConfig) -> Result<()> {
         let names: Vec<_> = self.hosts().chain(self.names.iter().map(String::as_str)).collect();
         let TlsConfig { authority, node, .. } = TlsConfig::generate(&names)?;
         let chosen = cluster.tls.config().context("a new cluster has certificates")?.clone();

@@ -53,11 +53,14 @@ fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
     let options = layout.options()?;
     node::postgres::require_beyond_reach(dir.root())?;
     ensure_dir(dir.root(), PASSABLE)?;
-    let (mut cluster, before) = match dir.load_if_created()? {
+    let existing = dir.load_if_created()?;
+    let has_certificates = existing.as_ref().is_some_and(|it| it.tls.config().is_some());
+    let mut applied = applied::read(dir)?;
+    let (mut cluster, before) = match existing {
         Some(mut cluster) => {
             ensure!(dir.is_deployed(), "{} holds a cluster that \"up\" made", dir.root().display());
             let members = cluster.members.clone();
-            let applied = applied::read(dir)?;
+            let applied = applied::parse(&applied.options)?;
             if applied.port_base() != options.port_base() {
                 progress(
                     "The nodes that stay on their machines keep their ports, whatever --port says.",
@@ -76,6 +79,10 @@ fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
         }
     };
     layout.apply(&mut cluster, &before, options.port_base())?;
+    if !has_certificates {
+        layout.certify(&mut cluster)?;
+    }
+    applied.retire(&before, &cluster)?;
     // Those that were prepared may be running already, and wait for each other.
     let safekeepers = cluster.with_role(Role::Safekeeper).map(|it| &it.name);
     ensure!(
@@ -86,7 +93,8 @@ fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
         dir.root().display()
     );
     dir.save(&cluster)?;
-    applied::write(dir, &layout.options)?;
+    applied.options.clone_from(&layout.options);
+    applied.write(dir)?;
     for host in layout.hosts() {
         output(bundle::write(dir, &layout, &cluster, host)?.display())?;
     }

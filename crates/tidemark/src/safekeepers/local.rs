@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 
 use anyhow::{Context, Result};
+use base::Lsn;
 use logclient::protocol::{configured_seats, member_id, seat};
 use logclient::{Census, Change};
 use node::{ClusterConfig, Member, processes};
@@ -38,8 +39,9 @@ impl Local<'_> {
         let mut seats = configured_seats(&cluster);
         seats.retain(|seat| !change.remove.contains(&seat.id));
         let with = |duty| seats.iter().filter(move |seat| roster.duty(seat.id) == duty).cloned();
-        // A command that died may have made some that the leader never heard of.
-        let mut new: Vec<_> = with(None).take(count).collect();
+        // A command that died may have made some that the leader never heard of, or left some that were removed.
+        let never_had_log = |seat: &Seat| marks.of(seat.id).flushed == Lsn::ZERO;
+        let mut new: Vec<_> = with(None).filter(never_had_log).take(count).collect();
         while new.len() < count {
             let member = self.new_member(&cluster, &marks)?;
             new.push(seat(&member.name, &member.address));

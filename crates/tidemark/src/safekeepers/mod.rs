@@ -13,7 +13,7 @@ use clap::{Args, Subcommand, value_parser};
 use logclient::protocol::{member_id, seat};
 use logclient::{Census, Change, Directory, Link, signpost};
 use node::ClusterConfig;
-use quorum::{Gossip, Mark, MemberId, Seat};
+use quorum::{Duty, Gossip, Mark, MemberId, Seat};
 use tokio::time::timeout;
 
 use crate::cluster_dir::ClusterDir;
@@ -166,7 +166,15 @@ fn plan(action: Action, census: &Census) -> Result<(Change, usize)> {
         }
         Action::Add { seats } => (seats, Vec::new(), 0),
         Action::Remove { names } => {
-            (Vec::new(), names.iter().map(known).collect::<Result<_>>()?, 0)
+            let remove = names.iter().map(known).collect::<Result<Vec<_>>>()?;
+            // To remove a newcomer undoes its replacing of another.
+            let with = |wanted, is_named| {
+                let seats = census.roster.seats().iter().filter(move |(_, duty)| *duty == wanted);
+                let remove = &remove;
+                seats.map(|(seat, _)| seat).filter(move |it| remove.contains(&it.id) == is_named)
+            };
+            let kept = with(Duty::Leaving, false).take(with(Duty::Joining, true).count());
+            (kept.cloned().collect(), remove, 0)
         }
     };
     for new in &add {
@@ -184,7 +192,10 @@ fn plan(action: Action, census: &Census) -> Result<(Change, usize)> {
 
 /// A mistyped address would leave the change waiting for ever.
 async fn check_newcomer(cluster: &ClusterConfig, new: &Seat) -> Result<()> {
-    let answer = Link::to(cluster, new).poll(0, Gossip::default()).await;
+    // A node whose file lacks the newcomer has only the address that was typed.
+    let mut cluster = cluster.clone();
+    cluster.members.retain(|it| it.name != new.name);
+    let answer = Link::to(&cluster, new).poll(0, Gossip::default()).await;
     answer.map(drop).with_context(|| format!("start {} before it is added", new.name))
 }
 
