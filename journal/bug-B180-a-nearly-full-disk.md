@@ -6,6 +6,6 @@
 
 **Cause, by reading.** The shim refuses the `open`, which PostgreSQL reports with no code.
 
-**Open.** No fix has been tried. One to try: let the file be made, and refuse its first write.
+**Fix.** A temporary file is made, and its first write is refused.
 
-**Test.** `tests/bugs/history/nearly_full_disk_gives_an_internal_error.sh`, expected to fail.
+**Test.** `tests/bugs/history/nearly_full_disk_gives_an_internal_error.sh`.

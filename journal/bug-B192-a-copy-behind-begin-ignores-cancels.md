@@ -6,6 +6,6 @@
 
 **Cause, by reading.** `cancels_between_messages` takes every message for a first statement, CopyData too.
 
-**Open.** No fix has been tried.
+**Fix.** A message that is read in the middle of a query begins no first statement.
 
-**Test.** `tests/bugs/again/copy_after_begin_ignores_cancels_and_timeouts.sh`, expected to fail.
+**Test.** `tests/bugs/again/copy_after_begin_ignores_cancels_and_timeouts.sh`.

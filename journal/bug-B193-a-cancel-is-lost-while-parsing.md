@@ -6,6 +6,9 @@
 
 **Cause, by reading.** `on_signal` in `cancels.c` puts the cancel off, and starts no clock.
 
-**Open.** No fix has been tried.
+**Fix.** The cancel is pending again as soon as `BEGIN` has been answered. The block is open by then, so the rest of the query fails inside it.
+If the query has no more, PostgreSQL forgets it, and it goes to the requests in hand as before.
 
-**Test.** `tests/bugs/again/cancel_of_a_long_batch_is_lost.sh`, expected to fail.
+**Earlier attempt.** Starting the clock there. That ends a wait for a lock after a second, but not long planning.
+
+**Test.** `tests/bugs/again/cancel_of_a_long_batch_is_lost.sh`.

@@ -6,6 +6,7 @@
 
 **Cause, by reading.** `access` in `names.c` believes the disk for directories.
 
-**Open.** No fix has been tried.
+**Fix.** Whenever `stat`, `access` or `opendir` denies a database's directory, it is held against the inventory, and a listed file that is missing ends the incarnation.
+That had been done only for `CREATE DATABASE`. A vital file that cannot be made for want of its directory now ends it too, which has no test.
 
-**Test.** `tests/bugs/again/leader_without_a_databases_directory_goes_on.sh`, expected to fail.
+**Test.** `tests/bugs/again/leader_without_a_databases_directory_goes_on.sh`.

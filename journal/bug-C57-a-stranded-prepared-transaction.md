@@ -6,6 +6,8 @@
 
 **Cause, by reading.** The shim takes a segment that is opened for reading as an ordinary file, so its error ends nothing.
 
-**Open.** No fix has been tried. One to try: end the incarnation when a prepared transaction's record cannot be read back.
+**Fix.** An error in opening or reading the local log now ends the incarnation, as a bad record there did already.
 
-**Test.** `tests/bugs/history/failed_write_strands_a_prepared_transaction.sh`, expected to fail.
+**Remains.** The shim learns of these errors as they are logged, so `log_min_messages` above `error` hides them.
+
+**Test.** `tests/bugs/history/failed_write_strands_a_prepared_transaction.sh`.

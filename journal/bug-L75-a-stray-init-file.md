@@ -6,6 +6,9 @@
 
 **Cause, by reading.** `source_of` in the primary's `pages.rs` asks the disk whether a relation is unlogged.
 
-**Open.** No fix has been tried.
+**Fix.** The shim asks for the init fork itself, if its inventory lists one. The supervisor's page service no longer knows the directory.
+By reading, a stray file in a template also failed every `CREATE DATABASE` until a failover. Such files are now removed before the copy.
 
-**Test.** `tests/bugs/again/stray_init_file_of_the_primary_loses_rows.sh`, expected to fail.
+**Cost.** One look in the inventory for each request for pages. Not measured.
+
+**Tests.** `tests/bugs/again/stray_init_file_of_the_primary_loses_rows.sh`, and in `failover`, `disk::stray_files_are_not_believed_and_unlogged_rows_need_no_trace`.

@@ -6,6 +6,10 @@
 
 **Cause, by reading.** No earlier step checks, and by then the old leader has no pageserver.
 
-**Open.** No fix has been tried.
+**Fix.** `deploy prepare`, the first step, makes the check if the leader reports another page protocol than the program's, or none. It takes `--discard-unlogged`.
 
-**Test.** `tests/bugs/again/upgrade_refuses_too_late_to_keep_unlogged_rows.sh`, expected to fail.
+**Not taken.** New pageservers that also speak the old protocol. That would end the outage too, but the old handshake does not say which node it wants, which is what W112 mended.
+
+**Remains.** Rows that are first written after `deploy prepare` still stop `handover`, and may be unreadable by then. So it is if `prepare` cannot reach the leader. The old leader has nothing that could hold writers for that long.
+
+**Test.** `tests/bugs/again/upgrade_refuses_too_late_to_keep_unlogged_rows.sh`. Two other scripts made their table before `prepare`, which now refuses. They make it just after.

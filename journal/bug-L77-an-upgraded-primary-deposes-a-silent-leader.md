@@ -6,6 +6,9 @@
 
 **Cause, by reading.** It takes a silent leader for one of its own release, and offers itself.
 
-**Open.** No fix has been tried.
+**Fix.** The leader judges, and not the one who offers. An offer is a new kind of message, which names its page protocol and which older leaders cannot read.
+The old kind is sent only during a handover. Waiting primaries no longer poll the leader's status.
 
-**Test.** `tests/bugs/again/upgraded_primary_deposes_a_silent_leader.sh`, expected to fail.
+**Not taken.** No offers while the leader is silent. A leader that is cut off from all but the safekeepers would then stay.
+
+**Test.** `tests/bugs/again/upgraded_primary_deposes_a_silent_leader.sh`.

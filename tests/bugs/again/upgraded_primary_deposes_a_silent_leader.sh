@@ -7,7 +7,7 @@
 leader() { st "''.join(k for k, x in n.items() if x['state'] == 'leading')"; }
 NEW=$BIN
 run() { BIN=$1; found; first=$(leader); other=primary-$((3 - ${first#*-})); BIN=$NEW
-    q "$OLTP" -c "CREATE UNLOGGED TABLE u AS SELECT generate_series(1, 1000) n" && layout || exit 2
+    layout && q "$OLTP" -c "CREATE UNLOGGED TABLE u AS SELECT generate_series(1, 1000) n" || exit 2
     for it in pageserver-1 pageserver-2; do stop "$it"; start "$it"; sleep 3; done
     at=$(st "n['$first']['metrics_url'].split('/')[2]"); stop "$other"
     nft "add table inet fault; add chain inet fault in { type filter hook input priority 0; }; add rule inet fault in ip daddr ${at%:*} tcp dport ${at#*:} tcp flags & (syn|ack) == syn drop" || exit 2

@@ -8,8 +8,8 @@
 NEW=$BIN; [ -x "${OLD:-}" ] || { echo "set OLD"; exit 2; }
 leader() { st "''.join(k for k, x in n.items() if x['state'] == 'leading')"; }
 run() { BIN=$1; found; first=$(leader)
-    q "$OLTP" -c "CREATE UNLOGGED TABLE u AS SELECT generate_series(1, 1000) n" || exit 2
     BIN=$NEW; layout || exit 2
+    q "$OLTP" -c "CREATE UNLOGGED TABLE u AS SELECT generate_series(1, 1000) n" || exit 2
     for it in pageserver-1 pageserver-2 "primary-$((3 - ${first#*-}))"; do stop "$it"; start "$it"; sleep 3; done
     sleep 5; got=$(timeout 20 psql -XAt "$(st "n['$(leader)']['url']")" -c "SELECT count(*) FROM u" 2>&1); }
 run "$NEW"; echo "control, from the same release: $got rows"; [ "$got" = 1000 ] || exit 2

@@ -187,10 +187,11 @@ impl Supervisor {
         let mut skipped = state.clone();
         let skip = skipped.skip_xids(shim::UNLOGGED_XIDS_MAX);
         let abort = skipped.abort_lost(crate::server::unix_seconds());
+        let safe = skipped.declare_safe();
         let boot = skipped.boot(Mode::Primary, crate::server::unix_seconds());
         let next_xid = skipped.state.next_xid();
         drop(skipped);
-        leader.append([&skip[..], &abort, &boot.checkpoint].concat().into());
+        leader.append([&skip[..], &abort, &safe, &boot.checkpoint].concat().into());
 
         let channel = Channel::for_primary(
             cluster.epoch,
@@ -288,13 +289,15 @@ impl Supervisor {
         postmaster_pid: u32,
         problem: Option<String>,
     ) -> Infallible {
+        let mut dissent = fork::Dissent::new(&self.config.cluster);
         loop {
             let Progress { commit, lease_until, .. } = *leader.progress().borrow();
             let no_lease = (lease_until < BootTime::now()).then(|| {
                 "replies are held because no majority of the safekeepers answers".to_owned()
             });
             let is_forked = *self.is_forked.borrow();
-            channel.set_forked(is_forked);
+            let dissent = dissent.complaint(leader);
+            channel.set_forked(is_forked || dissent.is_some());
             self.status.send_replace(Status {
                 state: State::Leading,
                 term: Some(leader.term()),
@@ -302,6 +305,7 @@ impl Supervisor {
                 written: Some(channel.written()),
                 postmaster_pid: Some(postmaster_pid),
                 problem: no_lease
+                    .or(dissent)
                     .or_else(|| is_forked.then(|| fork::COMPLAINT.to_owned()))
                     .or_else(|| self.throttle.complaint(commit))
                     .or_else(|| self.succession.fitness.complaint())

@@ -72,7 +72,8 @@ impl<P: Positions> PageService<P> {
     }
 
     async fn fetch(&self, request: PageRequest) -> Result<Vec<Bytes>, Error> {
-        let fetch_at = |at| self.pages.pages(request.relation, request.first_block, request.count, at);
+        let fetch_at =
+            |at| self.pages.pages(request.relation, request.first_block, request.count, at);
         let at = (self.positions)(request.not_before);
         match fetch_at(at).await {
             // A new hash index has blocks that were never written, and so never evicted either.

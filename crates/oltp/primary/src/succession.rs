@@ -66,7 +66,6 @@ impl Reach {
 
 #[derive(Clone)]
 pub struct Succession {
-    cluster: Arc<ClusterConfig>,
     safekeepers: Directory,
     pages: PageClient,
     throttle: Throttle,
@@ -85,18 +84,8 @@ impl Succession {
             pages.clone(),
             throttle.clone(),
         );
-        let cluster = Arc::new(config.cluster.clone());
         let (drain, upgrade, gateway_called) = Default::default();
-        Succession {
-            cluster,
-            safekeepers,
-            pages,
-            throttle,
-            fitness,
-            drain,
-            upgrade,
-            gateway_called,
-        }
+        Succession { safekeepers, pages, throttle, fitness, drain, upgrade, gateway_called }
     }
 
     pub fn routes(&self, epoch: Epoch) -> Router {
@@ -157,7 +146,9 @@ impl Succession {
             };
             let own = self.reach();
             match postcard::from_bytes(&note) {
-                Ok(Message::Offer(rival) | Message::OfferToAlike(rival, PAGE_PROTOCOL)) if rival.can_replace(own) => {
+                Ok(Message::Offer(rival) | Message::OfferToAlike(rival, PAGE_PROTOCOL))
+                    if rival.can_replace(own) =>
+                {
                     stand_in.extend();
                     if self.fitness.disk_hangs() {
                         return anyhow!("its disk hangs, and another primary's does not");

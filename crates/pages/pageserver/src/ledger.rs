@@ -166,7 +166,7 @@ impl Ledger {
             Some(Effect::Contested) => self.is_contested = true,
             Some(Effect::Safe(positions)) => self.is_contested = *positions.end() != Lsn::MAX,
             Some(Effect::ShutdownCheckpoint(_)) => {
-                self.is_contested = self.state.prepared_count() > 0
+                self.is_contested |= self.state.prepared_count() > 0
             }
             _ => {}
         }
@@ -236,7 +236,8 @@ impl Ledger {
         let (marking, rest) = later_part(rest)?;
         let (unmarked_until, rest) = later_part::<Option<_>>(rest)?;
         let unmarked_until = unmarked_until.unwrap_or(ledger.position());
-        let (is_contested, _) = later_part(rest)?;
+        // A release that did not keep this did not log which positions are safe either.
+        let is_contested = rest.is_empty() || later_part(rest)?.0;
         Ok(Ledger { tail, landmarks, setbacks, marking, unmarked_until, is_contested, ..ledger })
     }
 

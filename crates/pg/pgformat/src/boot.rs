@@ -110,6 +110,19 @@ impl BootState {
         record
     }
 
+    /// Says that no serializable writer is left, and that this primary will log when there are some.
+    /// Returns the log bytes that must come before the boot's checkpoint.
+    pub fn declare_safe(&mut self) -> Vec<u8> {
+        if self.state.prepared_count() > 0 {
+            return Vec::new();
+        }
+        let positions = [self.log_end.end.0, u64::MAX].map(u64::to_le_bytes);
+        let mut encoder = Encoder::new(self.state.cluster_id(), self.log_end);
+        let record = encoder.noop(&[state::SAFE_TAG, positions.as_flattened()].concat());
+        self.log_end = encoder.log_end();
+        record
+    }
+
     pub fn boot(&self, mode: Mode, unix_seconds: u64) -> Boot {
         let (cluster, version) = (self.state.cluster_id(), self.state.version());
         let start = wal::next_record_start(self.log_end.end);

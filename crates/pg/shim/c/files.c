@@ -112,7 +112,8 @@ int open(const char *path, int flags, ...)
         va_end(arguments);
     }
     file.is_rationed = (flags & O_ACCMODE) != O_RDONLY && is_rationed(path);
-    if (file.is_rationed && (flags & O_CREAT) && !disk_admits_scratch(BLCKSZ))
+    /* PostgreSQL has no error code for a temporary file that cannot be made, so its first write fails instead. */
+    if (file.is_rationed && (flags & O_CREAT) && strstr(path, "/pgsql_tmp/") == NULL && !disk_admits_scratch(BLCKSZ))
         return fail(ENOSPC);
     if (is_being_zeroed(path, flags)) {
         file.kind = UNOPENED_PARENTS;

@@ -9,7 +9,6 @@
 #include "access/xlog.h"
 #include "access/xloginsert.h"
 #include "catalog/objectaccess.h"
-#include "catalog/pg_am.h"
 #include "catalog/pg_control.h"
 #include "catalog/pg_language.h"
 #include "catalog/pg_proc.h"
@@ -27,7 +26,6 @@
 #include "utils/memutils.h"
 #include "utils/rel.h"
 #include "utils/syscache.h"
-#include "utils/varlena.h"
 
 /* The pageservers know the record by this, and give the file to the next primary. */
 static const char AUTO_CONF_TAG[] = "tidemark.auto.conf";
@@ -47,7 +45,6 @@ static needs_fmgr_hook_type next_lookup_hook;
 static bool is_preparing, has_set_sequence;
 static Size released_subtransactions;
 static List *replaced_builtins;
-static char *logging_methods;
 
 static void pg_attribute_noreturn() refuse(const char *what, const char *why)
 {
@@ -88,7 +85,7 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
     if ((event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) && channel->forked &&
         TransactionIdIsValid(GetTopTransactionIdIfAny()))
         ereport(ERROR, errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
-                errmsg("cannot commit, because the bucket is of another history than this cluster's log"),
+                errmsg("cannot commit, because the bucket or a safekeeper is of another history than this cluster's log"),
                 errhint("The database can still be read and dumped. \"tidemark status\" says how to go on."));
 
     /* Also without an id: NOTIFY takes one after this callback. */
@@ -121,36 +118,6 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
     }
 }
 
-static bool is_known_to_log(Form_pg_am method)
-{
-    List *names;
-    ListCell *cell;
-
-    if (method->amhandler < FirstNormalObjectId)
-        return true;
-    SplitIdentifierString(pstrdup(logging_methods), ',', &names);
-    foreach (cell, names)
-        if (strcmp(lfirst(cell), NameStr(method->amname)) == 0)
-            return true;
-    return false;
-}
-
-/* An unlogged relation too, since SET LOGGED does not come this way for its indexes. */
-static void check_access_method(Oid created)
-{
-    Relation relation = RelationIdGetRelation(created);
-    bool is_of_extension = relation->rd_rel->relam >= FirstNormalObjectId && !RelationUsesLocalBuffers(relation);
-    HeapTuple row = is_of_extension ? SearchSysCacheCopy1(AMOID, relation->rd_rel->relam) : NULL;
-    Form_pg_am method = row ? (Form_pg_am) GETSTRUCT(row) : NULL;
-
-    RelationClose(relation);
-    if (method != NULL && !is_known_to_log(method))
-        ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-                errmsg("Tidemark does not know that the access method \"%s\" logs its changes", NameStr(method->amname)),
-                errdetail("What is not in the WAL is lost when a page leaves the cache, and at a failover."),
-                errhint("If it works on a standby, a superuser can add it to tidemark.logging_access_methods."));
-}
-
 /* As pageinspect's do, which can so show a sequence's value. */
 static bool may_read_raw_pages(Oid function)
 {
@@ -163,7 +130,7 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
     if (next_access_hook)
         next_access_hook(access, class, object, part, argument);
     if (access == OAT_POST_CREATE && class == RelationRelationId && part == 0)
-        check_access_method(object);
+        methods_check_new(object);
     if (access != OAT_FUNCTION_EXECUTE)
         return;
     session_note_function(object);
@@ -398,12 +365,18 @@ FILE *popen(const char *command, const char *mode)
     return REAL(popen)(command, mode);
 }
 
-/* The local copy of the log has only its records' own checksums, and this is its one reader. */
+/* The local copy of the log has only its records' own checksums, and is read only for prepared transactions. */
+static bool reads_local_log(const char *function)
+{
+    return strcmp(function, "XlogReadTwoPhaseData") == 0 || strcmp(function, "WALReadRaiseError") == 0 ||
+           strcmp(function, "wal_segment_open") == 0;
+}
+
 static void on_message(ErrorData *message)
 {
     if (next_log_hook)
         next_log_hook(message);
-    if (message->elevel >= ERROR && message->funcname && strcmp(message->funcname, "XlogReadTwoPhaseData") == 0)
+    if (message->elevel >= ERROR && message->funcname && reads_local_log(message->funcname))
         end_incarnation(message->message);
     if (message->elevel < PANIC && !disk_admits_message())
         message->output_to_server = false;
@@ -411,9 +384,6 @@ static void on_message(ErrorData *message)
 
 void hooks_init(void)
 {
-    DefineCustomStringVariable("tidemark.logging_access_methods", "Extensions' access methods that log all their changes.",
-                               NULL, &logging_methods, "bloom, rum, hnsw, ivfflat", PGC_SUSET, GUC_LIST_INPUT, NULL, NULL,
-                               NULL);
     replace_builtin(F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT, emit_bounded_message);
     replace_builtin(F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA, emit_bounded_message);
     replace_builtin(F_PG_SWITCH_WAL, switch_segment);

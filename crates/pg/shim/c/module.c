@@ -83,6 +83,7 @@ void _PG_init(void)
     newfiles_init();
     rewrites_init();
     hooks_init();
+    methods_init();
     chains_init();
     portals_init();
     rations_init();

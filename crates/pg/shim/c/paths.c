@@ -20,6 +20,7 @@ static const struct {
     {"pg_snapshots/*", VITAL_FILE},
     {"base/pgsql_tmp/pgsql_tmp*", SCRATCH_FILE},
     {"base/*/t[0-9]*", SCRATCH_FILE},
+    {"pg_stat_tmp/*", SCRATCH_FILE},
     {"base/*/*_fsm*", VITAL_FILE},
     {"base/*/pg_filenode.map*", VITAL_FILE},
     {"base/*/pg_internal.init*", VITAL_FILE},

@@ -286,6 +286,10 @@ void replace_builtin(Oid function, Datum (*replacement)(struct FunctionCallInfoB
 void operator_init(void);
 void confinement_init(void);
 
+/* methods.c */
+void methods_init(void);
+void methods_check_new(Oid relation);
+
 /* loans.c */
 void loans_check(Oid relation);
 

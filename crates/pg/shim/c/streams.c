@@ -88,6 +88,9 @@ static FILE *open_for_writing(const char *path)
 
     if (fd >= 0 && stream == NULL)
         close(fd);
+    /* pg_stat_statements truncates its stream's descriptor. */
+    if (stream != NULL)
+        stream->_fileno = fd;
     return stream;
 }
 
@@ -101,7 +104,7 @@ FILE *fopen(const char *path, const char *mode)
         return fmemopen(version, strlen(version), "r");
     if (mode[0] != 'r' && is_rationed(path) && !disk_admits_scratch(BLCKSZ))
         return errno = ENOSPC, NULL;
-    if (kind_of_own_file(path) != VITAL_FILE)
+    if (!is_in_inventory(kind_of_own_file(path)))
         return REAL(fopen)(path, mode);
     if (mode[0] != 'r')
         return mode[0] == 'w' ? open_for_writing(path) : (errno = EINVAL, NULL);

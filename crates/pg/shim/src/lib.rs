@@ -16,9 +16,7 @@ pub use channel::{CacheUse, Channel, Doorbell};
 pub use imports::check_imports;
 pub use launch::ShimDirectory;
 pub use layout::pooling;
-pub use layout::{
-    LEFT_OUT_FILE, OPERATOR_APPLICATION, REQUESTS_IN_FLIGHT_MAX, UNLOGGED_XIDS_MAX,
-};
+pub use layout::{LEFT_OUT_FILE, OPERATOR_APPLICATION, REQUESTS_IN_FLIGHT_MAX, UNLOGGED_XIDS_MAX};
 pub use request::PageRequest;
 pub use sums::BootFiles;
 pub use warmth::{HotPages, Inheritance, PageFile, ReadyMemory};

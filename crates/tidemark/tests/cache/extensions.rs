@@ -22,7 +22,8 @@ async fn indexes_that_are_logged_late_or_never_are_whole() {
     let unknown = format!("{setup} CREATE TABLE t (b int); CREATE INDEX ON t USING careless (b)");
     let refusal = cluster.connect().await.batch_execute(&unknown).await.unwrap_err();
     assert_eq!(refusal.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED), "{refusal:?}");
-    setup += "SET tidemark.logging_access_methods = rum, careless;";
+    let vouch = "SET tidemark.logging_access_methods = bloom, rum, careless;";
+    setup += vouch;
 
     let fill = |table| {
         format!("INSERT INTO {table} SELECT n % 100, n % 50 FROM generate_series(1, 50000) n;")
@@ -39,7 +40,11 @@ async fn indexes_that_are_logged_late_or_never_are_whole() {
     let search = async |table| {
         let count = |condition| format!("SELECT count(*) FROM {table} WHERE {condition};");
         cluster
-            .psql(&format!("SET enable_seqscan = off; {} {}", count("a = 7"), count("b = 7")))
+            .psql(&format!(
+                "{vouch} SET enable_seqscan = off; {} {}",
+                count("a = 7"),
+                count("b = 7")
+            ))
             .await
     };
     for rebuild in [

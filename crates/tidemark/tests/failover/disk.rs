@@ -166,6 +166,24 @@ async fn a_template_that_has_lost_files_is_not_copied() {
 }
 
 #[tokio::test]
+async fn stray_files_are_not_believed_and_unlogged_rows_need_no_trace() {
+    let cluster = Cluster::start_with(&["--set", "autovacuum=off", "--query-nodes", "0"]).await;
+    let leader = cluster.leader().await;
+    in_directory(&leader, "echo stray >base/1/99999; touch base/1/99999_init").await;
+    cluster.psql("CREATE DATABASE copy").await;
+    cluster.tidemark(&["handover"]).await;
+    for (setup, fault) in [
+        ("CREATE UNLOGGED SEQUENCE s; SELECT nextval('s')", "chmod 200 base/5/*_init"),
+        ("DROP SEQUENCE s; CREATE UNLOGGED TABLE u AS SELECT 1", "rm base/5/*_init"),
+    ] {
+        cluster.psql(&format!("{setup}; CHECKPOINT")).await;
+        in_directory(&cluster.leader().await, fault).await;
+        let refusal = cluster.try_tidemark(&["handover"]).await.expect_err(fault);
+        assert!(refusal.to_string().contains("unlogged tables have rows"), "{refusal}");
+    }
+}
+
+#[tokio::test]
 async fn a_temporary_table_that_is_cut_short_does_not_lose_rows() {
     let cluster = Cluster::start_with(&["--query-nodes", "0"]).await;
     let (leader, client) = (cluster.leader().await, cluster.connect().await);

@@ -1,0 +1,18 @@
+# W131: what an earlier release wrote was trusted
+
+**Found by** independent testing of the known issues.
+
+**How it showed.** At a position of 7f11d97, a `SERIALIZABLE` report saw a closed batch without its receipt. And an index that a6a0212 had let in, whose type does not log, found 1 row of 2 after a handover.
+
+**Cause.** Log with no marks counted as safe, and so did every boot. An access method was checked only when a relation was made.
+
+**Fix.** A ledger of an earlier format is contested, and a boot no longer ends that. A primary says so itself, with the existing record for safe positions, just before its checkpoint.
+The planner leaves out an index whose method is not in `tidemark.logging_access_methods`, with one warning for each backend.
+
+**Not taken.** Refusing writes to such an index. That stops the table, and leaves the entries that are lost already.
+
+**Cost.** One small record for each boot. `SERIALIZABLE` gets 40001 at positions of releases before 2422e60. A method that was named only for the session that made the index must now be named for its readers too.
+
+**Remains.** A snapshot that 2422e60 made of older log says that it is safe. A table, or a constraint, whose method does not log is still relied on.
+
+**Tests.** In `tests/bugs/answers`: `serializable_trusts_an_earlier_releases_positions.sh` and `earlier_index_that_does_not_log_loses_rows.sh`.
