@@ -12,7 +12,7 @@ rm -r "$DIR/old/nodes/safekeeper-3"; mv "$DIR/c/nodes/safekeeper-3" "$DIR/old/no
 launch store-1 safekeeper-{1,2} pageserver-{1,2} primary-{1,2} gateway-1
 ask_within 120 "INSERT INTO t VALUES ('c')" || exit 2
 launch safekeeper-3
-end=$((SECONDS + 40)); until problems | grep -qE 'writes are refused|rolled back'; do [ $SECONDS -lt $end ] && sleep 0.3 || break; done
+end=$((SECONDS + 40)); until [[ $(problems) = *'writes are refused'* ]]; do [ $SECONDS -lt $end ] && sleep 0.3 || break; done
 problems
 if ask "INSERT INTO t VALUES ('d')" && [[ $(ask "$NOTES") != "b c d" ]]; then bad "writes go on, and the table has: $(ask "$NOTES")"; exit 1; fi
 crash safekeeper-3; rm -r "$DIR"/c/nodes/safekeeper-3/*; launch safekeeper-3
