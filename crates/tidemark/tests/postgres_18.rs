@@ -134,6 +134,8 @@ async fn what_is_new_is_answered_as_by_the_primary_or_refused() {
         "SELECT * FROM grouped ORDER BY 1, 3",
         "SELECT upper(basic) FROM words ORDER BY basic",
     ];
+    ask(&analytic, "SET tidemark.fallback = off").await.unwrap();
+    let usual = cluster.connect_olap().await;
     // From the tail, and then from Parquet.
     for _ in 0..2 {
         for sql in answered {
@@ -149,6 +151,10 @@ async fn what_is_new_is_answered_as_by_the_primary_or_refused() {
         ("SELECT json_value(to_jsonb(a), '$') FROM unchecked", "JSON"),
     ] {
         assert_refused(&analytic, sql, "0A000", words).await;
+        match ask(&usual, sql).await {
+            Err(error) => assert!(error.starts_with("0A000"), "{sql}: {error}"),
+            rows => assert_eq!(rows, ask(&primary, sql).await, "{sql}"),
+        }
     }
     assert_refused(&analytic, "SELECT tenth FROM virtual", "22012", "division by zero").await;
     cluster.psql("ALTER DATABASE postgres SET transaction_timeout = 1").await;
