@@ -6,6 +6,8 @@
 
 **Cause, by reading.** `unnamed.c` does not let a session move if its unnamed statement has over 256 kB.
 
-**Open.** No fix has been tried. One to try: count it in the megabyte of definitions.
+**Fix.** The bound is the megabyte that the gateway's README gives for definitions. A larger one still keeps its session, which the README now says.
 
-**Test.** `tests/bugs/drivers/idle_session_after_a_large_insert_is_cut.sh`, expected to fail.
+**Cost.** Such a statement is copied to the gateway, and parsed again in the next backend.
+
+**Test.** `tests/bugs/drivers/idle_session_after_a_large_insert_is_cut.sh`.

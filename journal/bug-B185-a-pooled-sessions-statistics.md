@@ -6,6 +6,6 @@
 
 **Cause, by reading.** `views.c` translates the session's id only for 15's functions.
 
-**Open.** No fix has been tried. One to try: translate it for 18's too.
+**Fix.** It does so for `pg_stat_get_backend_io`, `pg_stat_get_backend_wal` and `pg_stat_reset_backend_stats` too. The numbers are those of the backend, with what it did for earlier sessions.
 
-**Test.** `tests/bugs/drivers/pooled_session_has_no_io_statistics_on_18.sh`, expected to fail.
+**Test.** `tests/bugs/drivers/pooled_session_has_no_io_statistics_on_18.sh`.

@@ -1,5 +1,5 @@
 /*
- * Connection limits, counted in sessions. PostgreSQL counts backends, and most pooled sessions have none.
+ * Connection limits, and whether a database is in use, counted in sessions. PostgreSQL counts backends, and most pooled sessions have none.
  *
  * A session is counted here from its password on, or by its gateway once its replies are in frames.
  * A login enters itself and then counts, so of two at once at least one sees the other.
@@ -9,17 +9,24 @@
 #include "access/genam.h"
 #include "access/htup_details.h"
 #include "access/table.h"
+#include "access/xact.h"
 #include "catalog/pg_authid.h"
 #include "catalog/pg_database.h"
 #include "libpq/libpq-be.h"
 #include "postmaster/postmaster.h"
 #include "storage/ipc.h"
 #include "storage/proc.h"
+#include "utils/acl.h"
 #include "utils/fmgroids.h"
 #include "utils/syscache.h"
+#include "utils/timestamp.h"
 
 #define ASK_AGAIN_AFTER_US 20000
 #define TRIES_MAX 150
+/* As long as PostgreSQL waits for backends to leave. */
+#define LEAVING_MS_MAX 5000
+/* For a gateway that has yet to reach a new primary. */
+#define ARRIVAL_MS_MAX 1000
 
 /* By the number of a backend's PGPROC. */
 static struct {
@@ -98,4 +105,38 @@ void limits_check(Port *port, bool is_through_gateway)
     if (is_over(database->datconnlimit, database->oid, shared->databases, VERB_COUNT_DATABASE, is_through_gateway))
         ereport(FATAL, errcode(ERRCODE_TOO_MANY_CONNECTIONS),
                 errmsg("too many connections for database \"%s\"", port->database_name));
+}
+
+/* The only option of DROP DATABASE is FORCE. */
+static const char *database_to_vacate(Node *statement)
+{
+    if (IsA(statement, DropdbStmt) && ((DropdbStmt *) statement)->options == NIL)
+        return ((DropdbStmt *) statement)->dbname;
+    if (IsA(statement, RenameStmt) && ((RenameStmt *) statement)->renameType == OBJECT_DATABASE)
+        return ((RenameStmt *) statement)->subname;
+    return NULL;
+}
+
+/* A database that is missing, is the user's current one, or is not the user's is left to PostgreSQL. */
+void limits_refuse_if_in_use(Node *statement)
+{
+    const char *name = database_to_vacate(statement);
+    HeapTuple found = name == NULL || XactReadOnly ? NULL : find_database(name);
+    Form_pg_database database = found ? (Form_pg_database) GETSTRUCT(found) : NULL;
+    TimestampTz began;
+    int count;
+
+    if (database == NULL || database->oid == MyDatabaseId || !has_privs_of_role(GetUserId(), database->datdba) ||
+        (IsA(statement, DropdbStmt) && (database->datistemplate || IsTransactionBlock())))
+        return;
+    began = GetCurrentTimestamp();
+    while ((count = control_count(database->oid, VERB_COUNT_DATABASE)) != 0 &&
+           !TimestampDifferenceExceeds(began, GetCurrentTimestamp(), count < 0 ? ARRIVAL_MS_MAX : LEAVING_MS_MAX)) {
+        CHECK_FOR_INTERRUPTS();
+        pg_usleep(ASK_AGAIN_AFTER_US);
+    }
+    if (count > 0)
+        ereport(ERROR, errcode(ERRCODE_OBJECT_IN_USE), errmsg("database \"%s\" is being accessed by other users", name),
+                errdetail_plural("There is %d other session using the database.",
+                                 "There are %d other sessions using the database.", count, count));
 }

@@ -50,7 +50,9 @@ typedef struct {
     } address;
     /* Zero without TLS. */
     int32 tls_bits;
-    char tls_version[16], tls_cipher[48];
+    char tls_version[16], tls_cipher[47];
+    /* Its role was no superuser then. */
+    bool is_ordinary;
 } Origin;
 
 StaticAssertDecl(sizeof(Origin) == ORIGIN_BYTES, "the gateway lists that many");
@@ -102,6 +104,7 @@ List *control_list(void);
 void limits_init(void);
 void limits_check(struct Port *port, bool is_through_gateway);
 void limits_leave_to_gateway(void);
+void limits_refuse_if_in_use(Node *statement);
 
 /* passwords.c */
 void passwords_init(void);

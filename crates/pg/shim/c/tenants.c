@@ -86,7 +86,7 @@ void tenants_note_move(int32 id)
 void tenants_report_origin(StringInfo report)
 {
     const PgBackendStatus *status = MyBEEntry;
-    Origin origin = {.at = status->st_proc_start_timestamp};
+    Origin origin = {.at = status->st_proc_start_timestamp, .is_ordinary = !GetAuthenticatedUserIsSuperuser()};
 
     memcpy(&origin.address, &status->st_clientaddr.addr, sizeof(origin.address));
     if (status->st_ssl) {
@@ -95,6 +95,20 @@ void tenants_report_origin(StringInfo report)
         strlcpy(origin.tls_cipher, status->st_sslstatus->ssl_cipher, sizeof(origin.tls_cipher));
     }
     add_section(report, SECTION_ORIGIN, &origin, sizeof(origin));
+}
+
+/* In 15, whoever was a superuser at the login may SET SESSION AUTHORIZATION. The backend's login must not lend that. */
+static void limit_powers(const Origin *origin pg_attribute_unused())
+{
+#if !IS_18
+    static bool was_opened_by_superuser;
+    bool is_superuser;
+
+    was_opened_by_superuser |= GetAuthenticatedUserIsSuperuser();
+    is_superuser = was_opened_by_superuser && !origin->is_ordinary;
+    if (is_superuser != GetAuthenticatedUserIsSuperuser())
+        SetAuthenticatedUserId(GetAuthenticatedUserId(), is_superuser);
+#endif
 }
 
 /* A session has one backend_start, wherever it is. */
@@ -107,6 +121,7 @@ void tenants_resume_origin(StringInfo section)
     PGSTAT_BEGIN_WRITE_ACTIVITY(status);
     status->st_proc_start_timestamp = origin.at;
     PGSTAT_END_WRITE_ACTIVITY(status);
+    limit_powers(&origin);
 }
 
 void tenants_note_report(bool may_leave)

@@ -10,7 +10,7 @@
 #include "utils/plancache.h"
 
 /* A session whose unnamed statement is longer stays where it is. */
-#define UNNAMED_BYTES_MAX (256 << 10)
+#define UNNAMED_BYTES_MAX (1 << 20)
 
 /* PostgreSQL's list, in which the plan that was saved last comes last. */
 static dlist_node *saved_plans;

@@ -371,8 +371,40 @@ static Datum log_memory(PG_FUNCTION_ARGS)
     return DirectFunctionCall1(pg_log_backend_memory_contexts, backend_of(PG_GETARG_DATUM(0)));
 }
 
+#if IS_18
+static Datum call_for_backend(PGFunction function, FunctionCallInfo fcinfo)
+{
+    Datum id = fcinfo->args[0].value, result;
+
+    fcinfo->args[0].value = backend_of(id);
+    result = function(fcinfo);
+    fcinfo->args[0].value = id;
+    return result;
+}
+
+static Datum backend_io(PG_FUNCTION_ARGS)
+{
+    return call_for_backend(pg_stat_get_backend_io, fcinfo);
+}
+
+static Datum backend_wal(PG_FUNCTION_ARGS)
+{
+    return call_for_backend(pg_stat_get_backend_wal, fcinfo);
+}
+
+static Datum reset_backend(PG_FUNCTION_ARGS)
+{
+    return call_for_backend(pg_stat_reset_backend_stats, fcinfo);
+}
+#endif
+
 void views_init(void)
 {
+#if IS_18
+    replace_builtin(F_PG_STAT_GET_BACKEND_IO, backend_io);
+    replace_builtin(F_PG_STAT_GET_BACKEND_WAL, backend_wal);
+    replace_builtin(F_PG_STAT_RESET_BACKEND_STATS, reset_backend);
+#endif
     replace_builtin(F_PG_BACKEND_PID, own_id);
     replace_builtin(F_PG_STAT_GET_ACTIVITY, activity);
     replace_builtin(F_PG_STAT_GET_PROGRESS_INFO, progress);
