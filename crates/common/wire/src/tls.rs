@@ -94,14 +94,16 @@ impl TlsConfig {
 }
 
 impl Identity {
-    fn acceptor(&self) -> Result<TlsAcceptor, Problem> {
+    fn acceptor(&self, protocol: Option<&[u8]>) -> Result<TlsAcceptor, Problem> {
         let chain = CertificateDer::pem_slice_iter(self.certificate.as_bytes());
         // The parser's error may quote the key.
         let key = PrivateKeyDer::from_pem_slice(self.key.reveal().as_bytes())
             .map_err(|_| "the key is not an unencrypted private key in PEM")?;
         let config = ServerConfig::builder_with_provider(provider());
         let config = config.with_safe_default_protocol_versions()?.with_no_client_auth();
-        Ok(Arc::new(config.with_single_cert(chain.collect::<Result<_, _>>()?, key)?).into())
+        let mut config = config.with_single_cert(chain.collect::<Result<_, _>>()?, key)?;
+        config.alpn_protocols.extend(protocol.map(Vec::from));
+        Ok(Arc::new(config).into())
     }
 }
 
@@ -114,6 +116,7 @@ struct Prepared {
     config: TlsConfig,
     for_nodes: TlsAcceptor,
     for_clients: TlsAcceptor,
+    for_direct_clients: TlsAcceptor,
     client: Arc<ClientConfig>,
 }
 
@@ -152,6 +155,11 @@ impl Tls {
         Ok(Stream::Encrypted(Box::new(stream.into())))
     }
 
+    /// Shakes hands with a SQL client only if it begins with TLS, as with `sslnegotiation=direct`.
+    pub async fn accept_direct_client(&self, socket: TcpStream) -> io::Result<Stream> {
+        self.accept_if_begun(socket, |prepared| &prepared.for_direct_clients).await
+    }
+
     /// For a port that both nodes and clients reach by HTTP.
     pub async fn accept_http(&self, socket: TcpStream) -> io::Result<Stream> {
         self.accept_either(socket, |prepared| &prepared.for_clients).await
@@ -166,16 +174,26 @@ impl Tls {
         socket: TcpStream,
         acceptor: fn(&Prepared) -> &TlsAcceptor,
     ) -> io::Result<Stream> {
+        match self.accept_if_begun(socket, acceptor).await? {
+            Stream::Plain(socket) if self.is_required_on(&socket) => {
+                Err(io::Error::new(ErrorKind::PermissionDenied, "it does not use TLS"))
+            }
+            stream => Ok(stream),
+        }
+    }
+
+    async fn accept_if_begun(
+        &self,
+        socket: TcpStream,
+        acceptor: fn(&Prepared) -> &TlsAcceptor,
+    ) -> io::Result<Stream> {
         let mut first = [0; 2];
         socket.peek(&mut first).await?;
         if first == CLIENT_HELLO {
             let stream = acceptor(self.prepared()?).accept(socket).await?;
             return Ok(Stream::Encrypted(Box::new(stream.into())));
         }
-        match self.is_required_on(&socket) {
-            true => Err(io::Error::new(ErrorKind::PermissionDenied, "it does not use TLS")),
-            false => Ok(Stream::Plain(socket)),
-        }
+        Ok(Stream::Plain(socket))
     }
 
     /// Encrypts a new connection to a node, if it must be.
@@ -228,8 +246,9 @@ impl TryFrom<Option<TlsConfig>> for Tls {
                 .dangerous();
             let client = client.with_custom_certificate_verifier(Arc::new(verifier));
             Ok::<_, Problem>(Arc::new(Prepared {
-                for_nodes: config.node.acceptor()?,
-                for_clients: endpoint.acceptor()?,
+                for_nodes: config.node.acceptor(None)?,
+                for_clients: endpoint.acceptor(None)?,
+                for_direct_clients: endpoint.acceptor(Some(b"postgresql"))?,
                 client: Arc::new(client.with_no_client_auth()),
                 config,
             }))

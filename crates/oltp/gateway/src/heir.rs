@@ -5,14 +5,16 @@
 //! It stays for its analysts too.
 
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::net::Shutdown;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
-use std::sync::LazyLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
+use futures::{FutureExt, StreamExt, stream};
 use nix::sys::socket::sockopt::PeerCredentials;
 use nix::sys::socket::{
     ControlMessage, ControlMessageOwned, MsgFlags, getsockopt, recvmsg, sendmsg,
@@ -21,16 +23,19 @@ use node::NodeConfig;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shim::pooling::{DRAIN_TIME_MAX, POOLING_VERSION};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use crate::cancel::Directory;
 use crate::link::Link;
 use crate::protocol::CancelKey;
 
 /// Of what the two processes say to each other.
 const VERSION: u8 = 1;
 const SILENCE_MAX: Duration = DRAIN_TIME_MAX.saturating_mul(2);
+const LULL_MAX: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// The connections that this process encrypts for an heir.
@@ -105,14 +110,26 @@ impl Predecessor {
         Ok((tokio::net::TcpListener::from_std(first.into())?, second.map(|it| it.0.into())))
     }
 
-    /// Blocks. `None` after the last.
-    pub(crate) fn next_session(&self) -> Option<(std::net::TcpStream, Papers)> {
-        let (socket, bytes) = receive(&self.0).ok()?;
-        Some((socket.into(), postcard::from_bytes(&bytes).ok()?))
+    /// Gives each one's papers as they were sent. `None` after the last.
+    pub(crate) async fn next_session(self: Arc<Self>) -> Option<(std::net::TcpStream, Vec<u8>)> {
+        let (socket, papers) = spawn_blocking(move || receive(&self.0)).await.ok()?.ok()?;
+        Some((socket.into(), papers))
+    }
+
+    /// Succeeds if it still has that session, once it has dealt with the request. The key goes by a socket of its own.
+    pub(crate) async fn pass_cancel_on(self: Arc<Self>, key: &[u8]) -> io::Result<()> {
+        let (mut ours, theirs) = tokio::net::UnixStream::pair()?;
+        ours.write_all(&CancelKey::try_from(key).map_err(io::Error::other)?).await?;
+        spawn_blocking(move || send(&self.0, theirs, &[])).await??;
+        timeout(SILENCE_MAX, ours.read_u8()).await?.map(drop)
     }
 }
 
-pub struct Heir(Mutex<UnixStream>);
+pub struct Heir {
+    peer: Arc<UnixStream>,
+    /// It is locked while a session is being sent.
+    gave_at: Mutex<Instant>,
+}
 
 impl Heir {
     /// Returns once a new process has been given the ports.
@@ -132,7 +149,8 @@ impl Heir {
             send(&peer, &port, &[for_analysts.is_some().into()]).ok()?;
             for_analysts.map(|port| send(&peer, port, &[])).transpose().ok()?;
             HAS_HEIR.cancel();
-            Some(Heir(peer.into()))
+            peer.set_read_timeout(None).ok()?;
+            Some(Heir { peer: peer.into(), gave_at: Instant::now().into() })
         };
         loop {
             match try_next().await {
@@ -161,12 +179,36 @@ impl Heir {
 
     /// Nothing may follow half of a session's papers, or the heir would take it for their rest.
     fn send(&self, socket: impl AsFd, papers: &[u8]) -> io::Result<()> {
-        let peer = self.0.lock();
-        send(&peer, socket, papers).inspect_err(|_| drop(peer.shutdown(std::net::Shutdown::Both)))
+        let mut gave_at = self.gave_at.lock();
+        send(&self.peer, socket, papers)
+            .inspect_err(|_| drop(self.peer.shutdown(Shutdown::Both)))?;
+        *gave_at = Instant::now();
+        Ok(())
+    }
+
+    /// Whether sessions are still on their way to it.
+    pub fn is_taking(&self) -> bool {
+        self.gave_at.try_lock().is_none_or(|at| at.elapsed() < LULL_MAX)
+    }
+
+    /// Deals with the cancel requests that it passes on, until it has been told that that is all.
+    pub async fn take_cancels(&self, sessions: &Directory) {
+        let sockets = stream::unfold(self.peer.clone(), async |peer| {
+            spawn_blocking(|| Some((receive(&peer).ok()?.0, peer))).await.ok()?
+        });
+        let cancel = async |socket: OwnedFd| {
+            let mut asker = tokio::net::UnixStream::from_std(socket.into())?;
+            let key = asker.read_u64().await?.to_be_bytes();
+            sessions.cancel(&key).await;
+            // It may have left in place of that.
+            if sessions.has(&key) { asker.write_u8(1).await } else { Ok(()) }
+        };
+        sockets.for_each_concurrent(None, |socket| cancel(socket).map(drop)).await;
     }
 
     pub fn say_that_is_all(&self) {
-        self.0.lock().shutdown(std::net::Shutdown::Both).ok();
+        let _between_sessions = self.gave_at.lock();
+        self.peer.shutdown(Shutdown::Both).ok();
     }
 }
 

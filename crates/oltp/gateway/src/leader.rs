@@ -68,6 +68,9 @@ pub type LeaderWatch = watch::Receiver<Option<Leader>>;
 /// Of any term. The gate's own position is of no use as a witness: it counts rounds as well as log.
 static COMMIT: AtomicU64 = AtomicU64::new(0);
 
+/// When the leader last said that it leads.
+static HEARD_AT: Mutex<Option<Instant>> = Mutex::new(None);
+
 pub fn furthest_commit() -> Lsn {
     Lsn(COMMIT.load(SeqCst))
 }
@@ -101,7 +104,12 @@ pub fn follow(cluster: ClusterConfig, gate_thread: Handle) -> LeaderWatch {
         let (mut tracker, mut followed) = (Tracker::default(), None);
         loop {
             tokio::select! {
-                Some(claim) = claims.next() => tracker.hear(claim),
+                Some(claim) = claims.next() => {
+                    tracker.hear(claim.clone());
+                    if tracker.leader == Some(claim) {
+                        *HEARD_AT.lock() = Some(Instant::now());
+                    }
+                }
                 _ = rounds.tick() => {
                     tracker.tick();
                     // If it goes on claiming to lead, it gets a new gate.
@@ -170,6 +178,17 @@ async fn keep_calling(cluster: ClusterConfig, primary: Member, leaders: LeaderWa
 
 pub async fn replaced(leader: &Leader, leaders: &mut LeaderWatch) {
     let _ = leaders.wait_for(|current| current.as_ref() != Some(leader)).await;
+}
+
+/// Returns when no primary has led for [`HOLD_MAX`], and no sooner than that from now.
+pub async fn long_missed(mut leaders: LeaderWatch) -> End {
+    let mut deadline = Instant::now() + HOLD_MAX;
+    while Instant::now() < deadline {
+        tokio::time::sleep_until(deadline).await;
+        let _ = leaders.wait_for(Option::is_none).await;
+        deadline = HEARD_AT.lock().map_or(deadline, |at| at + HOLD_MAX);
+    }
+    none_leads()
 }
 
 pub fn none_leads() -> End {

@@ -33,12 +33,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
+use futures::{FutureExt, TryFutureExt};
 use nix::sys::resource::{Resource, getrlimit};
 use node::lobby::Lobby;
 use node::{NodeConfig, Role, State, Status};
@@ -66,6 +66,8 @@ const LOGIN_STAY_MIN: Duration = Duration::from_secs(5);
 /// Every application server reconnects at once after a failover. The kernel may cap this.
 const LISTEN_BACKLOG: u32 = 16_384;
 const PREDECESSOR_GONE_WITHIN: Duration = Duration::from_secs(30);
+/// For sessions that keep leaving for an heir. Logins wait meanwhile.
+const MOVING_TIME_MAX: Duration = Duration::from_secs(30);
 const STOP_LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// What all sessions share.
@@ -88,6 +90,10 @@ struct Gateway {
     control: Control,
     sessions_numbered: AtomicU64,
     heir: OnceLock<Heir>,
+    /// Until it has sent its last session.
+    predecessor: Weak<Predecessor>,
+    /// It is cancelled then. Before, a login could take the id or the place of a session that is on its way.
+    takes_logins: CancellationToken,
 }
 
 impl Gateway {
@@ -142,6 +148,7 @@ pub async fn run(
     // Not its place among the gateways, which differs between configurations while one is added or removed.
     let number = config.name.rsplit('-').next().and_then(|it| it.parse().ok());
     let others = config.cluster.with_role(Role::Gateway).filter(|it| it.name != config.name);
+    let predecessor = predecessor.map(Arc::new);
     let gateway = Arc::new(Gateway {
         leaders: leader,
         workers: workers.clone(),
@@ -158,11 +165,13 @@ pub async fn run(
         control,
         sessions_numbered: AtomicU64::new(0),
         heir: OnceLock::new(),
+        predecessor: predecessor.as_ref().map(Arc::downgrade).unwrap_or_default(),
+        takes_logins: CancellationToken::new(),
     });
     tokio::spawn(control::keep_connected(gateway.clone(), questions));
 
     let newcomers = Lobby::new(newcomers_max as usize, NEWCOMER_STAY_MIN);
-    let (mut stop, connections) = (std::pin::pin!(stop), Arc::new(()));
+    let connections = Arc::new(());
     // The process may outlive the gateway, and its sessions must not.
     let cut_off = CancellationToken::new();
     let spawn = |number, serving: BoxFuture<'static, Option<()>>| {
@@ -172,57 +181,71 @@ pub async fn run(
             .clone()
             .spawn(number, serving.map(Option::flatten).inspect(move |_| drop(open)).boxed());
     };
-    if let Some(predecessor) = predecessor {
-        let sessions = std::iter::from_fn(|| predecessor.next_session());
-        for ((client, papers), (number, worker)) in
-            sessions.zip(workers.all.iter().enumerate().cycle())
-        {
-            let serving = login::take_over(client, papers, gateway.clone(), worker.pool.clone());
-            spawn(number, serving.boxed());
+    let mut in_turn = workers.all.iter().enumerate().cycle();
+    let accepting = async {
+        for (number, worker) in workers.all.iter().enumerate().cycle() {
+            let (client, visitor) = newcomers.accept(&listener).await;
+            if let Ok(client) = client.into_std() {
+                let serving = login::serve(client, visitor, gateway.clone(), worker.pool.clone());
+                spawn(number, serving.boxed());
+            }
         }
-        let (since, admin_address) = (Instant::now(), &config.me()?.admin_address);
-        while listen(admin_address).await.is_err() && since.elapsed() < PREDECESSOR_GONE_WITHIN {
-            sleep(STOP_LOOK_EVERY).await;
+    };
+    let until_succeeded = async {
+        if let Some(predecessor) = predecessor {
+            let mut count = 0;
+            while let Some(((client, papers), (number, worker))) =
+                predecessor.clone().next_session().await.zip(in_turn.next())
+            {
+                let serving =
+                    login::take_over(client, papers, gateway.clone(), worker.pool.clone());
+                spawn(number, serving.boxed());
+                count += 1;
+            }
+            let (since, admin_address) = (Instant::now(), &config.me()?.admin_address);
+            while listen(admin_address).await.is_err() && since.elapsed() < PREDECESSOR_GONE_WITHIN
+            {
+                sleep(STOP_LOOK_EVERY).await;
+            }
+            tracing::info!("has taken over {count} sessions");
         }
-        tracing::info!("has taken over {} sessions", Arc::strong_count(&connections) - 1);
+        node::admin::serve_with_outsiders(&config, status, routes, pages).await?;
+        gateway.takes_logins.cancel();
+        let succeeded = Heir::await_one(&config, &listener, for_analysts.as_ref());
+        let succeeded = succeeded.inspect_err(|error| {
+            tracing::warn!("a restart will end this gateway's sessions: {error:#}")
+        });
+        tokio::select! {
+            () = stop => {}
+            Ok(heir) = succeeded => drop(gateway.heir.set(heir)),
+        }
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        () = accepting => {}
+        outcome = until_succeeded => outcome?,
     }
-    node::admin::serve_with_outsiders(&config, status, routes, pages).await?;
-
-    let mut succeeded = Box::pin(Heir::await_one(&config, &listener, for_analysts.as_ref()).fuse());
-    for (number, worker) in workers.all.iter().enumerate().cycle() {
-        let (client, visitor) = tokio::select! {
-            accepted = newcomers.accept(&listener) => accepted,
-            () = &mut stop => break,
-            heir = &mut succeeded => match heir {
-                Ok(heir) => {
-                    gateway.heir.get_or_init(|| heir);
-                    break;
-                }
-                Err(error) => {
-                    tracing::warn!("a restart will end this gateway's sessions: {error:#}");
-                    continue;
-                }
-            },
-        };
-        if let Ok(client) = client.into_std() {
-            let serving = login::serve(client, visitor, gateway.clone(), worker.pool.clone());
-            spawn(number, serving.boxed());
-        }
-    }
-    // Each session ends or leaves between two transactions, so that no commit is left in doubt.
-    drop(succeeded);
     drop(listener);
-    let stopped_at = Instant::now();
-    while Arc::strong_count(&connections) > 1 && stopped_at.elapsed() < DRAIN_TIME_MAX {
-        gateway.cancels.tell_all(|| match gateway.heir.get() {
+    let take_cancels =
+        OptionFuture::from(gateway.heir.get().map(|it| it.take_cancels(&gateway.cancels)));
+    tokio::join!(see_sessions_off(&gateway, &connections, &cut_off), take_cancels);
+    Ok(())
+}
+
+/// Each session ends or leaves between two transactions, so that no commit is left in doubt.
+async fn see_sessions_off(gateway: &Gateway, connections: &Arc<()>, cut_off: &CancellationToken) {
+    let (stopped_at, heir) = (Instant::now(), gateway.heir.get());
+    let time_max =
+        || if heir.is_some_and(Heir::is_taking) { MOVING_TIME_MAX } else { DRAIN_TIME_MAX };
+    while Arc::strong_count(connections) > 1 && stopped_at.elapsed() < time_max() {
+        gateway.cancels.tell_all(|| match heir {
             Some(_) => Request::Wake,
             None => Request::Terminate(oneshot::channel().0),
         });
         sleep(STOP_LOOK_EVERY).await;
     }
-    gateway.heir.get().inspect(|heir| heir.say_that_is_all());
+    heir.inspect(|heir| heir.say_that_is_all());
     cut_off.cancel();
-    Ok(())
 }
 
 async fn listen(address: &str) -> io::Result<TcpListener> {

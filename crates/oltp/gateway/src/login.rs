@@ -63,11 +63,12 @@ pub async fn serve(
             visitor.clone().unless_thrown_out(cancel_anywhere(&gateway, &body)).await?;
             End::Quietly
         }
-        Ok(Packet { code: protocol::PASSED_ON_CANCEL, body }) if gateway.cancels.has(&body) => {
-            visitor.clone().unless_thrown_out(gateway.cancels.cancel(&body)).await?;
-            End::Saying(protocol::SESSION_FOUND.into())
+        Ok(Packet { code: protocol::PASSED_ON_CANCEL, body }) => {
+            match visitor.clone().unless_thrown_out(cancel_here(&gateway, &body)).await? {
+                true => End::Saying(protocol::SESSION_FOUND.into()),
+                false => End::Quietly,
+            }
         }
-        Ok(Packet { code: protocol::PASSED_ON_CANCEL, .. }) => End::Quietly,
         Ok(_) if needs_tls => {
             let text = "this gateway takes only encrypted connections; use sslmode=require";
             End::fatal(protocol::INVALID_AUTHORIZATION, text)
@@ -80,11 +81,12 @@ pub async fn serve(
 /// Serves a session that the gateway's predecessor has logged in.
 pub async fn take_over(
     socket: std::net::TcpStream,
-    papers: Papers,
+    papers: Vec<u8>,
     gateway: Arc<Gateway>,
     pool: Arc<Pool>,
 ) -> Option<()> {
     let mut client = Link::new(Stream::Plain(TcpStream::from_std(socket).ok()?));
+    let papers: Papers = postcard::from_bytes(&{ papers }).ok()?;
     client.input.extend_from_slice(&papers.input);
     let (_slot, _open) = (gateway.sessions.try_acquire().ok()?, Counted::new(&metrics::SESSIONS));
     let Err(end) = Session::resume(&mut client, papers, &gateway, &pool).await;
@@ -101,10 +103,22 @@ async fn part_with(mut client: Link, end: End, gateway: &Gateway) -> Option<()> 
     timeout(within, client.close_with(&words)).await.ok()?.ok()
 }
 
+/// Returns whether this node has the session. That only ever moves from the predecessor, which is so asked first.
+async fn cancel_here(gateway: &Gateway, key: &[u8]) -> bool {
+    if let Some(predecessor) = gateway.predecessor.upgrade().filter(|_| !gateway.cancels.has(key))
+        && predecessor.pass_cancel_on(key).await.is_ok()
+    {
+        return true;
+    }
+    let is_here = gateway.cancels.has(key);
+    gateway.cancels.cancel(key).await;
+    is_here
+}
+
 /// A cancel request comes on a new connection, which a load balancer may give to any gateway.
 async fn cancel_anywhere(gateway: &Gateway, key: &[u8]) {
-    if gateway.cancels.has(key) {
-        return gateway.cancels.cancel(key).await;
+    if cancel_here(gateway, key).await {
+        return;
     }
     let tries = gateway.others.iter().map(|it| gateway.dialer.pass_cancel_on(it, key));
     let found = FuturesUnordered::from_iter(tries).any(async |outcome| matches!(outcome, Ok(true)));
@@ -118,7 +132,7 @@ pub async fn read_opening(
 ) -> io::Result<(Stream, io::Result<Packet>)> {
     let socket = TcpStream::from_std(socket)?;
     link::tune(&socket)?;
-    let mut stream = Stream::Plain(socket);
+    let mut stream = tls.accept_direct_client(socket).await?;
     for _ in 0..3 {
         let packet = Packet::read(&mut stream).await;
         stream = match (packet.as_ref().map(|packet| packet.code), stream) {
@@ -144,6 +158,7 @@ async fn run_session(
     gateway: &Gateway,
     pool: &Arc<Pool>,
 ) -> End {
+    gateway.takes_logins.cancelled().await;
     let Some(_slot) = take_slot(gateway).await else {
         metrics::REFUSED.inc();
         let text = "the gateway has too many connections; raise its limit on open files";

@@ -2,6 +2,7 @@
 //!
 //! The gateway does not work out where a transaction ends. The shim says so, and how many messages
 //! it has taken by then; if that is all that were sent, the backend has nothing more to say.
+//! It says so only with a ReadyForQuery, so after messages that get none the gateway asks for one.
 
 use std::io;
 use std::task::{Context, Poll};
@@ -14,7 +15,7 @@ use crate::backend::{Arrival, Backend};
 use crate::link::Link;
 use crate::luggage::{Luggage, Report};
 use crate::pool::Pool;
-use crate::protocol::{End, Header, violation};
+use crate::protocol::{End, Header, put_message, violation};
 use crate::silence::{Debt, Wait};
 use crate::workers;
 
@@ -32,6 +33,39 @@ pub enum Event {
     Asleep,
 }
 
+/// Finds a backend that is sure to be idle, though its last messages had no answer: a Flush after a Sync, or the
+/// rest of a `COPY` that has failed.
+#[derive(Default)]
+struct Lull {
+    /// At most so many ReadyForQuery are still to come.
+    unanswered: u32,
+    is_mid_request: bool,
+    is_in_transaction: bool,
+    ends_in_silence: bool,
+}
+
+impl Lull {
+    fn note_request(&mut self, kind: u8) {
+        self.ends_in_silence = matches!(kind, b'H' | b'd' | b'c' | b'f');
+        if !self.ends_in_silence {
+            self.is_mid_request = !matches!(kind, b'Q' | b'F' | b'S');
+            self.unanswered += u32::from(!self.is_mid_request);
+        }
+    }
+
+    fn note_ready(&mut self, message: &[u8]) {
+        self.unanswered = self.unanswered.saturating_sub(1);
+        self.is_in_transaction = message.last() != Some(&b'I');
+    }
+
+    fn has_begun(&self) -> bool {
+        self.ends_in_silence
+            && self.unanswered == 0
+            && !self.is_mid_request
+            && !self.is_in_transaction
+    }
+}
+
 /// One visit of a session to a backend.
 pub struct Relay<'a> {
     pub client: &'a mut Link,
@@ -40,6 +74,9 @@ pub struct Relay<'a> {
     pool: &'a Pool,
     wait: &'a Wait,
     debt: Debt,
+    lull: Lull,
+    /// The next ReadyForQuery answers a Sync of the gateway's own.
+    has_synced: bool,
     /// How often bytes have passed on the backend's connection.
     progress: u64,
     /// What is left of the message that is passing in each direction.
@@ -73,6 +110,8 @@ impl<'a> Relay<'a> {
             pool,
             wait,
             debt: Debt::default(),
+            lull: Lull::default(),
+            has_synced: false,
             progress: 0,
             request_bytes_left: 0,
             reply_bytes_left: 0,
@@ -164,16 +203,28 @@ impl<'a> Relay<'a> {
         loop {
             let (input, output) = (&mut self.client.input, &mut self.backend.link.output);
             pass(input, output, &mut self.request_bytes_left);
-            let Some(header) = Header::read(input)? else { return Ok(()) };
+            let Some(header) = Header::read(input)? else {
+                if self.lull.has_begun() && self.request_bytes_left == 0 && self.backend.is_framed {
+                    put_message(output, b'S', |_| {});
+                    self.note_request(b'S');
+                    self.has_synced = true;
+                }
+                return Ok(());
+            };
             if let kind @ (MESSAGE_SESSION | MESSAGE_CANCELLED) = header.kind {
                 return Err(violation(&format!("invalid frontend message type {kind}")));
             }
-            self.backend.messages_sent += 1;
-            self.debt.note_request(header.kind);
             self.luggage.habit.note_message(input);
             self.request_bytes_left = header.bytes;
-            self.is_ready_for_query = false;
+            self.note_request(header.kind);
         }
+    }
+
+    fn note_request(&mut self, kind: u8) {
+        self.backend.messages_sent += 1;
+        self.debt.note_request(kind);
+        self.lull.note_request(kind);
+        self.is_ready_for_query = false;
     }
 
     /// Returns whether the visit is over.
@@ -196,7 +247,10 @@ impl<'a> Relay<'a> {
             self.reply_bytes_left = 0;
             let Some(message) = input.get(..header.bytes) else { return Ok(false) };
             if header.kind == b'Z' {
-                output.extend_from_slice(message);
+                if !std::mem::take(&mut self.has_synced) {
+                    output.extend_from_slice(message);
+                }
+                self.lull.note_ready(message);
                 input.advance(header.bytes);
                 self.debt.note_reply(header.kind);
                 self.is_ready_for_query = true;

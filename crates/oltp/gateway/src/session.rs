@@ -16,7 +16,7 @@ use crate::drain::{self, InFlight};
 use crate::heir::Papers;
 use crate::leader::{self, Leader, LeaderWatch};
 use crate::link::Link;
-use crate::luggage::{Identity, Luggage, Report};
+use crate::luggage::{Identity, Luggage, Origin, Report};
 use crate::pool::{Pool, Seat};
 use crate::protocol::{self, End, ProcessId};
 use crate::relay::{Event, Relay};
@@ -31,6 +31,7 @@ use crate::{Gateway, cancel, metrics, workers};
 const REVIEW_EVERY: Duration = Duration::from_millis(20);
 /// In a crowd it is usual to wait for a transaction of many statements, and that is not being parked.
 const CROWD_PARKS_AFTER: Duration = Duration::from_millis(200);
+const LOOK_FOR_HEIR_EVERY: Duration = Duration::from_millis(100);
 /// PostgreSQL ignores a cancel that overtakes its statement.
 const CANCEL_NOT_BEFORE: Duration = Duration::from_millis(20);
 
@@ -101,7 +102,7 @@ impl<'a> Session<'a> {
             }
             backend.is_spent = true;
         }
-        session.share(&report, Some(backend), pool).await
+        session.share(report.identity()?, report.origin()?, Some(backend), pool).await
     }
 
     /// Goes on from where the gateway's predecessor has left it.
@@ -126,7 +127,9 @@ impl<'a> Session<'a> {
         if session.luggage.is_given_up {
             return Err(End::terminated());
         }
-        session.share(&report, None, pool).await
+        let (identity, origin) = (report.identity()?, report.origin()?);
+        drop(papers);
+        session.share(identity, origin, None, pool).await
     }
 
     fn new(
@@ -156,12 +159,13 @@ impl<'a> Session<'a> {
     /// The rest of its life, as a pooled session. It may bring a backend to the pool.
     async fn share(
         mut self,
-        report: &Report<'_>,
+        identity: Identity,
+        origin: Origin,
         mut last: Option<Backend>,
         pool: &Arc<Pool>,
     ) -> Result<Infallible, End> {
-        self.luggage.process_id = self.cancels.list(&report.identity()?, report.origin()?);
-        let mut seat = pool.join(report.identity()?);
+        self.luggage.process_id = self.cancels.list(&identity, origin);
+        let mut seat = pool.join(identity);
         let mut visit = (self.gateway.next_session_number(), 0);
         let mut turn = None;
         loop {
@@ -177,7 +181,7 @@ impl<'a> Session<'a> {
             self.await_request(true).await?;
 
             let queued = self.choose_worker(&mut seat).await;
-            let admission = queue(self.gateway, self.admit(Some(&mut seat))).await?;
+            let admission = self.queue(Some(&mut seat), true).await?;
             drop(queued);
             (turn, last) = (Some(admission.turn), admission.backend);
             let backend = last.as_mut().expect("it has a seat");
@@ -234,7 +238,7 @@ impl<'a> Session<'a> {
         if has_request.is_some() {
             let admission = tokio::select! {
                 biased;
-                admission = queue(self.gateway, self.admit(None)) => Some(admission),
+                admission = self.queue(None, !backend.is_kept) => Some(admission),
                 // It may have been terminated.
                 () = backend.until_heard() => None,
             };
@@ -271,6 +275,38 @@ impl<'a> Session<'a> {
             end = waiting.until_ended() => return Err(end),
         };
         waiting.check_client().map(|()| has_given_way)
+    }
+
+    /// Waits for a visit to begin, unless no primary leads for too long. The usual case needs no timer.
+    ///
+    /// If it `may_leave`, it takes its request to the gateway's heir. A cancel cannot go along, so then it stays.
+    async fn queue(
+        &mut self,
+        mut seat: Option<&mut Seat>,
+        mut may_leave: bool,
+    ) -> Result<Admission<'a>, End> {
+        let gateway = self.gateway;
+        let mut give_up = pin!(async {
+            let _waiting = metrics::Counted::new(&metrics::QUEUED);
+            leader::long_missed(gateway.leaders.clone()).await
+        });
+        let outcome = loop {
+            let has_heir = async {
+                while gateway.heir.get().is_none() {
+                    sleep(LOOK_FOR_HEIR_EVERY).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                outcome = self.admit(seat.as_deref_mut()) => break outcome,
+                end = &mut give_up => break Err(end),
+                () = has_heir, if may_leave => may_leave = false,
+            }
+            if self.cancelled_requests == 0 {
+                return Err(self.leave());
+            }
+        };
+        outcome.inspect_err(|_| metrics::REFUSED.inc())
     }
 
     /// Waits for a turn, for the core, and then for a backend if the session has a `seat`.
@@ -454,25 +490,6 @@ impl<'a> Session<'a> {
             }
         }
     }
-}
-
-/// Waits for a visit to begin, unless no primary leads for too long. The usual case needs no timer.
-async fn queue<T>(
-    gateway: &Gateway,
-    admission: impl Future<Output = Result<T, End>>,
-) -> Result<T, End> {
-    let give_up = async {
-        let _waiting = metrics::Counted::new(&metrics::QUEUED);
-        sleep(leader::HOLD_MAX).await;
-        let _ = gateway.leaders.clone().wait_for(Option::is_none).await;
-        leader::none_leads()
-    };
-    let outcome = tokio::select! {
-        biased;
-        outcome = admission => outcome,
-        end = give_up => Err(end),
-    };
-    outcome.inspect_err(|_| metrics::REFUSED.inc())
 }
 
 fn lost(leader: &Leader, how: &str) -> End {
