@@ -11,4 +11,8 @@ So a second session looks every 50 ms, and ends any session of the import's that
 
 **Test.** `a_job_at_the_source_is_never_the_victim_of_a_deadlock`, with a table and with a materialized view, and the finder's script.
 
-**Left.** The look must come within the source's `deadlock_timeout`. A `NOWAIT` at the source can still meet the dump's locks.
+**Fewer dumps.** A `NOWAIT` at the source could meet the periodic dump's locks. The follower now first reads a digest of the catalogs, which locks no table, and dumps only if that has changed.
+The test is `tests/bugs/import/follow_locks_a_quiet_sources_tables.sh`. The test of the deadlock now touches a catalog, to bring a dump.
+
+**Left.** The look must come within the source's `deadlock_timeout`. A `NOWAIT` can still meet the first copy, the cutover, and a dump after a change of the catalogs.
+A published table whose key is dropped cannot be updated. That is PostgreSQL's rule for every publication that sends updates. `REPLICA IDENTITY FULL` on all tables would avoid it, but would change the source and multiply its WAL.

@@ -6,6 +6,6 @@
 
 **Cause, by reading.** The check of constants also reads temporary objects, which no dump has.
 
-**Open.** No fix has been tried.
+**Fix.** It passes over whatever has its address in a temporary schema. That covers rules, defaults, checks, policies and functions alike.
 
-**Test.** `tests/bugs/again/import_fails_on_a_temporary_views_constant.sh`, expected to fail.
+**Test.** `tests/bugs/again/import_fails_on_a_temporary_views_constant.sh`.

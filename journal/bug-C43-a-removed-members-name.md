@@ -20,5 +20,6 @@ may be the one that was removed. The log file still speaks for a newcomer that n
 | B88 | `import` failed on a table that is hash-partitioned by an enum. An enum hashes by its labels' OIDs, which differ in the copy | The rows go in through the topmost such table, in its order of columns, and its partitions' digests are compared in sum. `import` also names each `ALTER ROLE ALL SET`, which it does not copy | `partitions_by_an_enums_hash_come_in` |
 | | `restore --to` made a cluster with the default options for TLS, the gateway and the lease, so a copy of one with `--tls-on-loopback` took plain connections | It keeps them. Its certificates are still its own, since the source's are for other addresses | `a_copy_keeps_the_options_for_tls_and_for_the_gateway` |
 
-B88 is left for partitions of different owners, or with a foreign one among them. Through the parent, one owner's checks could run with another's rights, and a row
-could be written to another server. Those go partition by partition as before, and the import fails cleanly if a row has moved.
+That left B88 for partitions of different owners, or with a foreign one among them: through the parent, one owner's checks could run with another's rights.
+Now the copy's labels get the source's OIDs as they are made (`import/src/labels.rs`), so every row stays in its partition. The way through the parent is gone, and `--follow` takes such tables too.
+The test now has a partition of another owner, and compares each row's partition.

@@ -15,4 +15,6 @@ That is one run each, with a development build for the first, on 32 cores under 
 **Tests.** `no_cutover_lets_writers_in_while_a_row_differs` and `every_cutover_reports_a_writer_that_was_left_at_the_source` replace two tests, one of which required the second `cutover` to succeed.
 The finder's two scripts pass.
 
-**Left.** The slot shows no write to a view, a sequence or an extension's table. One that comes after `cutover` has read them goes unnoticed.
+**What no slot shows.** A write to a materialized view, a sequence or an extension's table went unnoticed once `cutover` had read it. Their digests are now recorded with the comparison.
+The source is read again before writers are let in, and once more before its slot is dropped. Sequences are first read before the rows are compared, so one that is still in use stops the cutover in time.
+That costs one more reading of those views and tables while the writers wait, which was not timed. The test is `every_cutover_reports_a_late_write_that_no_slot_shows`.

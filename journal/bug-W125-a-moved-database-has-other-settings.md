@@ -12,4 +12,15 @@ Found by independent testing, in three ways.
 
 **Tests.** `the_conventions_of_the_sources_server_come_along`, and the finders' three scripts.
 
-**Left.** Readers of the copy see a swapped label until the cutover fails. If the URL's role has its own value of a setting, the server's cannot be seen, and is only named. A later change of the source's file is not noticed.
+## The rest
+
+| What was left | Fix |
+|---|---|
+| Readers saw a swapped label until the cutover failed | Before each commit, the follower looks at the `xmin` of every label, and stops once two of one type have changed. One renamed label cannot take another's name, so undoing that still works |
+| The URL's role's own value hid the server's, which was only named | A superuser reads the files. For another role the import fails, until the setting is stored for the cluster's database |
+| `ALTER ROLE ALL SET` was only named, and the server's `search_path` was lost | They are stored for the database, with a few more settings that change what a statement means |
+| A later change of the source's file | [W144](bug-W144-import-forgets-some-conventions.md) |
+
+`lc_numeric` and `lc_time` are not carried. `initdb` sets them on nearly every server, and the analytic endpoint honours no value but C.
+
+**Tests.** `the_conventions_of_the_sources_server_come_along`, and `tests/bugs/import/reader_sees_a_swapped_enum_label.sh`.

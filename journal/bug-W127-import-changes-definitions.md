@@ -14,4 +14,5 @@ The report proposed to refuse every definition that depends on a reordered heir.
 
 **Tests.** The finders' three scripts.
 
-**Left.** An array or composite constant that holds one of the three types is not compared, since its bytes have OIDs.
+**Later.** A constant that only holds one of the three types, such as an array, is compared too, without the OIDs in its bytes: `a_constant_that_holds_a_value_which_would_change_is_named`.
+Heirs now keep their order ([W142](bug-W142-an-imported-view-swaps-columns.md)).

@@ -6,6 +6,6 @@
 
 **Cause, by reading.** The view is renewed by `TRUNCATE`, and a `COPY` without `FREEZE`.
 
-**Open.** No fix has been tried.
+**Fix.** The `COPY` freezes its rows, as PostgreSQL's own `REFRESH` does.
 
-**Test.** `tests/bugs/again/reader_sees_a_view_empty_across_a_cutover.sh`, expected to fail.
+**Test.** `tests/bugs/again/reader_sees_a_view_empty_across_a_cutover.sh`.

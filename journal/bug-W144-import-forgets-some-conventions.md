@@ -6,6 +6,7 @@
 
 **Cause, by reading.** `draft.rs` takes a database's setting for the whole, and the cutover does not read the server's again.
 
-**Open.** No fix has been tried.
+**Fix.** `settings.rs` works out what the database takes from its server and would not get from the cluster. Both the first copy and the cutover treat that as stored for the source's database.
+So a setting that is reset, or a change of the source's file, is a change like any other.
 
-**Test.** `tests/bugs/again/import_forgets_part_of_the_servers_conventions.sh`, expected to fail.
+**Test.** `tests/bugs/again/import_forgets_part_of_the_servers_conventions.sh`.

@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
-use crate::Name;
-use crate::server::{Server, literal};
+use crate::server::Server;
 use crate::values::IS_LOSSY;
 
 /// The catalogs, and their columns that hold a parsed expression. Older versions lack some.
@@ -14,13 +13,19 @@ const STORES: &str = "
     SELECT attrelid::regclass AS catalog, attname AS column FROM pg_attribute
     WHERE atttypid = 'pg_node_tree'::regtype AND attrelid < 10000 AND attname <> 'prqual'";
 
-/// Each definition that can hold a query or a constant, as it is printed.
-const TEXTS: &str = "
-    SELECT tableoid, oid, pg_get_ruledef(oid) FROM pg_rewrite WHERE oid >= 16384
-    UNION ALL SELECT tableoid, oid, concat(pg_get_function_arguments(oid), ' ', pg_get_function_sqlbody(oid)) FROM pg_proc WHERE oid >= 16384
-    UNION ALL SELECT tableoid, oid, concat(pg_get_expr(polqual, polrelid), ' ', pg_get_expr(polwithcheck, polrelid)) FROM pg_policy
-    UNION ALL SELECT tableoid, oid, pg_get_expr(adbin, adrelid) FROM pg_attrdef
-    UNION ALL SELECT tableoid, oid, pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c'";
+/// For `WITH RECURSIVE`: the types that can hold a lossy one, and a pattern for the OIDs within their values, which differ in the copy.
+/// So do the four bytes before that of a row's type.
+const HOLDERS: &str = "
+    within (whole, part) AS (
+        SELECT oid, unnest(ARRAY[typelem, typbasetype]) FROM pg_type
+        UNION ALL SELECT reltype, atttypid FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE reltype >= 16384 AND attnum > 0
+        UNION ALL SELECT unnest(ARRAY[rngtypid, (to_jsonb(r) ->> 'rngmultitypid')::oid]), rngsubtype FROM pg_range r),
+    holders (oid) AS (TABLE lossy UNION SELECT whole FROM within JOIN holders ON part = holders.oid),
+    oids (pattern) AS (
+        SELECT string_agg(concat_ws(',', before, n & 255, n >> 8 & 255, n >> 16 & 255, n >> 24), '|') FROM (
+            SELECT oid, '[0-9]+(,[0-9]+){3}' AS before FROM holders
+            UNION SELECT oid, NULL FROM pg_enum WHERE enumtypid IN (SELECT part FROM within WHERE whole IN (TABLE holders))
+        ) named, int8(named.oid) n WHERE n >= 16384)";
 
 #[derive(Deserialize)]
 struct Store {
@@ -39,7 +44,7 @@ struct Constant {
 pub struct Constants(Vec<Constant>);
 
 impl Constants {
-    /// A tree prints each byte as a `char`, whose sign depends on the machine.
+    /// A tree prints each byte as a `char`, whose sign depends on the machine. No dump has what is temporary.
     pub async fn of(server: &Server) -> Result<Constants> {
         let select = |Store { catalog, column }| {
             format!(
@@ -54,11 +59,15 @@ impl Constants {
         let trees =
             Vec::from_iter(server.query(STORES).await?.into_iter().map(select)).join(" UNION ALL ");
         let query = format!(
-            r"SELECT pg_describe_object(class, object, 0) AS name,
-                     md5(array(SELECT byte & 255 FROM unnest(string_to_array(found[2], ' ')::int[]) byte)::text) AS digest
+            r"WITH RECURSIVE lossy AS (SELECT oid FROM pg_type WHERE {IS_LOSSY}), {HOLDERS}
+              SELECT concat(pg_describe_object(class, object, 0)) AS name,
+                     md5(CASE WHEN found[1]::oid IN (TABLE lossy) THEN bytes
+                              ELSE regexp_replace(bytes, concat('\m(', (TABLE oids), ')\M'), '', 'g') END) AS digest
               FROM ({trees}) trees (class, object, tree),
-                   regexp_matches(tree, ':consttype (\d+) [^}}]*:constvalue \d+ \[ ([-\d ]*) \]', 'g') found
-              WHERE object >= 16384 AND found[1]::oid IN (SELECT oid FROM pg_type WHERE {IS_LOSSY})"
+                   regexp_matches(tree, ':consttype (\d+) [^}}]*:constvalue \d+ \[ ([-\d ]*) \]', 'g') found,
+                   LATERAL (SELECT array(SELECT byte & 255 FROM unnest(string_to_array(found[2], ' ')::int[]) byte)::text) its (bytes)
+              WHERE object >= 16384 AND CASE WHEN found[1]::oid IN (TABLE holders)
+                  THEN (pg_identify_object_as_address(class, object, 0)).object_names[1] !~ '^pg_temp' END"
         );
         server.query(&query).await.map(Constants)
     }
@@ -76,24 +85,4 @@ impl Constants {
         );
         Ok(())
     }
-}
-
-/// A list of aliases, and a row's constant, go by the places of the columns, which these tables have changed.
-pub async fn require_none_by_place(reordered: &[String], copy: &Server) -> Result<()> {
-    if reordered.is_empty() {
-        return Ok(());
-    }
-    let query = format!(
-        r#"SELECT format('%s uses %s', pg_describe_object(class, object, 0), heir) AS name
-           FROM ({TEXTS} OFFSET 0) texts (class, object, text), unnest(ARRAY[{}]) heir, regexp_replace(heir, '\W', '\\\&', 'g') pattern
-           WHERE text ~ (pattern || ' (\w+|("[^"]*")+)\(') OR text ~ ('\x27::' || pattern || '(?!\w)')"#,
-        Vec::from_iter(reordered.iter().map(|it| literal(it))).join(", ")
-    );
-    let users = Vec::from_iter(copy.query::<Name>(&query).await?.into_iter().map(|it| it.name));
-    ensure!(
-        users.is_empty(),
-        "these go by the places of columns that come in another order, so drop them for now: {}",
-        users.join("; ")
-    );
-    Ok(())
 }

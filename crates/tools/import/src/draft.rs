@@ -8,17 +8,13 @@ use serde::Deserialize;
 use tokio::process::Child;
 
 use crate::Name;
-use crate::roles::SETTINGS;
-use crate::server::{AS_STORED, Server, as_json, ask, literal, quoted};
+use crate::server::{Server, as_json, ask, literal, quoted};
+use crate::settings::{self, CONVENTIONS};
 
 /// The shim lets only a superuser alter a database that is named so.
 const PREFIX: &str = "tidemark_import_";
 /// A client may log in to the empty database again before it has been renamed.
 const ATTEMPTS: u32 = 5;
-
-/// The settings that decide how a value is converted, and lend nobody any rights.
-pub const CONVENTIONS: &str = "timezone|timezone_abbreviations|datestyle|intervalstyle|\
-    extra_float_digits|bytea_output|xmlbinary|default_text_search_config";
 
 /// Something that a user has made, if there is anything.
 const CONTENTS: &str = "
@@ -49,9 +45,18 @@ pub struct Properties {
 }
 
 impl Properties {
+    pub async fn of(cluster: &Server, name: &str) -> Result<Option<Properties>> {
+        Properties::for_copy(cluster, name, name, &[]).await
+    }
+
     /// Of the server's database `name`, for a copy that will be called `copy`.
-    pub async fn of(server: &Server, name: &str, copy: &str) -> Result<Option<Properties>> {
-        let (name, copy) = (literal(name), literal(copy));
+    pub async fn for_copy(
+        server: &Server,
+        name: &str,
+        copy: &str,
+        inherited: &[String],
+    ) -> Result<Option<Properties>> {
+        let (name, copy, settings) = (literal(name), literal(copy), settings::listing(inherited));
         let query = format!(
             "SELECT d.oid::bigint, pg_get_userbyid(datdba) AS owner,
                 format('ENCODING %L LC_COLLATE %L LC_CTYPE %L LOCALE_PROVIDER %s',
@@ -59,13 +64,13 @@ impl Properties {
                        CASE fields ->> 'datlocprovider'
                            WHEN 'i' THEN concat('icu ICU_LOCALE ', own_locale, ' ICU_RULES ' || quote_literal(fields ->> 'daticurules'))
                            WHEN 'b' THEN 'builtin BUILTIN_LOCALE ' || own_locale ELSE 'libc' END) AS locale,
-                array(SELECT clause FROM ({SETTINGS}) setting
+                array(SELECT clause FROM ({settings}) setting
                       WHERE setdatabase = d.oid AND setrole = 0 AND clause ~* '^SET \"?({CONVENTIONS})\"? TO ') AS conventions,
                 array_to_string(array(
                     SELECT format('ALTER %s DATABASE %I %s;',
                                   CASE WHEN setrole <> 0 THEN format('ROLE %I IN', pg_get_userbyid(setrole)) END,
                                   {copy}, clause)
-                    FROM ({SETTINGS}) setting WHERE setdatabase = d.oid ORDER BY setrole, n), ' ') AS settings,
+                    FROM ({settings}) setting WHERE setdatabase = d.oid ORDER BY setrole, n), ' ') AS settings,
                 format('ALTER DATABASE %1$I OWNER TO %2$I; REVOKE ALL ON DATABASE %1$I FROM %2$I;
                         ALTER DATABASE %1$I CONNECTION LIMIT %3$s IS_TEMPLATE %4$L; COMMENT ON DATABASE %1$I IS %5$L;',
                        {copy}, pg_get_userbyid(datdba), datconnlimit, datistemplate::text,
@@ -81,53 +86,6 @@ impl Properties {
              WHERE datname = {name}"
         );
         Ok(server.query(&query).await?.pop())
-    }
-
-    /// Adds the conventions that the whole `source` goes by, where the `cluster` has others.
-    pub async fn add_servers_conventions(
-        &mut self,
-        source: &Server,
-        cluster: &Server,
-        copy: &str,
-        tell: &dyn Fn(&str),
-    ) -> Result<()> {
-        let ours = Convention::all(cluster).await?;
-        for Convention { name, value, source } in Convention::all(source).await? {
-            if matches!(&*source, "user" | "database user" | "client") {
-                tell(&format!(
-                    "This user's own {name} hides the source's. If that is the server's, store it for {copy}."
-                ));
-            } else if source != "database"
-                && !ours.iter().any(|it| it.name == name && it.value == value)
-            {
-                tell(&format!(
-                    "The source's server has {name} = {value}, so that is stored for {copy}."
-                ));
-                let clause = format!("SET {} TO {}", quoted(&name), literal(&value));
-                self.settings += &format!("ALTER DATABASE {} {clause};", quoted(copy));
-                self.conventions.push(clause);
-            }
-        }
-        Ok(())
-    }
-}
-
-/// One of [`CONVENTIONS`], as a new session has it.
-#[derive(Deserialize)]
-struct Convention {
-    name: String,
-    value: String,
-    source: String,
-}
-
-impl Convention {
-    /// Before PostgreSQL 12, floats were rounded by default.
-    async fn all(server: &Server) -> Result<Vec<Convention>> {
-        let query = as_json(&format!(
-            "SELECT name, regexp_replace(setting, '^(Etc/)?(GMT|UTC)$', 'UTC') AS value, source FROM pg_settings
-             WHERE name ~* '^({CONVENTIONS})$' AND (name, source) <> ('extra_float_digits', 'default')"
-        ));
-        Ok(serde_json::from_slice(&server.execute(&format!("{AS_STORED} {query}")).await?)?)
     }
 }
 
@@ -207,8 +165,7 @@ impl<'a> Draft<'a> {
         let aside = self.name.replace(PREFIX, "tidemark_replaced_");
 
         for attempt in 1.. {
-            let now =
-                Properties::of(&cluster, name, name).await?.filter(|now| now.oid == empty.oid);
+            let now = Properties::of(&cluster, name).await?.filter(|now| now.oid == empty.oid);
             let now = now.with_context(|| format!("the database {name} was dropped meanwhile"))?;
             require_empty(&cluster, name).await?;
             let script = format!(

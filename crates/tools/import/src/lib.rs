@@ -8,16 +8,20 @@ mod definitions;
 mod draft;
 mod extensions;
 mod follow;
+mod heirs;
 mod indexes;
+mod labels;
 mod locks;
 mod precautions;
 mod roles;
 mod rows;
 mod sequences;
 mod server;
+mod settings;
 mod snapshot;
 mod values;
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -30,6 +34,7 @@ use crate::draft::{Draft, Properties, require_empty};
 use crate::locks::{GiveWay, giving_way};
 use crate::precautions::Precautions;
 use crate::server::{Server, finish, quoted};
+use crate::settings::Inherited;
 use crate::snapshot::{Snapshot, Table};
 
 const LEADER_CHECK_EVERY: Duration = Duration::from_secs(10);
@@ -89,7 +94,9 @@ impl Import<'_> {
         let cluster = self.cluster()?;
         let fill = async |draft: &Draft<'_>| {
             giving_way(&self.source()?, GiveWay::WhileWaiting, async |source| {
-                self.fill(Snapshot::take(source, self.version, None).await?, &cluster, draft).await
+                let source = Snapshot::take(source, self.version, None).await?;
+                let inherited = Inherited::of(&source.server, &cluster).await?;
+                self.fill(source, &inherited, &cluster, draft).await
             })
             .await
         };
@@ -142,9 +149,15 @@ impl Import<'_> {
         outcome
     }
 
-    async fn fill(&self, source: Snapshot, cluster: &Server, draft: &Draft<'_>) -> Result<Filled> {
+    async fn fill(
+        &self,
+        source: Snapshot,
+        inherited: &Inherited,
+        cluster: &Server,
+        draft: &Draft<'_>,
+    ) -> Result<Filled> {
         let name = &self.database.unwrap_or(&source.database).to_owned();
-        let replaced = Properties::of(cluster, name, name).await?;
+        let replaced = Properties::of(cluster, name).await?;
         if replaced.is_some() {
             require_empty(cluster, name).await?;
             (self.tell)(&format!(
@@ -153,30 +166,41 @@ impl Import<'_> {
         } else {
             ensure!(self.database.is_none(), "the cluster has no database {name}; create it first");
         }
-        let properties = Properties::of(&source.server, &source.database, name).await?;
-        let mut properties = properties.context("the source does not list its own database")?;
+        inherited.require_known(cluster, name).await?;
+        for entry in &inherited.entries {
+            (self.tell)(&format!(
+                "The source's server gives {entry}, so that is stored for {name}."
+            ));
+        }
+        let properties =
+            Properties::for_copy(&source.server, &source.database, name, &inherited.entries)
+                .await?;
+        let properties = properties.context("the source does not list its own database")?;
         draft.discard_abandoned(self.tell).await?;
         let precautions = Precautions::take(draft.create(&properties).await?, &draft.name).await?;
         let target = cluster.database(&draft.name).with_encoding_of(&source.server);
-        properties.add_servers_conventions(&source.server, &target, name, self.tell).await?;
         draft.adopt_conventions([Some(&properties), replaced.as_ref()]).await?;
 
         values::require_exact(&source, self.jobs).await?;
         indexes::compare(&source, &target, self.jobs, self.tell).await?;
 
         (self.tell)("Copying the roles and the schema.");
-        let dump = tempfile::NamedTempFile::new_in(self.scratch)?;
-        source.dump_all_but_rows(dump.path()).await?;
+        let private = std::fs::Permissions::from_mode(0o700);
+        let folder = tempfile::Builder::new().permissions(private).tempdir_in(self.scratch)?;
+        let dump = &folder.path().join("dump");
+        source.dump_all_but_rows(dump).await?;
         let constants = definitions::Constants::of(&source.server).await?;
         let set_sequences = sequences::read(&source.server, &source.sequences).await?;
         roles::copy(&source.server, cluster, self.tell).await?;
         let restore = async |options: &[&str]| {
             let mut restore = target.with_plain_money().command("pg_restore");
-            restore.args(["--exit-on-error", "--no-tablespaces"]).args(options).arg(dump.path());
+            restore.args(["--exit-on-error", "--no-tablespaces"]).args(options).arg(dump);
             finish(restore.spawn()?).await.context("cannot restore the schema")
         };
+        let keeping_labels = labels::keeping_oids(&source.server, &draft.name).await?;
+        let precautions = precautions.run(&keeping_labels).await?;
         restore(&["--section=pre-data"]).await?;
-        let reordered = values::compare_heirs(&source, &target, self.tell).await?;
+        heirs::require_same_order(&source.heirs, &target).await?;
         roles::refuse_unsafe_negators(&target).await?;
         let precautions = precautions.hide_rows(&source.with_row_security).await?;
         let precautions = precautions.suspend_lookups().await?;
@@ -204,14 +228,13 @@ impl Import<'_> {
         let source = Some(source).filter(|_| !late.is_empty());
         (self.tell)("Building indexes and constraints.");
         restore(&["--section=data"]).await?;
-        target.execute(&set_sequences).await?;
+        target.execute(&String::from_iter(set_sequences.into_values())).await?;
         let precautions = precautions.resume_lookups().await?;
         restore(&["--section=post-data", &format!("--jobs={}", self.jobs)]).await?;
         if let Some(source) = source {
             copies.push(rows::copy(&source, late, &target, None, self.jobs).await?);
         }
         constants.require_in(&target).await?;
-        definitions::require_none_by_place(&reordered, &target).await?;
         target.execute(ANALYZE).await?;
         (self.tell)("Reading the rows back.");
         let mut rows = 0;

@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use tokio::process::Child;
 
 use crate::Name;
-use crate::server::{as_json, ask};
+use crate::server::run;
 
 /// PostgreSQL passes over a domain's constraint of any other kind than `c`.
 const SUSPEND_CHECKS: &str = "
@@ -91,10 +91,10 @@ impl Precautions {
         self.run(&format!("DISCARD TEMP; {RESUME_CHECKS}")).await.map(drop)
     }
 
-    async fn run(self, script: &str) -> Result<Precautions> {
-        let script = format!("{script}\n{}", as_json("SELECT 'done' AS name"));
-        let answer = ask::<Name>(self.session, &script).await;
-        let (session, _) = answer.context("cannot guard the copy from its users' code")?;
+    pub async fn run(self, script: &str) -> Result<Precautions> {
+        let session = run(self.session, script)
+            .await
+            .context("cannot guard the copy from its users' code")?;
         Ok(Precautions { session, name: self.name })
     }
 }

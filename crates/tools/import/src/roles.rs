@@ -8,20 +8,12 @@ use std::collections::{HashMap, HashSet};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
-use crate::Name;
-use crate::server::{Server, quoted};
+use crate::server::{Server, literals, quoted};
+use crate::{Name, settings};
 
-/// Each stored setting, as the end of an `ALTER`. A list's elements must be given one by one.
-pub const SETTINGS: &str = r#"
-    SELECT setdatabase, setrole, n, name AS parameter, format('SET %I TO %s', name, CASE
-        WHEN name IN ('search_path', 'temp_tablespaces') OR name LIKE '%\_preload\_libraries' THEN (
-            SELECT coalesce(string_agg(quote_literal(coalesce(
-                replace(part[1], '""', '"'),
-                CASE WHEN name LIKE '%libraries' THEN part[2] ELSE lower(part[2]) END)), ', ' ORDER BY k), '''''')
-            FROM regexp_matches(value, '"((?:[^"]|"")*)"|([^,\s"]+)', 'g') WITH ORDINALITY parts (part, k))
-        ELSE quote_literal(value) END) AS clause
-    FROM pg_db_role_setting, unnest(setconfig) WITH ORDINALITY entries (entry, n),
-         split_part(entry, '=', 1) name, substr(entry, length(name) + 2) value"#;
+/// The cluster remembers where each imported role came from, since a role outlives the copy that brought it.
+/// The note is a comment under this class, which no dump or client reads, and which belongs to no database.
+pub const ORIGINS: &str = "'pg_auth_members'::regclass";
 
 /// Whether the role `r` may be taken for a superuser: it can become one, or is the operator's.
 /// Until 16, `CREATEROLE` was a way to.
@@ -41,10 +33,6 @@ const IS_INTERPRETED: &str = "(p.oid >= 16384
 const ACCESS: &str = "
     SELECT has_table_privilege('pg_authid', 'SELECT') AS reads_passwords,
            to_regclass('pg_parameter_acl') IS NOT NULL AS has_grants_on_settings";
-
-const SETTINGS_OF_ALL: &str = "
-    SELECT quote_ident(split_part(entry, '=', 1)) AS name FROM pg_db_role_setting, unnest(setconfig) entry
-    WHERE setrole = 0 AND setdatabase = 0";
 
 /// From 16 on a grant has options, and only its grantor revokes it. Superusers grant as the role 10.
 const MEMBERSHIPS: &str = "
@@ -122,11 +110,36 @@ struct Present {
     powers: Vec<String>,
 }
 
+/// A source's server. See [`ORIGINS`].
+pub struct Origin(i64);
+
+impl Origin {
+    pub async fn of(source: &Server) -> Result<Origin> {
+        let id = "SELECT system_identifier::text AS name FROM pg_control_system()";
+        Ok(Origin(source.text(id).await?.parse()?))
+    }
+
+    /// Statements that record these roles as its.
+    pub fn note(&self, roles: &[&str]) -> String {
+        format!(
+            "DELETE FROM pg_shdescription WHERE classoid = {ORIGINS} AND objoid NOT IN (SELECT oid FROM pg_roles WHERE rolname <> ALL ({1}));
+             INSERT INTO pg_shdescription SELECT oid, {ORIGINS}, '{0} ' || rolname FROM pg_roles WHERE rolname = ANY ({1});",
+            self.0,
+            literals(roles)
+        )
+    }
+
+    /// A role that was renamed in the cluster is the cluster's own.
+    pub fn has_brought(&self, role: &str, note: Option<&str>) -> bool {
+        note == Some(&format!("{} {role}", self.0))
+    }
+}
+
 fn roles_query(reads_passwords: bool) -> String {
     let (catalog, password) =
         if reads_passwords { ("pg_authid", "rolpassword") } else { ("pg_roles", "NULL::text") };
     let power = |(column, word)| format!("CASE WHEN {column} THEN '{word}' ELSE 'NO{word}' END");
-    let powers = ATTRIBUTES.map(power).join(", ");
+    let (powers, settings) = (ATTRIBUTES.map(power).join(", "), settings::listing(&[]));
     format!(
         "SELECT rolname AS name, {IS_TRUSTED} AS is_trusted, {POWERS} AS powers,
                 EXISTS (SELECT FROM pg_shdepend JOIN pg_database d ON d.oid = dbid
@@ -135,7 +148,7 @@ fn roles_query(reads_passwords: bool) -> String {
                 concat_ws(' ', 'CREATE ROLE', quote_ident(rolname), {powers}, 'CONNECTION LIMIT', rolconnlimit,
                           'PASSWORD ' || quote_literal({password}), 'VALID UNTIL ' || quote_literal(rolvaliduntil),
                           format('; COMMENT ON ROLE %I IS %L;', rolname, shobj_description(r.oid, 'pg_authid'))) AS definition,
-                array_to_string(array(SELECT format('ALTER ROLE %I %s;', rolname, clause) FROM ({SETTINGS}) setting
+                array_to_string(array(SELECT format('ALTER ROLE %I %s;', rolname, clause) FROM ({settings}) setting
                                       WHERE setrole = r.oid AND setdatabase = 0 ORDER BY n), ' ') AS settings
          FROM {catalog} r WHERE rolname !~ '^pg_' ORDER BY r.oid"
     )
@@ -172,6 +185,7 @@ pub async fn copy(source: &Server, cluster: &Server, tell: &dyn Fn(&str)) -> Res
 
     let mut script: Vec<_> = new.iter().map(|role| role.definition.clone()).collect();
     script.extend(new.iter().map(|role| role.settings.clone()));
+    script.push(Origin::of(source).await?.note(&Vec::from_iter(new.iter().map(|it| &*it.name))));
     let mut memberships = source.query::<Membership>(MEMBERSHIPS).await?;
     memberships.retain(|Membership { role, member, .. }| {
         let gains = is_new(member) && namesakes.iter().any(|namesake| namesake.name == *role);
@@ -185,11 +199,6 @@ pub async fn copy(source: &Server, cluster: &Server, tell: &dyn Fn(&str)) -> Res
         let grants = source.query::<Grant>(GRANTS_ON_SETTINGS).await?.into_iter();
         let grants = grants.filter(|grant| grant.grantee.as_deref().is_none_or(is_new));
         script.extend(grants.map(|grant| grant.statement));
-    }
-    for Name { name } in source.query(SETTINGS_OF_ALL).await? {
-        tell(&format!(
-            "The source's ALTER ROLE ALL SET {name} is not copied, since it would change every database."
-        ));
     }
     if new.iter().any(|role| role.has_md5_password) {
         tell("Some roles have md5 passwords, and cannot log in until they are given new ones.");

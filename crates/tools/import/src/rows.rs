@@ -1,11 +1,12 @@
 //! Moving the rows, and reading them back.
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::process::Child;
 
@@ -20,11 +21,24 @@ const BAR: &str = "{wide_bar} {percent:>3}%  {bytes} of {total_bytes}, {eta} lef
 
 /// What was read from the source.
 pub struct Copy {
-    /// Keyed afresh, so no difference can hide twice.
-    hasher: RandomState,
+    key: Key,
     encoding: String,
     tables: Vec<Table>,
     digests: Vec<Digest>,
+}
+
+/// Of the digests. Each comparison has a new one, so no difference can hide twice.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub struct Key(u64);
+
+impl Key {
+    pub fn random() -> Key {
+        Key(RandomState::new().hash_one(0))
+    }
+
+    pub fn hash(self, bytes: &[u8]) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::new().hash_one((self.0, bytes))
+    }
 }
 
 /// Of a bag of rows, in any order.
@@ -48,31 +62,34 @@ pub async fn copy(
     replacing: Option<&str>,
     jobs: usize,
 ) -> Result<Copy> {
-    let (hasher, bar, encoding) = (RandomState::new(), bar(&tables), source.encoding.clone());
+    let (key, bar, encoding) = (Key::random(), bar(&tables), source.encoding.clone());
     let pieces = pieces(&tables, |table| {
         replacing.is_none() && source.scans_page_ranges && table.is_safe_to_plan
     });
     let copy_piece = async |(index, table, condition, bytes): Piece<'_>| {
         let reader = open(source, table, &table.values, &condition)?;
-        let destination = table.with_columns(table.destination());
-        let write = format!("COPY {destination} FROM STDIN ENCODING '{encoding}'");
+        let destination = table.with_columns();
+        // As after a refresh, older snapshots must see the new rows, since the old ones are gone.
+        let freeze = table.is_view && replacing.is_some();
+        let write =
+            format!("COPY {destination} FROM STDIN (ENCODING '{encoding}', FREEZE {freeze})");
         let statements = around(write, table, replacing);
         let mut writer = target.psql(&Vec::from_iter(statements.iter().map(String::as_str)))?;
         let input = writer.stdin.take().expect("it is a pipe");
-        let passed = tokio::spawn(pass(reader, input, hasher.clone(), bar.clone(), bytes)).await?;
+        let passed = tokio::spawn(pass(reader, input, key, bar.clone(), bytes)).await?;
         // When the writer refuses a row, all that the reader knows is that a pipe broke.
         let digest = finish(writer).await.and(passed);
         let mut digest = digest.with_context(|| format!("cannot copy {}", table.name))?;
         if checked_columns(table) != table.values {
             let reader = open(source, table, &table.all_values, &condition)?;
-            let read = pass(reader, tokio::io::sink(), hasher.clone(), bar.clone(), 0);
+            let read = pass(reader, tokio::io::sink(), key, bar.clone(), 0);
             digest =
                 tokio::spawn(read).await?.with_context(|| format!("cannot read {}", table.name))?;
         }
         anyhow::Ok((index, digest))
     };
     let digests = totals(pieces.map(copy_piece), tables.len(), jobs).await?;
-    Ok(Copy { hasher, encoding, tables, digests })
+    Ok(Copy { key, encoding, tables, digests })
 }
 
 /// The transaction in which `write` fills the table. Checks and indexes go by the database's own settings.
@@ -97,17 +114,17 @@ fn around(write: String, table: &Table, replacing: Option<&str>) -> Vec<String> 
 }
 
 /// As [`copy`], for tables that the cluster should have already.
-pub async fn read(source: &Snapshot, tables: Vec<Table>, jobs: usize) -> Result<Copy> {
-    let (hasher, bar, encoding) = (RandomState::new(), bar(&tables), source.encoding.clone());
+pub async fn read(source: &Snapshot, tables: Vec<Table>, key: Key, jobs: usize) -> Result<Copy> {
+    let (bar, encoding) = (bar(&tables), source.encoding.clone());
     let pieces = pieces(&tables, |table| source.scans_page_ranges && table.is_safe_to_plan);
     let read = async |(index, table, condition, bytes): Piece<'_>| {
         let reader = open(source, table, checked_columns(table), &condition)?;
-        let read = pass(reader, tokio::io::sink(), hasher.clone(), bar.clone(), bytes);
+        let read = pass(reader, tokio::io::sink(), key, bar.clone(), bytes);
         let digest = tokio::spawn(read).await?;
         Ok((index, digest.with_context(|| format!("cannot read {}", table.name))?))
     };
     let digests = totals(pieces.map(read), tables.len(), jobs).await?;
-    Ok(Copy { hasher, encoding, tables, digests })
+    Ok(Copy { key, encoding, tables, digests })
 }
 
 /// Each table's, from those of its pieces.
@@ -125,7 +142,18 @@ async fn totals(
 }
 
 impl Copy {
-    /// Gives the number of rows, if each destination has just those that were read from the source.
+    /// Each table's name and digest.
+    pub fn digests(&self) -> impl Iterator<Item = (String, u64)> {
+        self.tables.iter().zip(&self.digests).map(|(table, it)| (table.name.clone(), it.sum))
+    }
+
+    pub fn only(self, is_kept: impl Fn(&Table) -> bool) -> Copy {
+        let kept = self.tables.into_iter().zip(self.digests).filter(|(it, _)| is_kept(it));
+        let (tables, digests) = kept.unzip();
+        Copy { tables, digests, ..self }
+    }
+
+    /// Gives the number of rows, if each table has just those that were read from the source.
     pub async fn check(&self, target: &Server, jobs: usize) -> Result<u64> {
         let totals = self.read_back(target, jobs).await?;
         for (name, (sent, found)) in &totals {
@@ -139,13 +167,13 @@ impl Copy {
         Ok(totals.values().map(|(_, found)| found.rows).sum())
     }
 
-    /// The destinations that would pass [`Copy::check`].
+    /// The tables that would pass [`Copy::check`].
     pub async fn equal(&self, target: &Server, jobs: usize) -> Result<Vec<&str>> {
         let totals = self.read_back(target, jobs).await?.into_iter();
         Ok(totals.filter(|(_, (sent, found))| sent == found).map(|(name, _)| name).collect())
     }
 
-    /// What was sent to each destination, and what it has.
+    /// What was sent to each table, and what it has.
     async fn read_back(
         &self,
         target: &Server,
@@ -156,20 +184,15 @@ impl Copy {
             let query = select(table, checked_columns(table), &condition);
             let copy = format!("COPY ({query}) TO STDOUT ENCODING '{}'", self.encoding);
             let reader = target.psql(&[BEGIN, &copy])?;
-            let read = pass(reader, tokio::io::sink(), self.hasher.clone(), bar.clone(), bytes);
+            let read = pass(reader, tokio::io::sink(), self.key, bar.clone(), bytes);
             let found = tokio::spawn(read).await?;
             let found = found.with_context(|| format!("cannot read {} back", table.name))?;
             anyhow::Ok((index, found))
         };
         let pieces = pieces(&self.tables, |_| true).map(check);
         let digests = totals(pieces, self.tables.len(), jobs).await?;
-        let mut totals = BTreeMap::<&str, (Digest, Digest)>::new();
-        for (index, digest) in digests.into_iter().enumerate() {
-            let (sent, found) = totals.entry(self.tables[index].destination()).or_default();
-            sent.add(self.digests[index]);
-            found.add(digest);
-        }
-        Ok(totals)
+        let names = self.tables.iter().map(|it| &*it.name);
+        Ok(names.zip(self.digests.iter().copied().zip(digests)).collect())
     }
 }
 
@@ -228,7 +251,7 @@ fn select(table: &Table, columns: &str, condition: &str) -> String {
 async fn pass(
     mut reader: Child,
     output: impl AsyncWrite + Unpin,
-    hasher: RandomState,
+    key: Key,
     bar: ProgressBar,
     mut bytes: u64,
 ) -> Result<Digest> {
@@ -237,7 +260,7 @@ async fn pass(
     let mut output = BufWriter::with_capacity(BUFFER_BYTES, output);
     let (mut digest, mut line) = (Digest::default(), Vec::new());
     while input.read_until(b'\n', &mut line).await? > 0 {
-        digest.add(Digest { rows: 1, sum: hasher.hash_one(&line) });
+        digest.add(Digest { rows: 1, sum: key.hash(&line) });
         output.write_all(&line).await?;
         let step = bytes.min(line.len() as u64);
         bytes -= step;

@@ -4,7 +4,7 @@
 //! sequence's name. So the query is prepared, which plans nothing, and its locks then tell what it has bound.
 //! PostgreSQL would bind the names anew after a change, so by then the query no longer parses.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
@@ -41,9 +41,9 @@ struct Position {
     is_called: bool,
 }
 
-/// Gives a script that puts the copy's sequences where the source's are now.
-pub async fn read(source: &Server, sequences: &[Sequence]) -> Result<String> {
-    let mut script = String::new();
+/// Gives each one's name, and a statement that puts the copy's where the source's is now.
+pub async fn read(source: &Server, sequences: &[Sequence]) -> Result<BTreeMap<String, String>> {
+    let mut statements = BTreeMap::new();
     for some in sequences.chunks(AT_ONCE) {
         let query = positions_query(some);
         let mut answer = source.execute(&query).await;
@@ -58,13 +58,14 @@ pub async fn read(source: &Server, sequences: &[Sequence]) -> Result<String> {
         for Sequence { oid, name } in some {
             let Position { last_value, is_called, .. } =
                 positions.get(oid).with_context(|| format!("{name} has no value"))?;
-            script += &format!(
+            let set = format!(
                 "SELECT WHERE setval({}, {last_value}, {is_called}) IS NULL;\n",
                 literal(name)
             );
+            statements.insert(name.clone(), set);
         }
     }
-    Ok(script)
+    Ok(statements)
 }
 
 fn positions_query(sequences: &[Sequence]) -> String {

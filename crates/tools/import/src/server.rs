@@ -205,6 +205,12 @@ pub async fn ask<Row: DeserializeOwned>(psql: Child, script: &str) -> Result<(Ch
     Ok((psql, serde_json::from_str(&line)?))
 }
 
+/// Runs a script that gives no rows, in a session that stays open.
+pub async fn run(psql: Child, script: &str) -> Result<Child> {
+    let script = format!("{script}\n{}", as_json("SELECT 'done' AS name"));
+    Ok(ask::<crate::Name>(psql, &script).await?.0)
+}
+
 pub async fn first_line(psql: Child, script: &str) -> Result<(Child, String)> {
     let (mut psql, mut line) = (send(psql, script).await?, String::new());
     BufReader::new(psql.stdout.as_mut().expect("it is a pipe")).read_line(&mut line).await?;
@@ -237,6 +243,12 @@ pub fn quoted(name: &str) -> String {
 
 pub fn literal(text: &str) -> String {
     format!("E'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
+}
+
+/// An array of text.
+pub fn literals(texts: &[impl AsRef<str>]) -> String {
+    let elements = Vec::from_iter(texts.iter().map(|it| literal(it.as_ref())));
+    format!("ARRAY[{}]::text[]", elements.join(", "))
 }
 
 #[cfg(test)]

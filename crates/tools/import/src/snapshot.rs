@@ -8,10 +8,11 @@ use tokio::process::Child;
 
 use crate::Name;
 use crate::extensions::{self, ExtensionTable};
+use crate::heirs::{self, Heir, Mould};
 use crate::indexes::{self, Index};
 use crate::sequences::{self, Sequence};
 use crate::server::{Server, as_json, ask, finish, literal};
-use crate::values::{self, EXACT_CAST, Heir, Part};
+use crate::values::{self, EXACT_CAST, Part};
 
 pub const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
@@ -64,28 +65,12 @@ fn unsafe_to_plan(trees: &str) -> String {
     )
 }
 
-/// The topmost table above `c` that is partitioned by a hash which may be of an enum, and so of its labels' OIDs.
-/// Those differ in the copy, where the rows belong in other partitions.
-///
-/// Whatever a row meets on its way runs as that table's owner, who must therefore own it all.
-pub const ROUTER: &str = "
-    SELECT p.oid, format('%I.%I', nspname, p.relname)
-    FROM pg_partition_ancestors(c.oid) WITH ORDINALITY above (relid, height)
-    JOIN pg_partitioned_table ON partrelid = above.relid AND partstrat = 'h'
-    JOIN pg_class p ON p.oid = partrelid JOIN pg_namespace home ON home.oid = p.relnamespace
-    WHERE EXISTS (SELECT FROM pg_opclass o JOIN pg_type t ON t.oid = opcintype
-                  WHERE o.oid = ANY (partclass::oid[]) AND typtype = 'p')
-      AND NOT EXISTS (SELECT FROM pg_partition_tree(p.oid) tree JOIN pg_class part ON part.oid = tree.relid
-                      WHERE part.relowner <> p.relowner OR part.relkind = 'f')
-    ORDER BY height DESC LIMIT 1";
-
 /// The tables that hold rows of their own. An extension says itself which of its rows are dumped.
 ///
 /// No row of a catalog is made into JSON, which would call a user's cast on a column's missing value.
 fn tables_query(version: u32) -> String {
     let is_given = if version >= 120000 { "attgenerated = ''" } else { "true" };
     let is_stored = if version >= 120000 { "attgenerated <> 'v'" } else { "true" };
-    let router = if version >= 120000 { ROUTER } else { "SELECT NULL::oid, NULL::text" };
     let mut trees = "SELECT indrelid, concat(indexprs, indpred) FROM pg_index".to_owned();
     if version >= 140000 {
         trees += " UNION ALL SELECT stxrelid, concat(stxexprs) FROM pg_statistic_ext";
@@ -95,13 +80,13 @@ fn tables_query(version: u32) -> String {
         format!(
             "array_to_string(array(
                  SELECT quote_ident(attname) || {cast} FROM pg_attribute
-                 WHERE attrelid = coalesce(router_oid, c.oid) AND attnum > 0 AND NOT attisdropped AND {condition} ORDER BY attnum), ', ')"
+                 WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND {condition} ORDER BY attnum), ', ')"
         )
     };
     let (columns, values) = (list("''", is_given), list(EXACT_CAST, is_given));
     let all_values = list(EXACT_CAST, is_stored);
     format!(
-        "SELECT c.oid::bigint, format('%I.%I', nspname, relname) AS name, router,
+        "SELECT c.oid::bigint, format('%I.%I', nspname, relname) AS name,
            {columns} AS columns, {values} AS values, {all_values} AS all_values,
            relkind = 'm' AS is_view, extensions_filter,
            c.oid NOT IN ({unsafe_to_plan}) AND ({IS_READERS} OR {CAN_ACT_AS_OWNER}) AS is_safe_to_plan,
@@ -109,7 +94,6 @@ fn tables_query(version: u32) -> String {
            pg_table_size(c.oid) AS bytes,
            pg_relation_size(c.oid) / current_setting('block_size')::int AS pages
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    LEFT JOIN LATERAL ({router}) its (router_oid, router) ON true
     LEFT JOIN (SELECT objid, extcondition[array_position(extconfig, objid)] FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
                WHERE classid = 'pg_class'::regclass AND deptype = 'e') members (member, extensions_filter) ON member = c.oid
     WHERE relkind IN ('r', 'm') AND relispopulated AND relpersistence <> 't' AND c.oid >= 16384 AND nspname <> 'information_schema'
@@ -150,8 +134,6 @@ pub struct Table {
     pub oid: u32,
     /// Quoted where it must be, with its schema.
     pub name: String,
-    /// See [`ROUTER`]. The columns are in its order.
-    router: Option<String>,
     /// Those that are stored as given, separated by commas.
     pub columns: String,
     /// The same, as a query must read them.
@@ -171,11 +153,6 @@ pub struct Table {
 }
 
 impl Table {
-    /// The table of the copy into which its rows are written.
-    pub fn destination(&self) -> &str {
-        self.router.as_ref().unwrap_or(&self.name)
-    }
-
     /// A statement for when it is locked. A view's refresh makes a new file, whose rows show in every snapshot.
     fn require_same_file(&self) -> String {
         format!(
@@ -185,11 +162,11 @@ impl Table {
         )
     }
 
-    /// Its name or its destination's, as `COPY` takes it.
-    pub fn with_columns(&self, name: &str) -> String {
+    /// As `COPY` takes it.
+    pub fn with_columns(&self) -> String {
         match &*self.columns {
-            "" => name.to_owned(),
-            columns => format!("{name} ({columns})"),
+            "" => self.name.clone(),
+            columns => format!("{} ({columns})", self.name),
         }
     }
 }
@@ -225,6 +202,7 @@ pub struct Snapshot {
     /// Rows stay in it, since a conversion may merge characters.
     pub encoding: String,
     of_extensions: Vec<ExtensionTable>,
+    moulds: Vec<Mould>,
     not_dumped: Vec<Name>,
     id: String,
     _holder: Child,
@@ -256,7 +234,8 @@ impl Snapshot {
         let (holder, sequences) = ask(holder, &as_json(sequences::LISTING)).await?;
         let (holder, indexes) = ask(holder, &as_json(indexes::LISTING)).await?;
         let (holder, parts) = ask(holder, &as_json(&values::listing(version))).await?;
-        let (holder, heirs) = ask(holder, &as_json(values::HEIRS)).await?;
+        let (holder, heirs) = ask(holder, &as_json(heirs::LISTING)).await?;
+        let (holder, moulds) = ask(holder, &as_json(&heirs::moulds(version, cluster))).await?;
         let (holder, of_extensions) = ask(holder, &as_json(&extensions::listing())).await?;
         let (holder, not_dumped) = ask(holder, &as_json(NOT_DUMPED)).await?;
         let (holder, with_row_security) = ask(holder, &as_json(WITH_ROW_SECURITY)).await?;
@@ -292,6 +271,7 @@ impl Snapshot {
             scans_page_ranges: version >= 140000,
             encoding,
             of_extensions,
+            moulds,
             not_dumped,
             id,
             _holder: holder,
@@ -300,7 +280,7 @@ impl Snapshot {
 
     /// A session that gives all of a table's rows in the snapshot. It plans nothing, and so runs nobody's code.
     pub fn read(&self, table: &Table) -> Result<Child> {
-        self.copy(table, &table.with_columns(&table.name))
+        self.copy(table, &table.with_columns())
     }
 
     /// One that gives the rows of a query on a table that is safe to plan.
@@ -339,17 +319,17 @@ impl Snapshot {
         ])
     }
 
-    /// The one boolean that a query on a table that is safe to plan gives, under these settings.
+    /// The one text that a query on a table that is safe to plan gives, under these settings.
     ///
     /// As in [`Snapshot::select`]. But the query has the owner's expressions, so it is also parsed as the owner.
-    pub async fn decide(&self, table: &Table, settings: &str, query: &str) -> Result<Option<bool>> {
+    pub async fn decide(&self, table: &Table, settings: &str, query: &str) -> Result<String> {
         let enter = self.enter(table);
         let session = match &table.planner {
             None => self.server.psql(&[BEGIN, &enter, settings, query])?,
             Some(owner) => {
                 let define = format!(
                     "SET check_function_bodies = off;
-                     CREATE FUNCTION pg_temp.verdict() RETURNS bool STABLE SECURITY DEFINER LANGUAGE sql AS {};
+                     CREATE FUNCTION pg_temp.verdict() RETURNS text STABLE SECURITY DEFINER LANGUAGE sql AS {};
                      ALTER FUNCTION pg_temp.verdict() OWNER TO {owner}; SET TRANSACTION READ ONLY",
                     literal(query)
                 );
@@ -358,7 +338,7 @@ impl Snapshot {
                 self.server.psql(&[&begin, &enter, PASS_EVENT_TRIGGERS, &define, settings, ask])?
             }
         };
-        Ok(finish(session).await?.trim_ascii().first().map(|&letter| letter == b't'))
+        Ok(String::from_utf8_lossy(finish(session).await?.trim_ascii()).into_owned())
     }
 
     fn copy(&self, table: &Table, what: &str) -> Result<Child> {
@@ -397,13 +377,16 @@ impl Snapshot {
     /// The schema, large objects and extensions' rows.
     pub async fn dump_all_but_rows(&self, file: &Path) -> Result<()> {
         let mut dump = self.server.with_plain_money().command("pg_dump");
-        dump.args(["--format=custom", "--no-publications", "--no-subscriptions"]);
+        // Only a directory's statements can be changed, but it takes a file for each large object.
+        let format = if self.moulds.is_empty() { "custom" } else { "directory" };
+        dump.args(["--format", format, "--no-publications", "--no-subscriptions"]);
         dump.arg("--lock-wait-timeout=10s");
         dump.args(["--snapshot", &self.id, "--file"]).arg(file);
         dump.args(self.not_dumped.iter().map(|it| format!("--exclude-table-data={}", it.name)));
         let dump = async {
             let dump = dump.spawn().context("cannot run pg_dump")?;
-            finish(dump).await.context("cannot read the source's schema").map(drop)
+            finish(dump).await.context("cannot read the source's schema")?;
+            if self.moulds.is_empty() { Ok(()) } else { heirs::add_moulds(&self.moulds, file) }
         };
         extensions::keeping_names(&self.server, &self.of_extensions, dump).await
     }

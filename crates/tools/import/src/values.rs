@@ -5,11 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 
-use crate::server::Server;
 use crate::snapshot::{HOW_TO_PLAN, Snapshot, Table};
 
 /// The cast, if any, that gives an attribute's `xml` as it is stored. Printing it drops a declaration and a newline.
@@ -26,12 +25,6 @@ pub const IS_LOSSY: &str = "typtype = 'b' AND typname IN ('xml', 'seg', 'tsquery
 
 /// Common types of extensions that print all that they hold, and so are spared the scan.
 const EXACT_TYPES: &str = "'citext', 'hstore', 'ltree', 'geometry', 'geography', 'vector'";
-
-/// A dump gives an heir its parents' columns first, whenever they were added.
-pub const HEIRS: &str = "
-    SELECT c.oid::regclass::text AS name, array(
-        SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS columns
-    FROM pg_class c WHERE relkind IN ('r', 'p', 'f') AND c.oid IN (SELECT inhrelid FROM pg_inherits)";
 
 /// For `FROM`: each type `t` within each column `name` of each `relation`, and the `expression` that gives its values.
 pub fn parts(version: u32) -> String {
@@ -59,11 +52,10 @@ pub fn parts(version: u32) -> String {
 pub fn listing(version: u32) -> String {
     format!(
         "SELECT relation::bigint AS table, format('%s.%I', relation::regclass, name) AS column, expression, is_cast,
-                {IS_LOSSY} AS is_lossy, typname = 'xml' AS is_xml, nullif(typrelid, 0)::regclass::text AS heir
+                {IS_LOSSY} AS is_lossy, t.oid IN (
+                    SELECT opcintype FROM pg_opclass JOIN pg_am method ON method.oid = opcmethod WHERE opcdefault AND amname = 'btree') AS has_order
          FROM {}
-         WHERE typrelid IN (SELECT inhrelid FROM pg_inherits) OR {IS_LOSSY}
-            OR typtype = 'b' AND t.oid >= 16384 AND typname NOT IN ({EXACT_TYPES}) AND t.oid IN (
-                SELECT opcintype FROM pg_opclass JOIN pg_am method ON method.oid = opcmethod WHERE opcdefault AND amname = 'btree')
+         WHERE {IS_LOSSY} OR typtype = 'b' AND t.oid >= 16384 AND typinput <> 'array_in'::regproc AND typname NOT IN ({EXACT_TYPES})
          ORDER BY 2",
         parts(version)
     )
@@ -79,25 +71,20 @@ pub struct Part {
     /// See [`EXACT_CAST`].
     is_cast: bool,
     is_lossy: bool,
-    /// It has no `=`, so its bytes are compared.
-    is_xml: bool,
-    /// The table whose rows they are.
-    heir: Option<String>,
-}
-
-#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Heir {
-    name: String,
-    columns: Vec<String>,
+    /// Without one it has no `=`, so its bytes are compared.
+    has_order: bool,
 }
 
 /// Fails if the source has a value that would be another in the copy.
 pub async fn require_exact(source: &Snapshot, jobs: usize) -> Result<()> {
-    let table_of = |part: &Part| source.tables.iter().find(|table| table.oid == part.table);
-    let parts = source.parts.iter().filter(|part| part.heir.is_none());
-    let parts = parts.filter_map(|part| Some((part, table_of(part)?)));
-    let parts = parts
-        .filter(|(part, table)| if table.is_safe_to_plan { !part.is_cast } else { part.is_lossy });
+    let tables = source.tables.iter().chain(&source.extensions_tables);
+    let table_of = |part: &Part| tables.clone().find(|table| table.oid == part.table);
+    let parts = source.parts.iter().filter_map(|part| Some((part, table_of(part)?)));
+    // `pg_dump` reads an extension's table, with no cast.
+    let parts = parts.filter(|(part, table)| match table.is_safe_to_plan {
+        true => !part.is_cast || table.extensions_filter.is_some(),
+        false => part.is_lossy,
+    });
     let check = async |(part, table): (&Part, &Table)| {
         let column = &part.column;
         ensure!(
@@ -107,7 +94,7 @@ pub async fn require_exact(source: &Snapshot, jobs: usize) -> Result<()> {
         );
         let changes = source.decide(table, "", &part.query(table)).await;
         let changes = changes.with_context(|| format!("cannot check the values of {column}"))?;
-        Ok((changes != Some(false)).then(|| column.clone()))
+        Ok((changes != "false").then(|| column.clone()))
     };
     let changing: Vec<_> = stream::iter(parts).map(check).buffered(jobs).try_collect().await?;
     let changing = Vec::from_iter(BTreeSet::from_iter(changing.into_iter().flatten()));
@@ -120,44 +107,18 @@ pub async fn require_exact(source: &Snapshot, jobs: usize) -> Result<()> {
     Ok(())
 }
 
-/// Gives, and tells of, each table that has its columns in another order in `target`. A row's text goes by that order.
-pub async fn compare_heirs(
-    source: &Snapshot,
-    target: &Server,
-    tell: &dyn Fn(&str),
-) -> Result<Vec<String>> {
-    let sources = BTreeSet::from_iter(&source.heirs);
-    let mut reordered = target.query::<Heir>(HEIRS).await?;
-    reordered.retain(|copy| !sources.contains(copy));
-    for Heir { name, columns } in &reordered {
-        if let Some(part) = source.parts.iter().find(|part| part.heir.as_ref() == Some(name)) {
-            bail!(
-                "{} holds rows of {name}, whose fields would change places in the copy; \
-                 give that column another type at the source",
-                part.column
-            );
-        }
-        tell(&format!(
-            "The columns of {name} come in another order, with the inherited ones first: {}. \
-             Check the statements that use it without naming them.",
-            columns.join(", ")
-        ));
-    }
-    Ok(reordered.into_iter().map(|it| it.name).collect())
-}
-
 impl Part {
     /// Gives whether any would change.
     ///
     /// It names no type, since a user could put a domain under that name. `coalesce` takes a value out of its
     /// domain, whose check would run, and `jsonb_populate_record` calls the input function.
     fn query(&self, table: &Table) -> String {
-        let equals = if self.is_xml { "record_image_eq" } else { "record_eq" };
+        let equals = if self.has_order { "record_eq" } else { "record_image_eq" };
         let row = "ROW(coalesce(part, NULL))";
         format!(
-            "SELECT EXISTS (SELECT FROM (SELECT {} FROM ONLY {}) parts (part) WHERE CASE WHEN part IS NOT NULL
-                 THEN NOT {equals}({row}, jsonb_populate_record({row}, jsonb_build_object('f1', concat(part)))) END)",
-            self.expression, table.name
+            "SELECT EXISTS (SELECT FROM (SELECT {} FROM ONLY {} {}) parts (part) WHERE CASE WHEN part IS NOT NULL
+                 THEN NOT {equals}({row}, jsonb_populate_record({row}, jsonb_build_object('f1', concat(part)))) END)::text",
+            self.expression, table.name, table.extensions_filter.as_deref().unwrap_or_default()
         )
     }
 }

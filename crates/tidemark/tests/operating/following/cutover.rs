@@ -34,7 +34,18 @@ async fn no_cutover_lets_writers_in_while_a_row_differs() {
 
 #[tokio::test]
 async fn every_cutover_reports_a_writer_that_was_left_at_the_source() {
-    let (it, mut follower) = Move::followed().await;
+    assert_reported(Move::followed().await, "UPDATE item SET n = 7").await;
+}
+
+#[tokio::test]
+async fn every_cutover_reports_a_late_write_that_no_slot_shows() {
+    let view = "SET ROLE app; CREATE MATERIALIZED VIEW drawn AS SELECT random()";
+    for write in ["SELECT nextval('item_id_seq')", "REFRESH MATERIALIZED VIEW drawn"] {
+        assert_reported(Move::followed_with(view).await, write).await;
+    }
+}
+
+async fn assert_reported((it, mut follower): (Move, tokio::process::Child), late_write: &str) {
     follower.kill().await.unwrap();
     let reader = connect(&it.copy).await;
     reader.batch_execute("BEGIN; LOCK event IN ACCESS SHARE MODE").await.unwrap();
@@ -42,7 +53,7 @@ async fn every_cutover_reports_a_writer_that_was_left_at_the_source() {
         let waiting =
             "SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'event'::regclass";
         wait_until("the cutover", async || psql(&it.copy, waiting).await == "1").await;
-        psql(&it.shop, "UPDATE item SET n = 7").await;
+        psql(&it.shop, late_write).await;
         reader.batch_execute("COMMIT").await.unwrap();
     };
     let (first, ()) = tokio::join!(it.refusal(&["cutover"]), write_late);
@@ -73,6 +84,7 @@ async fn a_cutover_brings_roles_settings_and_views_up_to_date() {
         CREATE ROLE late LOGIN PASSWORD 'p' IN ROLE app; ALTER ROLE late IN DATABASE shop SET search_path = "a, b", c;
         REVOKE CONNECT ON DATABASE shop FROM PUBLIC; REVOKE GRANT OPTION FOR CREATE ON DATABASE shop FROM mover;
         ALTER DATABASE shop SET TimeZone = 'Asia/Tokyo'; ALTER DATABASE shop RESET DateStyle; ALTER DATABASE shop OWNER TO late;
+        GRANT CONNECT ON DATABASE shop TO app;
         REFRESH MATERIALIZED VIEW total; REFRESH MATERIALIZED VIEW filled; REFRESH MATERIALIZED VIEW emptied WITH NO DATA"#;
     psql(&it.shop, changes).await;
     it.cut_over().await;
@@ -105,4 +117,53 @@ async fn a_copy_that_has_no_record_of_the_roles_is_cut_over_only_with_equal_ones
     assert!(said.contains("the role clerk's membership in app"), "{said}");
     psql(&it.copy, "REVOKE app FROM clerk").await;
     it.cut_over().await;
+}
+
+#[tokio::test]
+async fn a_cutover_leaves_the_manuals_fence_behind_and_stops_at_any_other() {
+    let (it, _follower) = Move::followed_with("CREATE ROLE till LOGIN IN ROLE app").await;
+    for (fence, undoing) in [
+        ("ALTER ROLE till CONNECTION LIMIT 0", "ALTER ROLE till CONNECTION LIMIT -1"),
+        ("ALTER ROLE till VALID UNTIL '2000-01-01'", "ALTER ROLE till VALID UNTIL 'infinity'"),
+        ("ALTER ROLE till SET default_transaction_read_only = yes", "ALTER ROLE till RESET ALL"),
+        ("REVOKE app FROM till", "GRANT app TO till"),
+    ] {
+        psql(&it.shop, fence).await;
+        let said = it.refusal(&["cutover"]).await;
+        assert!(
+            said.contains("from writing the copy: till.") && !said.contains("Comparing"),
+            "{said}"
+        );
+        psql(&it.shop, undoing).await;
+    }
+    for side in [&it.shop, &it.copy] {
+        psql(side, "ALTER ROLE till NOLOGIN").await;
+    }
+    // A first copy that is made behind the fence has it too.
+    for side in [&it.shop, &it.copy] {
+        psql(side, "ALTER DATABASE shop SET default_transaction_read_only = on").await;
+    }
+    assert!(it.refusal(&["cutover"]).await.contains("undo it in the cluster"));
+    it.cluster.psql("ALTER DATABASE shop RESET default_transaction_read_only").await;
+    it.cluster.tidemark(&["cutover", &it.as_mover]).await;
+    psql(&it.copy, "DELETE FROM cart").await;
+    assert_eq!(psql(&it.shop, KEPT).await, "0");
+}
+
+#[tokio::test]
+async fn a_cutover_changes_no_role_that_another_database_lives_on() {
+    let (it, _follower) =
+        Move::followed_with("CREATE ROLE theirs LOGIN; CREATE ROLE shared LOGIN IN ROLE app").await;
+    psql(
+        &it.cluster.url(),
+        "CREATE DATABASE wiki OWNER theirs; GRANT CREATE ON DATABASE wiki TO shared",
+    )
+    .await;
+    psql(&it.shop, "ALTER ROLE theirs NOLOGIN; DROP ROLE shared").await;
+    let said = it.refusal(&["cutover"]).await;
+    assert!(said.contains("the role shared's existence") && !said.contains("theirs"), "{said}");
+    it.cluster.psql("REVOKE app FROM shared").await;
+    it.cut_over().await;
+    let logins = "SELECT count(*) FROM pg_user WHERE usename IN ('theirs', 'shared')";
+    assert_eq!(it.cluster.psql(logins).await, "2");
 }

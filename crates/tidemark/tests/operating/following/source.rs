@@ -30,6 +30,8 @@ async fn a_job_at_the_source_is_never_the_victim_of_a_deadlock() {
     let job = connect(&it.shop).await;
     for first in ["TRUNCATE code", "REFRESH MATERIALIZED VIEW total"] {
         job.batch_execute(&format!("BEGIN; {first}")).await.unwrap();
+        // Only a change of the catalogs brings a dump. This one leaves the schema as it is.
+        psql(&it.shop, "ALTER FUNCTION quoted COST 100").await;
         // By then the dump has made its own one search for a deadlock.
         let waiting = "SELECT count(*) FROM pg_locks WHERE waitstart < now() - interval '1.5s'";
         wait_until("a dump to wait", async || psql(&it.shop, waiting).await == "1").await;

@@ -29,7 +29,8 @@ async fn an_index_that_would_get_other_entries_is_named() {
     let (_server, source) = stock_source(&ports).await;
     let script = "CREATE ROLE app; CREATE ROLE third; CREATE DATABASE shop OWNER app;
         ALTER DATABASE shop SET app.salt = 'x'; \\connect shop
-        CREATE EXTENSION citext; GRANT CREATE ON SCHEMA public TO third; SET TimeZone = 'Asia/Tokyo';
+        CREATE EXTENSION citext; CREATE SCHEMA third AUTHORIZATION third; GRANT USAGE ON SCHEMA third TO app;
+        SET TimeZone = 'Asia/Tokyo';
         CREATE SCHEMA roots; CREATE TABLE roots.sale AS SELECT timestamptz '2020-01-02 03:00' AS at;
         CREATE FUNCTION roots.day(timestamptz) RETURNS date IMMUTABLE LANGUAGE internal AS 'timestamptz_date';
         CREATE INDEX odd_root ON roots.sale (roots.day(at));
@@ -45,12 +46,13 @@ async fn an_index_that_would_get_other_entries_is_named() {
             $$BEGIN ASSERT current_user = 'app'; RETURN nullif($1 % 3, 0); END$$;
         CREATE TABLE sale AS SELECT timestamptz '2020-01-02 03:00' AS at, 'A'::citext AS c, n, nullif(n % 2, 0) AS m
             FROM generate_series(1, 300) n;
-        CREATE TABLE other AS SELECT 1 AS n; CREATE INDEX by_third ON other (thirds(n));
+        CREATE TABLE other AS SELECT 1 AS n; CREATE INDEX by_third ON other (third.thirds(n));
         CREATE INDEX odd_zone ON sale (m, day(at) DESC);
         CREATE FUNCTION salted(int) RETURNS text IMMUTABLE LANGUAGE sql AS
             $$SELECT concat($1, current_setting('app.salt', true))$$;
         CREATE INDEX odd_own ON sale (salted(n));
         CREATE INDEX odd_path ON sale (is_a(c));
+        CREATE INDEX odd_path_gin ON sale USING gin ((ARRAY[is_a(c)])); CREATE INDEX odd_zone_brin ON sale USING brin (day(at));
         INSERT INTO sale TABLE sale; -- 18 builds an index under an empty path, and adds to it under the session's.
         CREATE INDEX odd_null ON sale (nullif(day(at), '2020-01-01'));
         CREATE INDEX odd_more ON sale (n) WHERE day(at) = '2020-01-02';
@@ -64,15 +66,18 @@ async fn an_index_that_would_get_other_entries_is_named() {
     let shop = with_database(&source, "shop");
 
     let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
-    let odd = "public.odd_fewer, public.odd_more, public.odd_null, public.odd_own, public.odd_path, public.odd_zone, roots.odd_root";
+    let odd = "public.odd_fewer, public.odd_more, public.odd_null, public.odd_own, public.odd_path, public.odd_path_gin, public.odd_zone, public.odd_zone_brin, roots.odd_root";
     assert!(said.contains(&format!("in these indexes: {odd};")), "{said}");
 
     psql(&shop, &format!("DROP INDEX {odd}")).await;
+    let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
+    assert!(said.contains("the index public.by_class calls a user's function"), "{said}");
+
+    psql(&shop, "ALTER DATABASE shop RESET ALL").await;
     let import = cluster.command(&["import", &shop]).output().await.unwrap();
     let said = String::from_utf8_lossy(&import.stderr);
     let passed_over = said.lines().filter_map(|line| line.split_once(" cannot be compared"));
     let passed_over = Vec::from_iter(passed_over.map(|(index, _)| index));
     assert!(import.status.success(), "{said}");
-    let expected = ["class", "hash", "third"].map(|name| format!("The index public.by_{name}"));
-    assert_eq!(passed_over, expected, "{said}");
+    assert_eq!(passed_over, ["The index public.by_class", "The index public.by_third"], "{said}");
 }

@@ -50,7 +50,8 @@ async fn partitions_by_an_enums_hash_come_in() {
          CREATE TYPE state AS ENUM ({labels});
          CREATE TABLE hashed (k state, n int) PARTITION BY HASH (k);
          CREATE TABLE even PARTITION OF hashed FOR VALUES WITH (MODULUS 2, REMAINDER 0);
-         CREATE TABLE odd (n int, k state);
+         CREATE TABLE odd (n int, k state); CREATE ROLE other; ALTER TABLE odd OWNER TO other;
+         ALTER TYPE state ADD VALUE 'first' BEFORE 's0';
          ALTER TABLE hashed ATTACH PARTITION odd FOR VALUES WITH (MODULUS 2, REMAINDER 1);
          INSERT INTO hashed SELECT * FROM unnest(enum_range(NULL::state)) WITH ORDINALITY"
     );
@@ -59,8 +60,9 @@ async fn partitions_by_an_enums_hash_come_in() {
 
     let said = cluster.command(&["import", &source]).output().await.unwrap();
     let (has_succeeded, said) = (said.status.success(), String::from_utf8(said.stderr).unwrap());
-    assert!(has_succeeded && said.contains("ALTER ROLE ALL SET \"TimeZone\" is not"), "{said}");
-    let questions = "TABLE hashed ORDER BY n; SELECT n FROM hashed WHERE k = 's7'";
+    assert!(has_succeeded && said.contains("TimeZone=Asia/Tokyo, so that is stored"), "{said}");
+    let questions =
+        "SELECT tableoid::regclass, * FROM hashed ORDER BY k; SELECT n FROM hashed WHERE k = 's7'";
     assert_eq!(psql(&copy, questions).await, psql(&source, questions).await);
 }
 
@@ -105,13 +107,34 @@ async fn the_conventions_of_the_sources_server_come_along() {
     let (cluster, ports) = (Cluster::start().await, Ports::reserve());
     let (mut server, source) = stock_source(&ports).await;
     server.crash();
-    server.start("timezone = 'Asia/Tokyo'\ndatestyle = 'ISO, DMY'", "SELECT true").await.unwrap();
-    let schema = "CREATE DATABASE shop; \\connect shop
+    let settings = "timezone = 'Asia/Tokyo'\ndatestyle = 'ISO, DMY'\nsearch_path = 'app, public'";
+    server.start(settings, "SELECT true").await.unwrap();
+    let schema = "ALTER ROLE ALL SET app.tenant = 'a'; CREATE ROLE django LOGIN PASSWORD 'p' IN ROLE pg_read_all_data;
+        ALTER ROLE django SET timezone = 'UTC'; CREATE DATABASE shop; \\connect shop
         CREATE TABLE sale (day timestamptz CHECK (day = date_trunc('day', day))); INSERT INTO sale VALUES ('01/02/2024')";
     psql(&source, schema).await;
     cluster.tidemark(&["import", &with_database(&source, "shop")]).await;
     let days = "SELECT day::date FROM sale WHERE day = '01/02/2024'";
     assert_eq!(psql(&with_database(&cluster.url(), "shop"), days).await, "2024-02-01");
+
+    // Only a superuser sees past its own time zone.
+    let as_django =
+        with_database(&source, "shop").replace(&format!("postgres:{PASSWORD}"), "django:p");
+    psql(&cluster.url(), "CREATE DATABASE told; CREATE DATABASE seen").await;
+    let said = cluster.try_tidemark(&["import", &as_django, "--database=told"]).await.unwrap_err();
+    assert!(said.contains("own timezone hides"), "{said}");
+    cluster.psql("ALTER DATABASE told SET timezone = 'Asia/Tokyo'").await;
+    cluster.tidemark(&["import", &as_django, "--database=told"]).await;
+    psql(&source, "ALTER ROLE django SUPERUSER").await;
+    cluster.tidemark(&["import", &as_django, "--database=seen"]).await;
+    for name in ["shop", "told", "seen"] {
+        let shown = psql(
+            &with_database(&cluster.url(), name),
+            "SHOW timezone; SHOW search_path; SHOW app.tenant",
+        )
+        .await;
+        assert_eq!(shown, "Asia/Tokyo\napp, public\na", "{name}");
+    }
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use testkit::{Cluster, Ports, psql};
 
-use super::{PASSWORD, stock_source, with_database};
+use super::{PASSWORD, dump, stock_source, with_database};
 
 #[tokio::test]
 async fn an_xml_value_keeps_its_declaration_and_its_first_newline() {
@@ -49,20 +49,44 @@ async fn each_column_with_a_value_that_would_change_is_named() {
 }
 
 #[tokio::test]
-async fn an_heir_whose_columns_change_places_is_named_and_swaps_no_fields() {
+async fn an_heir_keeps_the_order_of_its_columns() {
     let (cluster, ports) = (Cluster::start().await, Ports::reserve());
     let (_server, source) = stock_source(&ports).await;
-    let script = r"CREATE DATABASE shop; \connect shop
-        CREATE TABLE parent (); CREATE TABLE heir (debit int) INHERITS (parent); ALTER TABLE parent ADD credit int;
-        CREATE TABLE younger (debit int) INHERITS (parent);
-        CREATE TABLE audit AS SELECT ARRAY[(1, 2)::heir] AS old, (1, 2)::younger AS new";
+    let script = r#"CREATE ROLE app; CREATE DATABASE shop OWNER app; \connect shop
+        SET ROLE app; CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE parent (); CREATE TABLE other (m mood);
+        CREATE TABLE heir (debit int NOT NULL, gone int, twice int GENERATED ALWAYS AS (2 * debit) STORED) INHERITS (parent, other);
+        CREATE UNLOGGED TABLE "grand child" (s varchar(3) COLLATE "C" DEFAULT 'a') INHERITS (heir) WITH (fillfactor = 50);
+        ALTER TABLE parent ADD credit int DEFAULT 7 CHECK (credit > 0), ADD note text, ADD half int GENERATED ALWAYS AS (credit / 2) STORED;
+        ALTER TABLE parent ALTER note SET STORAGE EXTERNAL; ALTER TABLE heir DROP gone;
+        CREATE TABLE adopted (n serial, m mood); ALTER TABLE adopted INHERIT other;
+        INSERT INTO "grand child" VALUES ('glad', 100); INSERT INTO adopted VALUES (1, 'glad');
+        CREATE TABLE audit AS SELECT ARRAY[heir] AS old FROM heir; CREATE VIEW second AS SELECT b FROM heir it (a, b)"#;
+    psql(&source, script).await;
+    let (shop, copy) = (with_database(&source, "shop"), with_database(&cluster.url(), "shop"));
+    cluster.tidemark(&["import", &shop]).await;
+    assert_eq!(dump(&copy).await, dump(&shop).await);
+    let all = r#"TABLE heir; TABLE "grand child"; TABLE adopted; SELECT (old[1]).debit FROM audit; TABLE second"#;
+    assert_eq!(psql(&copy, all).await, psql(&shop, all).await);
+}
+
+#[tokio::test]
+async fn a_constant_that_holds_a_value_which_would_change_is_named() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    let script = r#"CREATE DATABASE shop; \connect shop
+        CREATE EXTENSION seg; CREATE TYPE mood AS ENUM ('glad'); CREATE TYPE search AS (mood mood, query tsquery);
+        CREATE VIEW sound AS SELECT '{"a & b"}'::tsquery[], '{1.5}'::seg[], '{"(glad,a&b)"}'::search[], '{<a/>}'::xml[];
+        CREATE VIEW queries AS SELECT '{"a & (b & c)"}'::tsquery[]; CREATE VIEW sizes AS SELECT '{1.2345678}'::seg[];
+        CREATE VIEW searches AS SELECT '(glad,"a & (b & c)")'::search"#;
     psql(&source, script).await;
     let shop = with_database(&source, "shop");
     let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
-    assert!(said.contains("public.audit.old holds rows of public.heir"), "{said}");
-
-    psql(&shop, "ALTER TABLE audit DROP old").await;
-    let import = cluster.command(&["import", &shop]).output().await.unwrap();
-    let said = String::from_utf8_lossy(&import.stderr);
-    assert!(import.status.success() && said.contains("The columns of public.heir"), "{said}");
+    let is_named = |view| said.contains(&format!("view public.{view}"));
+    assert_eq!(
+        ["queries", "sizes", "searches", "sound"].map(is_named),
+        [true, true, true, false],
+        "{said}"
+    );
+    psql(&shop, "DROP VIEW queries, sizes, searches").await;
+    cluster.tidemark(&["import", &shop]).await;
 }

@@ -15,9 +15,11 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::messages::{Message, Messages};
 use super::progress::{AS_REPLICA, Origin, Progress};
+use super::schema::SIGNS_OF_CHANGE;
 use super::slot::Reader;
 use super::statements::Script;
-use super::{Sides, Stopped, tables};
+use super::tables::{self, Shape};
+use super::{Sides, Stopped};
 use crate::Name;
 use crate::locks::{GiveWay, giving_way};
 use crate::server::{AS_STORED, as_json, ask, finish, send};
@@ -62,7 +64,7 @@ impl Follower<'_> {
     pub async fn run(&self) -> Result<Infallible> {
         let Sides { slot, copy, .. } = self.sides;
         let origin = Origin::of(copy).await?;
-        if slot.shape().await? != origin.shape {
+        if !origin.shape.holds_in(&slot.shape().await?) {
             self.look_at_schema(&origin).await?;
             anyhow::bail!(Stopped::Shape);
         }
@@ -93,7 +95,7 @@ impl Follower<'_> {
     }
 
     /// Ends well when it is time for a new reader.
-    async fn apply(&self, reader: Child, start: Lsn, shape: &str) -> Result<()> {
+    async fn apply(&self, reader: Child, start: Lsn, shape: &Shape) -> Result<()> {
         let Sides { slot, copy, .. } = self.sides;
         let began = Instant::now();
         let describe = as_json(&tables::descriptions(&slot.name));
@@ -161,9 +163,9 @@ impl Follower<'_> {
             session = send(session, &format!("{}{step}\n", script.take())).await?;
 
             let asked_at = Instant::now();
-            let now: Vec<Name>;
+            let now: Vec<Shape>;
             (source, now) = ask(source, &ask_shape).await?;
-            ensure!(now.iter().any(|it| it.name == shape), "a table of the source has changed");
+            ensure!(now.iter().any(|it| shape.holds_in(it)), "a table of the source has changed");
             length = (asked_at.elapsed() * REST_FACTOR).clamp(BATCH_MIN, BATCH_MAX);
 
             let commit = format!("COMMIT; {}", as_json("SELECT 'done' AS name"));
@@ -187,19 +189,23 @@ impl Follower<'_> {
 
     /// So that the cutover, with the writers stopped, is not the first to notice a new index or function.
     async fn watch(&self, origin: &Origin) -> Result<Infallible> {
+        let mut cleared = None;
         loop {
             let asked_at = Instant::now();
-            self.look_at_schema(origin).await?;
+            let signs = self.sides.slot.source.execute(SIGNS_OF_CHANGE).await.ok();
+            if (signs.is_none() || signs != cleared) && self.look_at_schema(origin).await? {
+                cleared = signs;
+            }
             sleep(REPORT_EVERY + asked_at.elapsed() * REST_FACTOR).await;
         }
     }
 
-    /// Fails only if it sees a change. The source's locks may keep it from looking, and the cutover looks again.
-    async fn look_at_schema(&self, origin: &Origin) -> Result<()> {
+    /// Fails only if it sees a change. Gives whether it could look: the source's locks may keep it from that.
+    async fn look_at_schema(&self, origin: &Origin) -> Result<bool> {
         let look = async |source| origin.schema.require_unchanged(&source).await;
         match giving_way(&self.sides.slot.source, GiveWay::ToAnyWaiter, look).await {
             Err(error) if error.is::<Stopped>() => Err(error),
-            _ => Ok(()),
+            outcome => Ok(outcome.is_ok()),
         }
     }
 }

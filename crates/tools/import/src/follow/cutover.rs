@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use backon::{ExponentialBuilder, Retryable};
+use tokio::process::Child;
 
 use super::progress::{AS_REPLICA, Comparison, Origin, Progress, WHILE_READ_ONLY};
-use super::{Sides, Stopped, rights, tables, unfollowed};
-use crate::server::{as_json, ask};
+use super::unfollowed::{self, Digests};
+use super::{Sides, Stopped, rights, tables};
+use crate::server::run;
 use crate::snapshot::Snapshot;
 use crate::{Import, Imported, Name, indexes, rows, sequences, values};
 
@@ -54,16 +56,15 @@ impl Import<'_> {
         (self.tell)("Applying the source's last changes.");
         let before = sides.at_rest().await?;
         // What is quickly seen must not keep the writers waiting for the rows' comparison.
-        let check_rights = async {
-            let rights = rights::of_source(&slot.source, database, self.version).await?;
-            rights.changes(origin.rights.as_ref(), copy.psql(&[])?).await
-        };
+        let check_rights =
+            async { run(self.change_rights(sides, origin).await?.0, "ROLLBACK;").await.map(drop) };
         let (source, ..) = tokio::try_join!(
             Snapshot::take(slot.source.clone(), self.version, None),
             sides.require_unchanged(origin),
             tables::require_followable(&slot.source),
             check_rights
         )?;
+        let sequences = sequences::read(&source.server, &source.sequences).await?;
         (self.tell)("Comparing every row with the source's.");
         let imported = match self.compare_rows(source, sides).await {
             Ok(imported) => imported,
@@ -75,52 +76,55 @@ impl Import<'_> {
             }
         };
         // The slot shows no change of these, so they come last.
-        let (source, ..) = tokio::try_join!(
-            Snapshot::take(slot.source.clone(), self.version, None),
+        let source = Snapshot::take(slot.source.clone(), self.version, None).await?;
+        let mut unfollowed = unfollowed::copy_again(&source, copy, self.jobs, self.tell).await?;
+        unfollowed.add_sequences(&sequences);
+        drop(source);
+        tokio::try_join!(
+            self.require_unwritten(sides, &unfollowed),
             sides.require_unchanged(origin),
             tables::require_followable(&slot.source)
         )?;
-        unfollowed::copy_again(&source, copy, self.jobs, self.tell).await?;
-        let set_sequences = sequences::read(&source.server, &source.sequences).await?;
         let after = sides.at_rest().await?;
         ensure!(after.changes == before.changes, STILL_WRITTEN);
         // No rollback undoes `setval`, so it follows all that can fail.
-        Ok(after.cut_over(&imported) + &set_sequences)
+        Ok(after.cut_over(&imported, &unfollowed)? + &String::from_iter(sequences.into_values()))
+    }
+
+    async fn require_unwritten(&self, sides: &Sides, unfollowed: &Digests) -> Result<()> {
+        let source = Snapshot::take(sides.slot.source.clone(), self.version, None).await?;
+        unfollowed.require_unchanged(&source, self.jobs).await
     }
 
     async fn compare_rows(&self, source: Snapshot, sides: &Sides) -> Result<Imported> {
         let Sides { copy, database, .. } = sides;
         let followed = Vec::from_iter(source.tables.iter().filter(|it| !it.is_view).cloned());
         let tables = followed.len();
-        let rows = rows::read(&source, followed, self.jobs).await?.check(copy, self.jobs).await?;
+        let rows = rows::read(&source, followed, rows::Key::random(), self.jobs)
+            .await?
+            .check(copy, self.jobs)
+            .await?;
         // The first copy has vouched only for the rows that there were then.
         values::require_exact(&source, self.jobs).await?;
         indexes::compare(&source, copy, self.jobs, self.tell).await?;
         Ok(Imported { database: database.clone(), tables, rows })
     }
 
+    /// Gives a session whose open transaction has brought the roles up to date.
+    async fn change_rights(&self, sides: &Sides, origin: &Origin) -> Result<(Child, Vec<String>)> {
+        let rights = rights::of_source(sides, self.version).await?;
+        rights.inherited.require_known(&sides.cluster, &sides.database).await?;
+        let session =
+            run(sides.copy.psql(&[])?, &format!("{AS_REPLICA} BEGIN; {WHILE_READ_ONLY}")).await?;
+        rights.apply(origin.rights.as_ref(), session).await
+    }
+
     /// Changes the roles and lets writers in, in one transaction.
     async fn open(&self, sides: &Sides, origin: &Origin, opening: &str) -> Result<()> {
-        let Sides { slot, copy, database, .. } = sides;
-        let run = async |session, script: &str| {
-            let script = format!("{script}\n{}", as_json("SELECT 'done' AS name"));
-            anyhow::Ok(ask::<Name>(session, &script).await?.0)
-        };
-        let rights = rights::of_source(&slot.source, database, self.version).await?;
-        let session =
-            run(copy.psql(&[])?, &format!("{AS_REPLICA} BEGIN; {WHILE_READ_ONLY}")).await?;
-        let (session, changes) = rights.changes(origin.rights.as_ref(), session).await?;
-        let session = run(session, &changes.script).await.context("cannot change the roles")?;
-        let (session, left) = rights.changes(origin.rights.as_ref(), session).await?;
-        ensure!(
-            left.names.is_empty(),
-            "make these the same as at the source: {}",
-            left.names.join("; ")
-        );
+        let database = &sides.database;
+        let (session, news) = self.change_rights(sides, origin).await?;
         run(session, &format!("{opening} COMMIT;")).await?;
-        for name in left.kept {
-            (self.tell)(&format!("This was changed in the cluster, and stays as it is: {name}."));
-        }
+        news.iter().for_each(|it| (self.tell)(it));
         (self.tell)(&format!("Writers may now use {database}."));
         Ok(())
     }
@@ -140,6 +144,9 @@ impl Import<'_> {
                     !is_written.retry(ExponentialBuilder::new()).await?,
                     "the source was written after the cutover, and the copy lacks that"
                 );
+                sides
+                    .giving_way(async |it| self.require_unwritten(it, &comparison.unfollowed).await)
+                    .await?;
                 Comparison::make_final(copy).await?;
             }
             Ok(comparison.imported)

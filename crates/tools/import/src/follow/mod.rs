@@ -56,7 +56,9 @@ const LOCK_HOLDERS: &str = "
 enum Stopped {
     #[error("the source's schema has changed: {0}")]
     Definitions(String),
-    #[error("the source's schema has changed: a table's columns, its identity, or the publication")]
+    #[error(
+        "the source's schema has changed: a table's columns, its identity, an enum's labels, or the publication"
+    )]
     Shape,
     #[error("the source has no replication slot {0}, or has dropped the WAL that it needs")]
     NoSlot(String),
@@ -89,7 +91,7 @@ struct Sides {
 
 impl Sides {
     async fn progress(&self) -> Result<Option<Progress>> {
-        match Properties::of(&self.cluster, &self.database, &self.database).await? {
+        match Properties::of(&self.cluster, &self.database).await? {
             Some(_) => Progress::of(&self.copy).await,
             None => Ok(None),
         }
@@ -114,7 +116,7 @@ impl Sides {
 
     async fn require_unchanged(&self, origin: &Origin) -> Result<()> {
         origin.schema.require_unchanged(&self.slot.source).await?;
-        ensure!(self.slot.shape().await? == origin.shape, Stopped::Shape);
+        ensure!(origin.shape.holds_in(&self.slot.shape().await?), Stopped::Shape);
         Ok(())
     }
 }
@@ -170,11 +172,11 @@ impl Import<'_> {
         let tables = source.tables.iter().filter(|table| !table.is_view);
         ensure!(tables.count() == published.len(), Stopped::Shape);
         let schema = Schema::of(&slot.source, snapshot).await?;
-        let rights = rights::of_source(&slot.source, &sides.database, self.version).await?;
-        let filled = self.fill(source, cluster, draft).await?;
-        let rights = Some(rights.baseline(cluster, self.tell).await?);
+        let rights = rights::of_source(sides, self.version).await?;
+        let filled = self.fill(source, &rights.inherited, cluster, draft).await?;
+        let rights = Some(rights.baseline(&cluster.database(&draft.name), self.tell).await?);
         let origin = Origin { shape: opened.shape.clone(), schema, rights };
-        ensure!(slot.shape().await? == origin.shape, Stopped::Shape);
+        ensure!(origin.shape.holds_in(&slot.shape().await?), Stopped::Shape);
         origin.record(opened.start, &cluster.database(&draft.name)).await?;
         slot.keep(opened).await?;
         Ok(filled)

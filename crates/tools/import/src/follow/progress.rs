@@ -7,6 +7,8 @@ use serde::de::DeserializeOwned;
 
 use super::rights::Baseline;
 use super::schema::Schema;
+use super::tables::Shape;
+use super::unfollowed::Digests;
 use crate::server::{Server, literal};
 use crate::{Imported, Name};
 
@@ -48,8 +50,8 @@ pub struct Progress {
 /// The source, as it was first copied.
 #[derive(Deserialize)]
 pub struct Origin {
-    /// See [`super::tables::shape`].
-    pub shape: String,
+    #[serde(flatten)]
+    pub shape: Shape,
     pub schema: Schema,
     /// A copy that an earlier release made has none.
     pub rights: Option<Baseline>,
@@ -60,6 +62,7 @@ pub struct Origin {
 pub struct Comparison {
     #[serde(flatten)]
     pub imported: Imported,
+    pub unfollowed: Digests,
     /// The source was then seen to have no later commit, so its slot may go.
     pub is_final: bool,
 }
@@ -95,11 +98,12 @@ impl Origin {
     pub async fn record(&self, start: Lsn, draft: &Server) -> Result<()> {
         let create = format!(
             "{AS_REPLICA} CREATE SCHEMA tidemark_import;
-             CREATE TABLE tidemark_import.origin (shape text, schema json, rights json);
-             INSERT INTO tidemark_import.origin VALUES ({}, {}, {});
+             CREATE TABLE tidemark_import.origin (shape text, labels text, schema json, rights json);
+             INSERT INTO tidemark_import.origin VALUES ({}, {}, {}, {});
              CREATE TABLE tidemark_import.progress (applied text NOT NULL, changes bigint, is_cut_over bool);
              INSERT INTO tidemark_import.progress VALUES ('{start}', 0, false); {KEEP_WRITERS_OUT}",
-            literal(&self.shape),
+            literal(&self.shape.tables),
+ literal(&self.shape.labels),
             literal(&serde_json::to_string(&self.schema)?),
             literal(&serde_json::to_string(&self.rights)?)
         );
@@ -121,17 +125,22 @@ impl Progress {
     }
 
     /// Statements that let writers in. They fail if that is done, or a change has been applied since this was read.
-    pub fn cut_over(&self, Imported { database, tables, rows }: &Imported) -> String {
-        format!(
+    pub fn cut_over(
+        &self,
+        Imported { database, tables, rows }: &Imported,
+        unfollowed: &Digests,
+    ) -> Result<String> {
+        Ok(format!(
             "DROP FUNCTION tidemark_import.refuse_rows, tidemark_import.refuse_definitions CASCADE;
              SELECT FROM (SELECT changes FROM tidemark_import.progress OFFSET 0 FOR UPDATE) it
              WHERE CASE WHEN changes <> {} THEN 'the source is still being written' END::int > 0;
              UPDATE tidemark_import.progress SET is_cut_over = true;
-             CREATE TABLE tidemark_import.comparison (database text, tables bigint, rows bigint, is_final bool);
-             INSERT INTO tidemark_import.comparison VALUES ({}, {tables}, {rows}, false);",
+             CREATE TABLE tidemark_import.comparison (database text, tables bigint, rows bigint, unfollowed json, is_final bool);
+             INSERT INTO tidemark_import.comparison VALUES ({}, {tables}, {rows}, {}, false);",
             self.changes,
-            literal(database)
-        )
+            literal(database),
+ literal(&serde_json::to_string(unfollowed)?)
+        ))
     }
 
     pub async fn remove(copy: &Server) -> Result<()> {

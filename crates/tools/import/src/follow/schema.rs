@@ -9,6 +9,17 @@ use sha2::{Digest, Sha256};
 use super::Stopped;
 use crate::server::{Server, finish};
 
+/// A script whose output changes with any definition, and perhaps without one. Unlike a dump, it locks no user's table.
+///
+/// `TRUNCATE` and `REFRESH` write rows of `pg_class` and `pg_depend` anew, so their versions tell nothing.
+pub const SIGNS_OF_CHANGE: &str = r"
+    SELECT format('SELECT count(*), sum(hashtext(concat(%s))) FROM %s', CASE relname
+        WHEN 'pg_class' THEN 'ROW(oid, relname, relnamespace, relowner, relacl, reloptions, relrowsecurity, relforcerowsecurity,
+                                  relpersistence, relam, relreplident, reloftype)'
+        WHEN 'pg_depend' THEN 'ROW(objid, refobjid, refobjsubid)' WHEN 'pg_roles' THEN 'oid, rolname' ELSE 'xmin' END, oid::regclass)
+    FROM pg_class WHERE relnamespace = 'pg_catalog'::regnamespace AND (relkind = 'r' AND NOT relisshared OR relname = 'pg_roles')
+      AND relname !~ '^pg_(statistic(_ext_data)?|largeobject)$' AND has_table_privilege(oid, 'SELECT') ORDER BY oid \gexec";
+
 /// The name and digest of each entry of a dump. Its text may hold passwords.
 #[derive(Deserialize, Serialize)]
 pub struct Schema(BTreeSet<Definition>);

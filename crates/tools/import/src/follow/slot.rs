@@ -9,7 +9,8 @@ use base::{Lsn, Mark};
 use serde::Deserialize;
 use tokio::process::Child;
 
-use super::{Stopped, tables};
+use super::Stopped;
+use super::tables::{self, Shape};
 use crate::Name;
 use crate::server::{Server, first_line, literal};
 
@@ -28,7 +29,7 @@ pub struct Opened {
     pub start: Lsn,
     pub snapshot: String,
     /// From before the snapshot, so that no change of a table can fall between the two.
-    pub shape: String,
+    pub shape: Shape,
     _session: Child,
 }
 
@@ -97,8 +98,8 @@ impl Slot {
         self.source.execute(&keep).await.map(drop)
     }
 
-    pub async fn shape(&self) -> Result<String> {
-        self.source.text(&tables::shape(&self.name)).await
+    pub async fn shape(&self) -> Result<Shape> {
+        self.source.one(&tables::shape(&self.name)).await
     }
 
     /// Commits a transaction that changes nothing, and is sent all the same. Gives a position within it.

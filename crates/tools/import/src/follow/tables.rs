@@ -1,12 +1,13 @@
 //! The source's tables, as following needs to know them.
 
+use std::collections::HashSet;
+
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
 use super::VERSION_MIN;
 use crate::Name;
 use crate::server::Server;
-use crate::snapshot::ROUTER;
 use crate::values::{IS_LOSSY, parts};
 
 const USERS_TABLES: &str = "
@@ -54,7 +55,6 @@ fn obstacle() -> String {
         WHEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgenabled IN ('A', 'R'))
           OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid AND ev_enabled IN ('A', 'R'))
             THEN 'has a trigger or a rule that is enabled for replicas'
-        WHEN EXISTS ({ROUTER}) THEN 'is a partition by the hash of an enum, or of a type that may hold one'
         ELSE (SELECT 'has an owner that needs USAGE on the schema ' || string_agg(DISTINCT schema::regnamespace::text, ' and ') FROM (
                 SELECT typnamespace FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = c.oid AND attgenerated = ''
                 UNION ALL SELECT unnest(ARRAY[oprnamespace, (SELECT typnamespace FROM pg_type WHERE oid = key.type),
@@ -95,8 +95,28 @@ pub fn to_publish() -> String {
     )
 }
 
-/// A query for a digest of all that decides which changes are sent, and what they mean. It is cheap enough to
-/// run before each commit.
+/// All that decides which changes are sent, and what they mean.
+#[derive(Clone, Deserialize)]
+pub struct Shape {
+    /// A digest.
+    #[serde(rename = "shape")]
+    pub tables: String,
+    /// A word for each label of an enum: `type:label:xmin`. A copy that an earlier release made has none.
+    #[serde(default)]
+    pub labels: String,
+}
+
+impl Shape {
+    /// A change is sent with the label of its moment. The copy refuses one that it does not know, but two labels of a type
+    /// that have both been renamed may have had each other's names.
+    pub fn holds_in(&self, now: &Shape) -> bool {
+        let (kept, mut renamed) = (HashSet::<_>::from_iter(now.labels.split(' ')), HashSet::new());
+        let mut gone = self.labels.split(' ').filter(|it| !kept.contains(it));
+        self.tables == now.tables && gone.all(|it| renamed.insert(it.split(':').next()))
+    }
+}
+
+/// A query for the [`Shape`]. It is cheap enough to run before each commit.
 ///
 /// A rewrite by `USING` sends no change, and shows only in a column's `xmin`, or in a default that is made anew.
 /// The default is the better sign, since `VACUUM FULL` changes the `xmin` of a column that was added with one.
@@ -110,7 +130,9 @@ pub fn shape(publication: &str) -> String {
                      AND CASE relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END LIMIT 1),
                     array(SELECT coalesce((SELECT oid::text FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum)), xmin::text)
                           FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum)),
-                ' ' ORDER BY c.oid))) AS name
+                ' ' ORDER BY c.oid))) AS shape,
+                array_to_string(array(SELECT concat_ws(':', enumtypid, e.oid, e.xmin) FROM pg_enum e JOIN pg_type t ON t.oid = enumtypid
+                                      WHERE NOT pg_is_other_temp_schema(typnamespace)), ' ') AS labels
          FROM {USERS_TABLES}"
     )
 }

@@ -3,18 +3,22 @@
 //! A function is immutable only by its author's word. If it goes by a role's time zone or by the path, an
 //! index that is built anew files its rows elsewhere, and queries miss them. So each such index's keys are
 //! computed at the source, under the settings that the copy is built with, and looked up in the source's index.
+//! Where no lookup can tell, the keys must come out the same under the other settings that a writer may have had.
+
+mod surroundings;
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 
-use crate::Name;
-use crate::draft::CONVENTIONS;
 use crate::server::Server;
 use crate::snapshot::{Snapshot, Table};
+use surroundings::Surroundings;
 
 /// The lookup has a branch for each way in which the keys can be null.
 const NULLABLE_KEYS_MAX: usize = 6;
+/// The rows that are tried under settings of which the source shows no sign.
+const SAMPLE_ROWS: &str = "10000";
 
 /// The indexes that call a function which is neither built in nor an extension's compiled one.
 ///
@@ -28,7 +32,7 @@ pub const LISTING: &str = r"
         SELECT class.oid FROM pg_opclass class JOIN pg_amproc ON amprocfamily = opcfamily
         WHERE amproc::oid IN (TABLE users_functions))
     SELECT indexrelid::bigint AS oid, indrelid::bigint AS table, indexrelid::regclass::text AS name,
-           pg_get_expr(indpred, indrelid) AS predicate,
+           pg_get_expr(indpred, indrelid) AS predicate, pg_get_expr(indexprs, indrelid) AS expressions,
            (SELECT jsonb_agg(key ORDER BY place) FROM (
                 SELECT place, format('(%s)', pg_get_indexdef(indexrelid, place + 1, false)) ||
                        CASE WHEN typtype = 'p' THEN '' ELSE '::' || format_type(opcintype, -1) END || coalesce((
@@ -63,11 +67,10 @@ const BY_INDEX: &str = "SET enable_seqscan = off; SET enable_bitmapscan = off;
     SELECT FROM pg_settings WHERE CASE WHEN name IN ('jit', 'max_parallel_workers_per_gather')
                                        THEN set_config(name, '0', false) = '' END";
 
-/// The copy is built without an application's own settings. A session cannot be rid of one, but it can empty it.
-const WITHOUT_OWN_SETTINGS: &str = "
-    SELECT FROM pg_db_role_setting, unnest(setconfig) stored, split_part(stored, '=', 1) own
-    WHERE CASE WHEN own LIKE '%.%' AND own NOT IN (SELECT name FROM pg_settings) AND current_setting(own, true) <> ''
-               THEN set_config(own, '', false) <> '' END";
+/// Each session then reads the same rows first.
+const IN_ORDER: &str =
+    "SET enable_indexscan = off; SET enable_indexonlyscan = off; SET enable_bitmapscan = off;
+    SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0;";
 
 #[derive(Deserialize)]
 pub struct Index {
@@ -75,6 +78,8 @@ pub struct Index {
     table: u32,
     name: String,
     predicate: Option<String>,
+    /// The keys that are computed, separated by commas.
+    expressions: Option<String>,
     /// Only of a B-tree whose keys can all be looked up.
     keys: Option<Vec<Key>>,
     /// No third role could put something of its own under a name that the comparison uses.
@@ -101,20 +106,31 @@ pub async fn compare(
         return Ok(());
     }
     tell(&format!("Comparing the {} indexes that call users' functions.", indexes.len()));
-    let settings = settings_of_restore(target).await?;
+    let surroundings = Surroundings::of(&source.server, target).await?;
+    let settings = format!("{} {BY_INDEX}", surroundings.of_restore);
     let compare = async |(index, table): (&Index, &Table)| {
-        let outcome = index.is_same(source, table, &settings).await;
         let name = &index.name;
+        let outcome = match index.is_same(source, table, &settings).await {
+            Err(_) => index.is_steady(source, table, &surroundings).await,
+            known => known,
+        };
         if let Err(why) = &outcome {
+            ensure!(
+                surroundings.stored.is_empty(),
+                "the index {name} calls a user's function, the source has writers with other settings than it would be \
+                 built under, and it cannot be compared: {why:#}; drop it for now, or import as a superuser from the primary, \
+                 with its functions and schemas owned by the table's owner or by superusers"
+            );
             tell(&format!(
                 "The index {name} cannot be compared with the source's: {why:#}. If a function that it \
-                 calls depends on a setting or on the search path, REINDEX it under those."
+                 calls depends on a session's setting or on the search path, REINDEX it under those."
             ));
         }
-        matches!(outcome, Ok(false)).then(|| name.clone())
+        Ok(matches!(outcome, Ok(false)).then(|| name.clone()))
     };
-    let outcomes: Vec<_> = stream::iter(indexes).map(compare).buffered(jobs).collect().await;
-    let differing = Vec::from_iter(outcomes.into_iter().flatten());
+    let outcomes: Vec<Result<_>> =
+        stream::iter(indexes).map(compare).buffered(jobs).collect().await;
+    let differing = Vec::from_iter(outcomes.iter().flatten().flatten().cloned());
     ensure!(
         differing.is_empty(),
         "the copy would have other entries than the source in these indexes: {}; each calls a function \
@@ -122,35 +138,57 @@ pub async fn compare(
          path; give that function its settings with ALTER FUNCTION ... SET, and REINDEX at the source",
         differing.join(", ")
     );
-    Ok(())
-}
-
-/// Statements that give a session the settings under which `pg_restore` builds indexes there.
-async fn settings_of_restore(target: &Server) -> Result<String> {
-    let query = format!(
-        "SELECT format('SET %I = %L;', name, reset_val) AS name FROM pg_settings WHERE name ~* '^({CONVENTIONS})$'"
-    );
-    let settings = target.query::<Name>(&query).await?.into_iter().map(|it| it.name);
-    Ok(format!(
-        "{} {WITHOUT_OWN_SETTINGS}; SET search_path = ''; {BY_INDEX}",
-        String::from_iter(settings)
-    ))
+    outcomes.into_iter().try_for_each(|it| it.map(drop))
 }
 
 impl Index {
-    async fn is_same(&self, source: &Snapshot, table: &Table, settings: &str) -> Result<bool> {
-        let Some(keys) = &self.keys else {
-            anyhow::bail!("it is not a B-tree, or has a composite or a user's operator class")
-        };
+    fn require_safe(&self, table: &Table) -> Result<()> {
         ensure!(
             table.is_safe_to_plan && self.has_firm_names,
             "that could run one role's code with another's rights"
         );
+        Ok(())
+    }
+
+    /// Whether its entries are the same under all the settings. Their binary form depends on none.
+    async fn is_steady(
+        &self,
+        source: &Snapshot,
+        table: &Table,
+        surroundings: &Surroundings,
+    ) -> Result<bool> {
+        self.require_safe(table)?;
+        let Surroundings { of_restore, stored } = surroundings;
+        let query = format!(
+            "SELECT concat(sum(hashtext(md5(entry)))) FROM (
+                 SELECT record_send(ROW(ctid, {})) FROM ONLY {} WHERE {} LIMIT {}) entries (entry)",
+            self.expressions.as_deref().unwrap_or("true"),
+            table.name,
+            self.predicate.as_deref().unwrap_or("true"),
+            if stored.is_empty() { SAMPLE_ROWS } else { "ALL" }
+        );
+        let digest = async |other: &str| {
+            source.decide(table, &format!("{of_restore} {IN_ORDER} {other}"), &query).await
+        };
+        let built = digest("").await?;
+        for other in stored.iter().chain(&surroundings::of_clients(table.oid)) {
+            if digest(other).await? != built {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn is_same(&self, source: &Snapshot, table: &Table, settings: &str) -> Result<bool> {
+        let Some(keys) = &self.keys else {
+            anyhow::bail!("it is not a B-tree, or has a composite or a user's operator class")
+        };
+        self.require_safe(table)?;
         let nullable = Vec::from_iter((0..keys.len()).filter(|&place| keys[place].is_nullable));
         ensure!(nullable.len() <= NULLABLE_KEYS_MAX, "too many of its keys can be null");
         let query = self.comparison(table, keys, &nullable);
         let verdict = source.decide(table, settings, &query).await?;
-        verdict.ok_or_else(|| anyhow::anyhow!("the source's planner does not use it"))
+        verdict.parse().map_err(|_| anyhow::anyhow!("the source's planner does not use it"))
     }
 
     /// Gives whether the index has just the rows that it should under each key, or null if it was not read.
@@ -185,7 +223,7 @@ impl Index {
         };
         format!(
             "SELECT CASE WHEN differing > 0 OR rows <> {listed} THEN false
-                         WHEN pg_stat_get_xact_numscans({oid}) >= lookups THEN true END
+                         WHEN pg_stat_get_xact_numscans({oid}) >= lookups THEN true END::text
              FROM (SELECT count(*) AS lookups, coalesce(sum(tidemark_keys.rows), 0) AS rows, count(*) FILTER (
                        WHERE (found.rows, found.digest) IS DISTINCT FROM (tidemark_keys.rows, tidemark_keys.digest)) AS differing
                    FROM (SELECT {names}, {digest} FROM (

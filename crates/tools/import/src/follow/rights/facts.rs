@@ -3,8 +3,9 @@
 use pgformat::Version;
 use serde::{Deserialize, Serialize};
 
-use crate::roles::{ATTRIBUTES, IS_TRUSTED, SETTINGS};
+use crate::roles::{ATTRIBUTES, IS_TRUSTED};
 use crate::server::literal;
+use crate::settings;
 
 pub const EXISTENCE: &str = "existence";
 pub const PASSWORD: &str = "password";
@@ -39,6 +40,8 @@ pub struct Fact {
     pub is_right: bool,
     /// It is of the server's first superuser, or of the session's user.
     pub is_operators: bool,
+    /// It stops all the database's writers.
+    pub is_fence: bool,
     /// Of a membership, unless that role may be taken for a superuser.
     pub ordinary_group: Option<String>,
 }
@@ -46,8 +49,8 @@ pub struct Fact {
 /// A query for each [`Fact`], in an order in which they can be set for the database `copy` of a `cluster`.
 ///
 /// No md5 password logs in to the cluster, so all of those count as one.
-pub fn query(copy: &str, cluster: Version, reads_passwords: bool) -> String {
-    let copy = literal(copy);
+pub fn query(copy: &str, cluster: Version, reads_passwords: bool, inherited: &[String]) -> String {
+    let (copy, settings) = (literal(copy), settings::listing(inherited));
     let attributes = ATTRIBUTES.map(|(column, word)| {
         format!("('{word} attribute', CASE WHEN {column} THEN '{word}' ELSE 'NO{word}' END, true)")
     });
@@ -93,7 +96,7 @@ pub fn query(copy: &str, cluster: Version, reads_passwords: bool) -> String {
             UNION ALL SELECT 5, n, CASE WHEN setdatabase = 0 THEN rolname END,
                 concat('setting ', lower(parameter), CASE WHEN setdatabase <> 0 THEN ' for ' || rolname END), clause,
                 format('%s %s', start, clause), format('%s RESET %I', start, parameter), false, NULL
-            FROM ({SETTINGS}) setting LEFT JOIN pg_roles ON oid = setrole,
+            FROM ({settings}) setting LEFT JOIN pg_roles ON oid = setrole,
                  concat('ALTER ', CASE WHEN setdatabase = 0 THEN 'ROLE ' || quote_ident(rolname)
                                        ELSE concat('ROLE ' || quote_ident(rolname) || ' IN ', 'DATABASE ', quote_ident({copy})) END) start
             WHERE setdatabase = (SELECT oid FROM own) OR setdatabase = 0 AND setrole <> 0
@@ -111,7 +114,9 @@ pub fn query(copy: &str, cluster: Version, reads_passwords: bool) -> String {
                  coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') whom, concat('SET ROLE ' || giver || '; ') enter,
                  concat(CASE WHEN is_owner THEN 'its owner' ELSE whom END) title)
          SELECT role, what, encode(sha256(convert_to(value, getdatabaseencoding())), 'hex') AS digest, set, unset, is_right,
-                coalesce(role IN (session_user, pg_get_userbyid(10)), false) AS is_operators, ordinary_group
+                coalesce(role IN (session_user, pg_get_userbyid(10)), false) AS is_operators, ordinary_group,
+                role IS NULL AND CASE what WHEN 'connection limit' THEN value ~ ' 0$'
+                    WHEN 'setting default_transaction_read_only' THEN split_part(value, '''', 2)::bool ELSE false END AS is_fence
          FROM facts WHERE role IS NULL OR role !~ '^pg_' ORDER BY step, place"
     )
 }
