@@ -13,7 +13,7 @@ use shim::pooling::DRAIN_PATH;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::leader::{HOLD_MAX, Leader, RETRY_EVERY};
+use crate::leader::{HOLD_MAX, Leader, RETRY_EVERY, note_well};
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 const SILENCE_MAX: Duration = Duration::from_secs(2);
@@ -84,6 +84,9 @@ async fn listen(
         let pauses = timeout(SILENCE_MAX, stream.read_u8()).await?? != 0;
         *heard_at = Instant::now();
         leader.pause.0.store(pauses, SeqCst);
+        if pauses {
+            note_well();
+        }
         stream.write_u8((pauses && IN_FLIGHT.load(SeqCst) == 0).into()).await?;
         stream.flush().await?;
     }

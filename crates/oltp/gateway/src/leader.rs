@@ -68,8 +68,12 @@ pub type LeaderWatch = watch::Receiver<Option<Leader>>;
 /// Of any term. The gate's own position is of no use as a witness: it counts rounds as well as log.
 static COMMIT: AtomicU64 = AtomicU64::new(0);
 
-/// When the leader last said that it leads.
+/// When a leader last said that it is well, or that it is giving way.
 static HEARD_AT: Mutex<Option<Instant>> = Mutex::new(None);
+
+pub fn note_well() {
+    *HEARD_AT.lock() = Some(Instant::now());
+}
 
 pub fn furthest_commit() -> Lsn {
     Lsn(COMMIT.load(SeqCst))
@@ -104,12 +108,7 @@ pub fn follow(cluster: ClusterConfig, gate_thread: Handle) -> LeaderWatch {
         let (mut tracker, mut followed) = (Tracker::default(), None);
         loop {
             tokio::select! {
-                Some(claim) = claims.next() => {
-                    tracker.hear(claim.clone());
-                    if tracker.leader == Some(claim) {
-                        *HEARD_AT.lock() = Some(Instant::now());
-                    }
-                }
+                Some(claim) = claims.next() => tracker.hear(claim),
                 _ = rounds.tick() => {
                     tracker.tick();
                     // If it goes on claiming to lead, it gets a new gate.
@@ -180,7 +179,7 @@ pub async fn replaced(leader: &Leader, leaders: &mut LeaderWatch) {
     let _ = leaders.wait_for(|current| current.as_ref() != Some(leader)).await;
 }
 
-/// Returns when no primary has led for [`HOLD_MAX`], and no sooner than that from now.
+/// Returns when no primary leads and none has been well for [`HOLD_MAX`], and no sooner than that from now.
 pub async fn long_missed(mut leaders: LeaderWatch) -> End {
     let mut deadline = Instant::now() + HOLD_MAX;
     while Instant::now() < deadline {
@@ -204,6 +203,9 @@ async fn next_claim(cluster: &ClusterConfig, primary: &Member) -> Claim {
             && let (State::Leading, Some(term)) = (status.state, status.term)
         {
             note_commit(status.commit.unwrap_or_default());
+            if status.problem.is_none() {
+                note_well();
+            }
             return Claim { name: primary.name.clone(), term };
         }
     }
