@@ -163,6 +163,9 @@ pub struct QueryConfig {
     /// of a right may have to wait for it.
     #[serde(with = "humantime_serde")]
     pub roles_age_max: Duration,
+    /// Where a restore made this cluster from another. Its first layers reach further back, and are not read there.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub earliest_position: Option<base::Lsn>,
 }
 
 impl QueryConfig {
@@ -217,6 +220,7 @@ impl Default for QueryConfig {
             memory_bytes: 16 << 30,
             tail_memory_bytes: 1 << 30,
             roles_age_max: Duration::from_secs(60),
+            earliest_position: None,
             step_blocks: 4096,
             decoded_bytes: 4 << 30,
             spill_bytes: 32 << 30,

@@ -71,6 +71,8 @@ pub struct Positions {
     /// See [`rows::Scope::foresees`].
     pub large_blocks: u64,
     pages: PageClient,
+    /// What is earlier is the history of the cluster that this one was restored from.
+    earliest: Lsn,
     rounds: CommitRounds,
     /// It never goes back. `None` until the node has a catalog.
     newest: watch::Sender<Option<Arc<View>>>,
@@ -109,6 +111,7 @@ impl Positions {
             patience: Patience { blocks: cluster.query.step_blocks, time: STEP_TIME_MAX },
             large_blocks: cluster.query.step_blocks.div_ceil(4),
             pages: PageClient::new(cluster),
+            earliest: cluster.query.earliest_position.unwrap_or_default(),
             rounds: CommitRounds::start(cluster),
             newest: Default::default(),
             wanted: Default::default(),
@@ -410,6 +413,10 @@ impl Positions {
     }
 
     async fn exactly(&self, position: Lsn, deadline: Instant) -> Result<Arc<View>> {
+        if position < self.earliest {
+            let refusal = feed::Error::OutsideRetention { at: position, oldest: self.earliest };
+            return Err(self.explain(position, refusal.into()));
+        }
         let Some(newest) = self.reach(position, deadline).await else {
             let range = self.range(self.oldest().await);
             let problem = "is not committed, or has not reached this node";
