@@ -30,6 +30,8 @@ pub struct Layout {
     /// What `tidemark restore` last printed.
     #[serde(default)]
     epoch: Epoch,
+    /// Likewise, if the bucket was from before a split.
+    shards: Option<u32>,
     /// Each host, with the names of its nodes.
     machines: BTreeMap<String, Vec<String>>,
 }
@@ -92,6 +94,14 @@ impl Layout {
             cluster.shards = shards.last().map_or(1, |last| last + 1);
             cluster.founders =
                 cluster.with_role(Role::Safekeeper).map(|it| it.name.clone()).collect();
+        }
+        if let Some(restored) = self.shards {
+            let now = cluster.shards;
+            ensure!(
+                now.is_multiple_of(restored),
+                "{now} shards cannot have been split from {restored}"
+            );
+            cluster.shards = restored;
         }
         let count = (shards.len() as u32).next_multiple_of(cluster.shards).max(cluster.shards);
         ensure!(
