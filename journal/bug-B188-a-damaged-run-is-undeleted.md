@@ -4,8 +4,10 @@
 
 **How it showed.** The runbook says to delete a run with no whole version. In a versioned bucket `restore` then fails on it, also with `--accept-losses`.
 
-**Cause, by reading.** `need_log` never checks that a hidden run is whole.
+**Cause.** `need_log` never checks that a hidden run is whole.
 
-**Open.** No fix has been tried. One to try: check that first.
+**Fix.** A hidden run stays hidden if none of its versions is whole, as the runbook has it. If an earlier version is whole, the restore still names the damage.
 
-**Test.** `tests/bugs/tools/restore_undeletes_the_damaged_run.sh`, expected to fail.
+**Cost.** The hidden runs that a restore needs, and the last of each gap, are read once more.
+
+**Test.** `tests/bugs/tools/restore_undeletes_the_damaged_run.sh`. It failed before the fix.

@@ -4,8 +4,10 @@
 
 **How it showed.** Shard 1 had lost a layer and both disks. `restore` exited 0 without `--accept-losses`, and `up` had no answer in 20 s.
 
-**Cause, by reading.** `has_pages` asks neither for the shard nor for the layer.
+**Cause.** `has_pages` asks neither for the shard nor for the layer.
 
-**Open.** No fix has been tried. One to try: ask for both.
+**Fix.** A loss is passed only if a pageserver of that very shard has a directory. Every loss is judged, where only the first five were.
 
-**Test.** `tests/bugs/tools/restore_passes_a_lost_layer_for_another_shards_disk.sh`, expected to fail.
+**Left.** It does not ask whether that directory has the layer, since a replica may make it again from others.
+
+**Test.** `tests/bugs/tools/restore_passes_a_lost_layer_for_another_shards_disk.sh`. It failed before the fix.

@@ -4,8 +4,8 @@
 
 **How it showed.** `restore --config` calls the newest file outdated, and `--destroyed` does not help.
 
-**Cause, by reading.** It takes the backup's list of safekeepers for the present one.
+**Cause.** It takes the backup's list of safekeepers for the present one.
 
-**Open.** No fix has been tried. One to try: let the file outrank a list that came from a backup.
+**Fix.** A backup's list of safekeepers no longer makes a file count as old. Either may be the older, so most of both must be accounted for, and `--destroyed` takes the names of both.
 
-**Test.** `tests/bugs/tools/deployment_cannot_go_on_from_a_backup_before_new_safekeepers.sh`, expected to fail.
+**Test.** `tests/bugs/tools/deployment_cannot_go_on_from_a_backup_before_new_safekeepers.sh`. It failed before the fix.

@@ -4,8 +4,8 @@
 
 **How it showed.** `restore` exits 0, and `up` fails: the cluster has no pageserver for shard 1.
 
-**Cause, by reading.** `restore` takes the bucket's count of shards, and adds no members.
+**Cause.** `restore` takes the bucket's count of shards, and adds no members.
 
-**Open.** No fix has been tried. One to try: add them as `start_pageservers` does.
+**Fix.** A restore in a directory adds the pageservers that the bucket's shards lack, before it writes anything. The dry run fails too if they do not fit the ports.
 
-**Test.** `tests/bugs/tools/kept_file_from_before_a_split_cannot_restore.sh`, expected to fail.
+**Test.** `tests/bugs/tools/kept_file_from_before_a_split_cannot_restore.sh`. It failed before the fix.

@@ -4,8 +4,8 @@
 
 **How it showed.** After `restore --from`, each `up` fails to set the new password, and stops all nodes.
 
-**Cause, by reading.** `up.rs` takes every error of that step but a lock for fatal.
+**Cause.** `up.rs` takes every error of that step but a lock for fatal.
 
-**Open.** No fix has been tried. One to try: let the cluster serve, and say that the password was not set.
+**Fix.** `up` says why the password was not set, and leaves the cluster running. The next `up` tries again, as it did for a lock.
 
-**Test.** `tests/bugs/tools/restored_backup_without_a_superusers_login_never_comes_up.sh`, expected to fail.
+**Test.** `tests/bugs/tools/restored_backup_without_a_superusers_login_never_comes_up.sh`. It failed before the fix.

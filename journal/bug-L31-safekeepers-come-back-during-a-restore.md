@@ -52,8 +52,13 @@ It takes a majority, and not only half of an even number, because the silent one
 | A mark in a stopped safekeeper's directory | A second way to write it off, and its commits would still be given up |
 | A lease from the bucket | A stalled store would stop commits |
 
-**What is left.** A false `--destroyed`. And a majority that was replaced while the store was away, if the restore hears from no safekeeper or disk that knows of that.
-If the majority that returns is in doubt and waits for a third, no term can be won, and the restore takes what they know to be committed.
+## Three more cases
+
+| Case | Outcome | Script in `tests/bugs/tools` |
+|---|---|---|
+| The majority that returns is in doubt, so no term can be won | The restore [takes the end of their log](bug-L65-what-the-survivors-have.md) all the same | `restore_beside_a_majority_in_doubt_gives_up_commits` |
+| A majority was replaced while the store was away | If the file names a safekeeper that the bucket does not, most of the file's must be accounted for too | `restore_overlooks_a_majority_that_the_bucket_missed` |
+| A false `--destroyed`, or a file as old as the bucket's list | No fix is possible. All that the restore can reach is the same as if they were destroyed, and they may commit without the bucket | |
 
 **Tests.** `bucket/fence`, one for each form. Each failed before the fix.
 

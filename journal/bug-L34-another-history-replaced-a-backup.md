@@ -19,4 +19,7 @@ beyond its position. The same log is proof, and so is the receipt. With neither,
 The receipt is written before the objects are copied. The copying checks each object against the survey, so a bucket that was exchanged in between fails the backup.
 If the bucket takes no writes, the backup is made without a receipt, and says so.
 
-**What is left.** The record grows by some 50 bytes for each backup. Whoever puts old disks and an old bucket together by hand, and keeps only the newer `epochs/backups`, defeats it.
+**What is left.** The record grows by some 50 bytes for each backup.
+
+**A receipt that outlived its log.** Old disks and an old bucket that kept only the newer `epochs/backups` defeated this. A pageserver that starts now strikes out the receipts beyond the bucket's log, at the cost of one to three requests.
+Test: `tests/bugs/tools/kept_receipt_lets_another_history_replace_a_backup.sh`. A record that is put there after the other history has passed that position still passes.

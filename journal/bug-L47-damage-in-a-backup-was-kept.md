@@ -17,4 +17,5 @@ A second tester found that damage to the newest run of log still failed every la
 
 **Cost.** Each backup now reads all of the destination. `--trust-earlier` does without, for a large database.
 
-**Left.** The plain copies of the manifests serve only when a backup takes the bucket's place. The dry run does not read them. Each backup writes them anew.
+**The plain manifests** serve only when a backup takes the bucket's place, and the dry run passed a damaged one. A restore in place now [takes them from the index](bug-B155-checks-that-passed.md).
+Test: `tests/bugs/admitted/checks_pass_what_cannot_be_restored.sh`, with `CASE=manifest`.

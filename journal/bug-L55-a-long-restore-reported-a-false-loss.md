@@ -14,11 +14,12 @@ The new cluster gets the count of shards of the last survey.
 The next backup may no longer retain the position. So a restore from a directory takes a shared lock, and a backup that finds it leaves the old objects to its successor.
 From a bucket, a restore without `--to` then moves on to the new backup's end.
 
-**Options that were dropped.** Holding objects: a restore of hours would stop all sweeps, and still need this for a hold that lapses. A lease in a backup's bucket: a restore would need the right to write there.
+**Options that were dropped.** Holding objects: a restore of hours would stop all sweeps, and still need this for a hold that lapses.
 
 **Cost.** Replaced layers are copied twice. A real loss costs one more survey.
 
-**Not covered.** `restore --from s3://… --to POSITION` fails, and says so, if a backup to that place lets the position expire meanwhile.
+**With `--to`, from a bucket.** That still failed if a backup let the position expire. Such a restore now renews an object under `readers/` each minute, and keeps to the index that it first read. A backup that finds one
+younger than 15 minutes, by the store's clock, deletes nothing. A restore that may not write there says so and goes on without, and a dry run writes none. Test: `tests/bugs/tools/restore_to_outlasts_the_next_backup.sh`.
 
 **Tests.** `tests/bugs/operator/restore_to_loses_merged_layers_under_it.sh`, `restore_to_fails_beside_a_split.sh` and `tests/bugs/leads/restore_from_fails_beside_the_next_backup.sh`, which fail without the fix.
 `backups::a_restore_goes_on_when_a_backup_from_after_a_split_replaces_the_one_that_it_reads`.

@@ -4,8 +4,15 @@
 
 **How it showed.** With two of three safekeepers moved away and the local disk lost, `up` killed the running cluster and exited 0 with 1 row of 100. With all moved, it refuses to start.
 
-**Cause, by reading.** With no local disk the roster is empty, so `restore_if_lost` counts only the file's safekeepers, and trusts a note `stopped` that only a local one withdraws.
+**Cause.** With no local disk the roster is empty, so `restore_if_lost` counts only the file's safekeepers, and trusts a note `stopped` that only a local one withdraws.
 
-**Open.** No fix has been tried. One to try: use the bucket's list of safekeepers, and ask them. Withdraw the note when a primary starts.
+**Fix.** If the disks in the directory are no majority, `up`, `down` and `restore` read the bucket's list of safekeepers and ask those, before they stop anything. The note of a clean stop is withdrawn
+when a primary starts too. And `up` restores by itself only under the rule that `restore` has: most voters must be accounted for.
 
-**Test.** `tests/bugs/tools/up_restores_beside_a_majority_elsewhere.sh` and `tests/bugs/tools/up_refuses_once_its_safekeepers_are_elsewhere.sh`, expected to fail.
+The file lacks the safekeepers that were moved, so a restore used to go on with one, or none. It now adds local ones until there are as many as before.
+
+**Considered.** Keeping the note, and asking the safekeepers whether it still holds. They may have committed and then fallen silent.
+
+**Cost.** A primary that is started by hand after `down` ends the clean stop, so lost disks then take `restore`. With most disks gone, the commands read the bucket before they refuse.
+
+**Test.** `tests/bugs/tools/up_restores_beside_a_majority_elsewhere.sh` and `tests/bugs/tools/up_refuses_once_its_safekeepers_are_elsewhere.sh`. Both failed before the fix.

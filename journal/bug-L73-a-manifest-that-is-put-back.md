@@ -4,8 +4,12 @@
 
 **How it showed.** After a stray deletion, the manifest was put back by `CopyObject`. `restore` exited 0 with 1 row of 100. Removing the delete marker gives all 100.
 
-**Cause, by reading.** `restore/undelete.rs` goes by the time of the manifest's newest version.
+**Cause.** `restore/undelete.rs` goes by the time of the manifest's newest version.
 
-**Open.** No fix has been tried. One to try: go by the oldest version with the same ETag, or refuse while hidden log leads on.
+**Fix.** The manifest's age no longer counts. It stood for "the bucket was emptied for a backup", which `backup.json` now says itself. See [L71](bug-L71-a-prefixs-last-tenant.md) for the rule.
 
-**Test.** `tests/bugs/tools/manifest_that_is_put_back_gives_up_later_commits.sh`, expected to fail.
+**Considered.** The oldest version with the same ETag. It leaves [K5](bug-K5-a-claim-hid-a-deletion.md), and with KMS a copy has another ETag.
+
+**Cost.** A bucket that is emptied for a plain copy of itself looks like a stray deletion, so its later log comes back.
+
+**Test.** `tests/bugs/tools/manifest_that_is_put_back_gives_up_later_commits.sh`. It failed before the fix.

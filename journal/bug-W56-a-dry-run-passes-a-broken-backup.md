@@ -22,4 +22,5 @@ directory is at hand. Others are named. `--accept-losses` is off by default sinc
 
 **Test.** `bucket/dry_runs`, with a missing and a damaged layer, a missing image and a damaged run, in place and with `--to`.
 
-**Left.** A restore in place lists the layers that it does not need itself, and does not read them: that would be the whole database. `verify` does.
+**Damaged layers.** A restore in place only listed the layers that it did not need itself, and so passed a damaged one. It now [reads those that the newest pages need](bug-B155-checks-that-passed.md).
+Test: `tests/bugs/admitted/checks_pass_what_cannot_be_restored.sh`, with `CASE=layer`.

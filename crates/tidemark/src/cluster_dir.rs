@@ -9,6 +9,7 @@
 //! bucket/            the local store's objects
 //! scratch/           for rows-at
 //! stopped            where the log ends, while the bucket is known to have all of it
+//! home               says that the cluster runs in this very directory, and not in a copy's original
 //! new-password       there until a restored database has the superuser's password of cluster.toml
 //! restarting         the node that `restart` is about to stop, until it answers again
 //! machines/HOST/     only for a deployment: what is installed on that machine
@@ -90,6 +91,10 @@ impl ClusterDir {
 
     pub fn stopped_file(&self) -> PathBuf {
         self.root.join("stopped")
+    }
+
+    pub fn home_file(&self) -> PathBuf {
+        self.root.join("home")
     }
 
     pub fn new_password_file(&self) -> PathBuf {

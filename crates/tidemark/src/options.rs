@@ -126,6 +126,9 @@ pub struct UpOptions {
     first_multixact: Option<u32>,
     #[arg(long, hide = true)]
     first_multixact_offset: Option<u32>,
+    /// A copy cannot choose its count of shards, so it takes as many ports as those need.
+    #[arg(skip)]
+    is_copy: bool,
 }
 
 impl UpOptions {
@@ -196,7 +199,7 @@ impl UpOptions {
             }));
         }
         ensure!(
-            2 * members.len() <= PORTS,
+            2 * members.len() <= PORTS || self.is_copy,
             "{} nodes do not fit in {PORTS} ports; use fewer shards",
             members.len()
         );
@@ -257,8 +260,13 @@ impl UpOptions {
         port: Option<u16>,
         store: Option<BucketUrl>,
     ) -> Result<ClusterConfig> {
-        let options =
-            UpOptions { port, store, shards: Some(source.shards), ..UpOptions::default() };
+        let options = UpOptions {
+            port,
+            store,
+            shards: Some(source.shards),
+            is_copy: true,
+            ..UpOptions::default()
+        };
         let mut cluster = options.new_cluster(dir, source.id, source.postgres.password.clone())?;
         // Its certificates are its own: the source's are for other addresses, and their keys are secrets.
         if let (Some(own), Some(tls)) = (cluster.tls.config(), source.tls.config()) {

@@ -42,7 +42,7 @@ pub async fn until_stored(
     let pages = PageClient::new(cluster);
     tokio::select! {
         outcome = store(&pages, position) => outcome.map(|()| position),
-        error = lasting_outage(cluster) => Err(error),
+        error = lasting_outage(cluster, &[Role::Pageserver, Role::Store], OUTAGE_MAX, "a checkpoint") => Err(error),
     }
 }
 
@@ -68,24 +68,37 @@ async fn reclaim(cluster: &ClusterConfig, pages: &PageClient) -> Result<()> {
     Ok(())
 }
 
-/// Completes when a checkpoint has long been impossible. The page client would wait for ever.
-async fn lasting_outage(cluster: &ClusterConfig) -> anyhow::Error {
-    let mut possible_at = Instant::now();
+/// Completes when `work` has long been impossible for want of one of `roles`. The page client would wait for ever.
+pub async fn lasting_outage(
+    cluster: &ClusterConfig,
+    roles: &[Role],
+    patience: Duration,
+    work: &str,
+) -> anyhow::Error {
+    let (mut possible_at, mut explained_at) = (Instant::now(), Instant::now());
     loop {
         tokio::time::sleep(Duration::from_secs(1)).await;
         let cluster = &*cluster.in_service();
         let nodes: Vec<(&Member, Status)> =
             cluster.members.iter().zip(status::ask_all(cluster).await).collect();
+        let mut awaited = nodes.iter().filter(|(member, _)| roles.contains(&member.role));
+        if explained_at.elapsed() > patience
+            && let Some((member, problem)) =
+                awaited.find_map(|(it, status)| Some((it, status.problem.as_ref()?)))
+        {
+            progress(format_args!("{} says: {problem}.", member.name));
+            explained_at = Instant::now();
+        }
         let has_stand_in = |member: &Member| {
             let is_peer = |peer: &Member| (peer.role, peer.shard) == (member.role, member.shard);
             nodes.iter().any(|(peer, status)| is_peer(peer) && status.state != State::Down)
         };
-        let mut needed = cluster.with_role(Role::Pageserver).chain(cluster.with_role(Role::Store));
+        let mut needed = roles.iter().flat_map(|role| cluster.with_role(*role));
         match needed.find(|member| !has_stand_in(member)) {
             None => possible_at = Instant::now(),
-            Some(member) if possible_at.elapsed() > OUTAGE_MAX => {
+            Some(member) if possible_at.elapsed() > patience => {
                 return anyhow!(
-                    "{} is down, and no other node can do its part of a checkpoint",
+                    "{} is down, and no other node can do its part of {work}",
                     member.name
                 );
             }
@@ -97,6 +110,9 @@ async fn lasting_outage(cluster: &ClusterConfig) -> anyhow::Error {
 pub async fn rows_at(dir: &ClusterDir, position: Lsn) -> Result<()> {
     start_logging("error");
     let cluster = dir.load()?;
+    if let Some(oldest) = cluster.query.earliest_position.filter(|it| position < *it) {
+        return Err(pageclient::Error::OutsideRetention { at: position, oldest }.into());
+    }
     let mut interrupted = pin!(interruption()?);
     ensure_dir(&dir.scratch(), PASSABLE)?;
     // A primary deletes its files in the background, which would not outlast this process.

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Args;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use node::bucket::retry::persist;
 use node::{NodeConfig, Role};
+use pageserver::restore::Receipts;
 
 use crate::deploy::founding;
 use crate::restore::{check_bucket, clean_stop, epoch};
@@ -61,9 +63,16 @@ async fn serve(role: Role, config: NodeConfig, takes_over: bool) -> Result<()> {
         }
         Role::Pageserver => {
             founding::await_database(&config).await?;
+            let cluster = config.cluster.clone();
+            tokio::spawn(async move {
+                persist(|| Receipts::strike_out_unreached(&cluster), |_| {}).await
+            });
             pageserver::run(config).await
         }
-        Role::Primary => primary::run(config, check_bucket).await,
+        Role::Primary => {
+            clean_stop::withdraw_for(&config)?;
+            primary::run(config, check_bucket).await
+        }
         Role::Gateway => {
             let dashboard = monitor::dashboard::start(&config.cluster);
             let predecessor = takes_over.then(|| gateway::Predecessor::find(&config)).flatten();

@@ -9,6 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logclient::Census;
 use logclient::protocol::member_id;
+use nix::sys::signal::Signal;
 use node::postgres::Postgres;
 use node::processes::Processes;
 use node::{ClusterConfig, Member, Role, State, Status, Tls};
@@ -98,6 +99,11 @@ async fn bring_up(
         crate::query_nodes::resize(dir, &mut cluster, count as usize).await?;
     }
 
+    // A command that is interrupted while it stops the nodes leaves them paused.
+    Processes::scan()
+        .belonging_to(&[dir.configs()])
+        .iter()
+        .for_each(|it| it.signal(Signal::SIGCONT));
     restore::restore_if_lost(dir, &mut cluster, started).await?;
     nodes::start_missing(dir, &cluster, cluster.members.iter(), started).await?;
     drop(lock);
@@ -110,7 +116,11 @@ async fn bring_up(
                 "The superuser keeps its old password, since a prepared transaction holds its row. \
                  End that, and run \"tidemark up\" again.",
             ),
-            outcome => outcome.and_then(|()| remove_file(&dir.new_password_file()))?,
+            // The other roles' passwords work all the same.
+            Err(error) => progress(format_args!(
+                "The superuser keeps its old password, and the next \"tidemark up\" tries again: {error:#}."
+            )),
+            Ok(()) => remove_file(&dir.new_password_file())?,
         }
     }
     Ok(url)

@@ -71,6 +71,11 @@ pub(crate) fn check_deed(bytes: &[u8], ours: Owner) -> Result<(), NotOurs> {
     Ok(ours.require("the bucket", Owner { cluster, mark })?)
 }
 
+/// One that is damaged is nobody's.
+pub fn is_anothers(deed: &[u8], ours: Owner) -> bool {
+    matches!(check_deed(deed, ours), Err(NotOurs::Anothers(_)))
+}
+
 pub(crate) fn check_genesis(bytes: &[u8], ours: Owner) -> Result<(), NotOurs> {
     let genesis = Genesis::decode(bytes).map_err(|error| NotOurs::Genesis(error.to_string()))?;
     Ok(ours.require("the bucket", Owner { cluster: genesis.cluster_id(), ..ours })?)

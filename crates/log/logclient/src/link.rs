@@ -70,7 +70,7 @@ impl Link {
     }
 
     /// Makes a call, and waits for no answer.
-    pub(crate) async fn tell(&mut self, call: &Call) -> Result<()> {
+    pub async fn tell(&mut self, call: &Call) -> Result<()> {
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
             None => self.connect().await?,

@@ -116,8 +116,7 @@ pub async fn check_history(
     };
     let last = Vec::from_iter(runs.iter().take(DOWNLOADS_MAX).take_while(fits));
     let compare = async |run: &Run| {
-        // One that is damaged, or has just expired, shows nothing.
-        let Ok(theirs) = run.read(store).await else { return Ok(()) };
+        let Ok(theirs) = run.read(store).await else { return Ok(false) };
         let range = run.range.start..run.range.end.min(end);
         // Nobody answers a read from the middle of a record, where another history's run may begin.
         let from_the_start = async {
@@ -129,9 +128,11 @@ pub async fn check_history(
             is_same = from_the_start => is_same,
         };
         ensure!(is_same, OtherHistory { what: "the bucket's log", position: range.end });
-        Ok(())
+        Ok(true)
     };
-    futures::future::try_join_all(last.into_iter().map(compare)).await.map(drop)
+    let were_read = futures::future::try_join_all(last.into_iter().map(compare)).await?;
+    // The histories may have parted in one that cannot be read.
+    if were_read.contains(&false) { check_manifest(config, end).await } else { Ok(()) }
 }
 
 /// All the log of an idle cluster expires.

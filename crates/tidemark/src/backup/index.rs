@@ -12,6 +12,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, PutMode};
 pub use pageserver::restore::BACKUP_INDEX as KEY;
 use pageserver::restore::{Survey, get_versioned};
+use postgres_protocol::password::scram_sha_256;
 use serde::{Deserialize, Serialize};
 
 /// The first lacks the fields that have defaults.
@@ -36,6 +37,9 @@ pub struct Index {
     tls_on_loopback: bool,
     #[serde(default)]
     plain_clients: bool,
+    /// Of the password in the configuration, to tell whether that has been replaced since.
+    #[serde(default)]
+    pub verifier: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -47,6 +51,7 @@ impl Index {
     pub fn empty(cluster: &ClusterConfig) -> Index {
         let rules = cluster.tls.config().map(|tls| (tls.on_loopback, tls.plain_clients));
         let (tls_on_loopback, plain_clients) = rules.unwrap_or_default();
+        let verifier = Some(scram_sha_256(cluster.postgres.password.reveal().as_bytes()));
         let cluster = ClusterConfig {
             mark: Some(cluster.owner().mark),
             secret: Secret::new(""),
@@ -67,6 +72,7 @@ impl Index {
             loose,
             tls_on_loopback,
             plain_clients,
+            verifier,
         }
     }
 

@@ -7,21 +7,23 @@
 
 mod index;
 mod place;
+pub mod readers;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::future::ready;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use base::Lsn;
 use bytesize::ByteSize;
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
-use node::{ClusterConfig, Role, State};
-use object_store::PutMode;
+use node::{ClusterConfig, Role, Secret, State};
 use object_store::path::Path;
+use object_store::{ObjectMeta, PutMode};
 use pageclient::Holder;
 use pageserver::restore::{
-    COPIES_MAX, Content, Image, Lost, Receipts, Restores, Survey, TRANSFERS_MAX, room_for,
+    Backup, COPIES_MAX, Content, Image, Lost, Receipts, Survey, TRANSFERS_MAX, room_for,
 };
 
 use crate::cluster_dir::ClusterDir;
@@ -105,9 +107,20 @@ pub async fn survey(place: &Place) -> Result<Survey> {
     let index = Index::read(&*store).await.with_context(|| format!("cannot use {place}"))?;
     let (index, _) = index.with_context(|| format!("there is no backup in {place}"))?;
     ensure!(index.position.is_some(), "the first backup to {place} has not been completed");
+    ensure!(
+        Backup::unused_in(&*store).await?.is_some(),
+        "{place} has become a cluster's bucket, and may have later commits than the backup that it \
+         began as; put it in that cluster's bucket's place, and run \"tidemark restore\""
+    );
     let mut survey = index.survey(store).await?;
     survey.cluster.use_tls(index.tls()?);
     Ok(survey)
+}
+
+/// Whether the cluster's configuration is known to have had another password at the time of the backup.
+pub async fn had_another_password(place: &Place, password: &Secret) -> Result<bool> {
+    let verifier = Index::read(&*place.open()?).await?.and_then(|(index, _)| index.verifier);
+    Ok(verifier.is_some_and(|it| !query::is_verifier_of(&it, password.reveal().as_bytes())))
 }
 
 /// Reads all that a restore to any of its positions could need.
@@ -141,7 +154,8 @@ async fn claim(destination: &Destination, cluster: &ClusterConfig) -> Result<Ear
     let found = match Index::read(store).await? {
         Some(found) => found,
         None => {
-            let is_empty = store.list(None).try_next().await?.is_none();
+            let is_other = |it: &ObjectMeta| ready(!destination.is_unfinished(&it.location));
+            let is_empty = store.list(None).try_filter(is_other).try_next().await?.is_none();
             ensure!(is_empty, "it holds something other than a backup; give one that is empty");
             let empty = Index::empty(cluster);
             let condition =
@@ -151,8 +165,10 @@ async fn claim(destination: &Destination, cluster: &ClusterConfig) -> Result<Ear
     };
     let (index, condition) = found;
     ensure!(index.cluster.owner() == cluster.owner(), "it holds a backup of another cluster");
-    let (restores, objects) = tokio::try_join!(Restores::read(store), destination.objects())?;
-    ensure!(restores.epoch() <= index.cluster.epoch, "it has become a cluster's bucket");
+    let (unused, mut objects) = tokio::try_join!(Backup::unused_in(store), destination.objects())?;
+    ensure!(unused.is_some() || index.position.is_none(), "it has become a cluster's bucket");
+    let unfinished = objects.extract_if(|path, _| destination.is_unfinished(path));
+    node::bucket::delete_all(store, unfinished.map(|(path, _)| path).collect()).await?;
     Ok(Earlier { index, condition, objects })
 }
 
@@ -168,11 +184,13 @@ async fn update(
     sizes.retain(|key, size| earlier.objects.get(&Path::from(&**key)) == Some(size));
     let had = Vec::from_iter(sizes.keys().map(|key| Path::from(&**key)));
     sizes.retain(|_, _| trusts_earlier);
+    let mut left_out = HashSet::new();
     let (survey, image) = loop {
         let _hold = holder.lasting(holder.confirm().await);
         holder.confirm().await;
         let survey = Survey::take(cluster).await?;
         ensure!(survey.reach >= committed, "the bucket lacks the log from {}", survey.reach);
+        survey.check_format().await?;
         if let Some(position) = earlier.index.position {
             let follows =
                 async { survey.follows(&earlier.index.survey(to.store.clone()).await?).await };
@@ -195,6 +213,8 @@ async fn update(
                 survey.reach
             )),
         }
+        image.contents.retain(|path, _| !left_out.contains(path));
+        make_room(to, &image, &mut earlier).await?;
         let new = Vec::from_iter(image.contents.keys().filter(|it| !earlier.index.owns(it)));
         earlier.index.loose.extend(new.into_iter().map(Path::to_string));
         earlier.condition =
@@ -204,9 +224,16 @@ async fn update(
             // It may have expired before the hold took effect. Then the next manifest does without it.
             Err(Ok(Lost(path))) if lost_before.insert(path.clone()) => {}
             Err(Ok(lost @ Lost(_))) => {
-                bail!(
+                // A table's lost image is replaced by a newer one, so nothing will ever mend it.
+                let is_image = matches!(image.contents.get(&lost.0), Some(Content::Extents(_)));
+                ensure!(
+                    is_image && !survey.at(survey.reach).await?.needs(&lost.0),
                     "{lost} in the cluster's bucket; \"tidemark checkpoint --compact\" may mend it"
-                )
+                );
+                progress(format_args!(
+                    "{lost} in the cluster's bucket. The newest rows do without it, but earlier positions may not."
+                ));
+                left_out.insert(lost.0);
             }
             Err(Err(error)) => return Err(error),
         }
@@ -232,7 +259,7 @@ async fn update(
     // With these, the backup can also take the bucket's place.
     let write = |(path, bytes): (_, &bytes::Bytes)| to.put(path, bytes.clone());
     stream::iter(&image.records).map(Ok).try_for_each_concurrent(TRANSFERS_MAX, write).await?;
-    if to.is_being_read()? {
+    if to.is_being_read().await? {
         progress(
             "A restore is reading the last backup, so its objects are left for the next one to delete.",
         );
@@ -243,6 +270,20 @@ async fn update(
     let bytes = ByteSize(index.sizes.values().sum());
     progress(format_args!("The backup holds the database up to {}, in {bytes}.", survey.reach));
     Ok(survey.reach)
+}
+
+/// Deletes what a failed backup left and this one does not need, since that may have filled the disk.
+async fn make_room(to: &Destination, image: &Image, earlier: &mut Earlier) -> Result<()> {
+    if !to.is_locked() || to.is_being_read().await? {
+        return Ok(());
+    }
+    let Earlier { index, objects, .. } = earlier;
+    let left = objects.extract_if(|path, _| {
+        index.loose.contains(path.as_ref())
+            && !image.contents.contains_key(path)
+            && !image.records.contains_key(path)
+    });
+    Ok(node::bucket::delete_all(&*to.store, left.map(|(path, _)| path).collect()).await?)
 }
 
 /// Copies the objects that `sizes` lacks, and enters each there.

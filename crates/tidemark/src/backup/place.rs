@@ -10,6 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
+use node::bucket::DIRECTORIES;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, PutMode};
@@ -55,20 +56,6 @@ impl Place {
             }
         }
     }
-
-    /// No backup deletes from a directory until the answer is dropped.
-    pub fn keep_for_reading(&self) -> Result<Option<File>> {
-        let lock = self.readers_lock()?;
-        lock.iter().try_for_each(File::lock_shared)?;
-        Ok(lock)
-    }
-
-    /// A directory that every complete backup has, since the writer locks the one above.
-    fn readers_lock(&self) -> Result<Option<File>> {
-        let Place::Directory(path) = self else { return Ok(None) };
-        let pages = path.join("pages");
-        Ok(pages.is_dir().then(|| File::open(pages)).transpose()?)
-    }
 }
 
 /// A place that is being written to.
@@ -76,7 +63,7 @@ pub struct Destination {
     place: Place,
     pub store: Arc<dyn ObjectStore>,
     /// A bucket has a conditional write instead.
-    _lock: Option<File>,
+    lock: Option<File>,
 }
 
 impl Destination {
@@ -87,13 +74,28 @@ impl Destination {
             directory.try_lock().with_context(|| rival(place))?;
             anyhow::Ok(directory)
         };
-        let _lock = if let Place::Directory(path) = place { Some(lock(path)?) } else { None };
-        Ok(Destination { place: place.clone(), store: place.open()?, _lock })
+        let lock = if let Place::Directory(path) = place { Some(lock(path)?) } else { None };
+        Ok(Destination { place: place.clone(), store: place.open()?, lock })
     }
 
-    /// A restore that begins later reads the index as it is now.
-    pub fn is_being_read(&self) -> Result<bool> {
-        Ok(self.place.readers_lock()?.is_some_and(|lock| lock.try_lock().is_err()))
+    pub async fn is_being_read(&self) -> Result<bool> {
+        super::readers::are_at_work(&self.place, &*self.store).await
+    }
+
+    /// Whether no other backup can be writing here.
+    pub fn is_locked(&self) -> bool {
+        self.lock.is_some()
+    }
+
+    /// Whether that is the name of a file that [`Destination::put`] had not finished.
+    pub fn is_unfinished(&self, path: &Path) -> bool {
+        let random = path.filename().and_then(|name| name.strip_prefix(".tmp"));
+        let mut parts = path.parts();
+        let is_ours = parts.next().is_some_and(|it| DIRECTORIES.contains(&it.as_ref()));
+        self.is_locked()
+            && (is_ours || parts.next().is_none())
+            && random
+                .is_some_and(|it| it.len() == 6 && it.bytes().all(|it| it.is_ascii_alphanumeric()))
     }
 
     /// With their sizes.

@@ -12,8 +12,18 @@ use crate::progress;
 /// Any more are only counted.
 const NAMED_MAX: usize = 5;
 
+/// What becomes of an object that the newest pages need, and the bucket has lost.
+#[derive(Clone, Copy)]
+pub struct Losses<'a> {
+    pub are_accepted: bool,
+    /// The pageservers of these may put it back.
+    pub shards_with_disks: &'a [u32],
+    /// Whether objects are read, which finds damage too, or only listed.
+    pub are_sought: bool,
+}
+
 /// The safekeepers of `roster` have the log from the survey's reach up to `reach`.
-pub async fn all(survey: &Survey, reach: Lsn, roster: &Roster, accepts_losses: bool) -> Result<()> {
+pub async fn all(survey: &Survey, reach: Lsn, roster: &Roster, losses: Losses<'_>) -> Result<()> {
     let cluster = &survey.cluster;
     if reach > survey.reach {
         let leads_on = async {
@@ -22,15 +32,21 @@ pub async fn all(survey: &Survey, reach: Lsn, roster: &Roster, accepts_losses: b
         };
         with_survivors(cluster, roster, leads_on).await?;
     }
-    let (rehearsed, missing) = tokio::join!(survey.rehearse(reach), survey.missing());
+    let is_borne = |shard| losses.are_accepted || losses.shards_with_disks.contains(&shard);
+    let is_read = |shard| losses.are_sought && !is_borne(shard);
+    if (0..cluster.shards).any(is_read) {
+        progress("Reading all that the newest pages need.");
+    }
+    let (rehearsed, missing) = tokio::join!(survey.rehearse(reach), survey.missing(is_read));
     rehearsed.map_err(|error| match error.is::<Lost>() {
         true => anyhow!("{error:#}; {}", EARLIER),
         false => error,
     })?;
-    let missing = missing?;
-    for Missing { path, is_vital } in missing.iter().take(NAMED_MAX) {
+    let mut missing = missing?;
+    missing.sort_by_key(|it| (!it.is_vital, is_borne(it.shard)));
+    for Missing { shard, path, is_vital } in missing.iter().take(NAMED_MAX) {
         match is_vital {
-            true => decide(Lost(path.clone()), accepts_losses)?,
+            true => decide(Lost(path.clone()), is_borne(*shard))?,
             false => progress(format_args!("{path} is missing. The newest rows do without it.")),
         }
     }
@@ -43,7 +59,6 @@ pub async fn all(survey: &Survey, reach: Lsn, roster: &Roster, accepts_losses: b
     if survey.deleted_objects() > 0 {
         progress(format_args!("A restore undeletes {} objects.", survey.deleted_objects()));
     }
-    progress(format_args!("A restore reaches {reach}, and gives up whatever was committed later."));
     Ok(())
 }
 

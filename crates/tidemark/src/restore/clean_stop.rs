@@ -1,7 +1,7 @@
 //! A clean stop: `down` puts the last of the log in the bucket, and notes where it ends.
 //!
 //! PostgreSQL goes on logging after a `checkpoint`, so only `down` can know that the bucket has it
-//! all. The note is withdrawn before any safekeeper starts again.
+//! all. The note is withdrawn before any safekeeper or primary starts again: most safekeepers may be elsewhere.
 
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use base::Lsn;
-use logclient::{Census, Trimmed, Witnesses};
+use logclient::{Census, Directory, Trimmed, Witnesses};
 use node::{ClusterConfig, NodeConfig, Role, Status, processes};
 use pageserver::restore::{Survey, published};
 
@@ -27,14 +27,21 @@ pub async fn archive_last_log(dir: &ClusterDir, cluster: &ClusterConfig) -> Resu
     processes::end(&Vec::from_iter(primaries)).await?;
     // In this order, so that the safekeepers should have all that the others have seen.
     let statuses = status::ask_all(cluster).await;
-    let census = Census::take(cluster, Disks::read(dir, cluster).roster).await;
+    let nodes = || cluster.members.iter().zip(&statuses);
+    let mut stores = nodes().filter(|(member, _)| member.role == Role::Store);
+    let is_store_up = stores.all(|(_, status)| status.state != node::State::Down);
+    let mut disks = Disks::read(dir, cluster);
+    if is_store_up && !disks.may_have_majority(dir, cluster) {
+        disks.add_listed(cluster).await;
+    }
+    let census = Census::take(cluster, disks.roster).await;
+    let directory = Directory::of(cluster);
+    directory.learn(&census.roster);
     ensure!(voters::can_commit(&census), "most safekeepers are not up");
     let awaited = census.attendance().awaited();
     ensure!(awaited.is_empty(), "{}", logclient::waiting_for(&census.roster, &awaited));
     ensure!(!statuses.iter().any(|it| it.is_forked), "the bucket is of another history");
-    let nodes = || cluster.members.iter().zip(&statuses);
-    let mut stores = nodes().filter(|(member, _)| member.role == Role::Store);
-    ensure!(stores.all(|(_, status)| status.state != node::State::Down), "the store is down");
+    ensure!(is_store_up, "the store is down");
     // The other shards' manifests say nothing of the log.
     let witnesses = nodes().filter(|(member, _)| member.shard == 0);
     let archived = witnesses.filter_map(|(_, status)| status.archived).max();
@@ -89,7 +96,7 @@ pub fn withdraw(dir: &ClusterDir) -> Result<()> {
     remove_file(&dir.stopped_file())
 }
 
-/// For a safekeeper of a cluster on this machine, which may have been started by hand.
+/// For a node of a cluster on this machine, which may have been started by hand.
 pub fn withdraw_for(config: &NodeConfig) -> Result<()> {
     let Some(root) = config.dir.ancestors().nth(2) else { return Ok(()) };
     let dir = ClusterDir::at(root)?;

@@ -52,6 +52,8 @@ struct Source {
     cluster: ClusterConfig,
     /// With none, it is the cluster's bucket.
     backup: Option<Place>,
+    /// A backup's first survey, whose objects the next backup leaves to its reader.
+    first: Option<Survey>,
 }
 
 impl Source {
@@ -65,7 +67,11 @@ impl Source {
     /// Tries again with a new survey if the last one was out of date. So an object counts as lost only
     /// if a survey from after it was missed still names it.
     async fn read<T>(&self, mut attempt: impl AsyncFnMut(&Survey) -> Result<T>) -> Result<T> {
-        let (mut survey, mut missed) = (self.survey().await?, HashSet::new());
+        let mut missed = HashSet::new();
+        let mut survey = match &self.first {
+            Some(first) => first.clone(),
+            None => self.survey().await?,
+        };
         loop {
             ensure!(
                 survey.cluster.identity() == self.cluster.identity(),
@@ -107,32 +113,38 @@ pub(super) async fn run(
     let default = options.from.as_ref().map(|_| dir.root());
     let into = ClusterDir::at(options.into.as_deref().or(default).context("--to needs --into")?)?;
     let (mut old_store, mut new_store) = (Vec::new(), Vec::new());
+    // Without a position to keep, it can go on from the next backup.
+    let (from, is_leased) = (options.from.clone(), options.to.is_some() && !manner.dry_run);
     let copy = async {
-        let _reading = options.from.as_ref().map(Place::keep_for_reading).transpose()?;
-        let cluster = match (&options.from, old) {
+        let survey = match (&options.from, old) {
             (Some(place), old) => {
                 let mut survey = backup::survey(place).await?;
                 let old = old.or_else(|| dir.load().ok()).filter(|it| it.id == survey.cluster.id);
                 if let Some(old) = old {
                     survey.cluster.postgres.password = old.postgres.password;
                 }
-                survey.cluster
+                survey
             }
-            (None, Some(old)) => Survey::take_with_deleted(&old).await?.cluster,
+            (None, Some(old)) => Survey::take_with_deleted(&old).await?,
             (None, None) => {
                 let (old, _lock) = (dir.load()?, dir.lock().await?);
                 start_store(dir, &old, &mut old_store).await?;
-                Survey::take_with_deleted(&old).await?.cluster
+                Survey::take_with_deleted(&old).await?
             }
         };
-        let source = Source { cluster, backup: options.from.clone() };
+        survey.check_format().await?;
+        let (cluster, backup) = (survey.cluster.clone(), options.from.clone());
+        let source = Source { cluster, first: backup.is_some().then_some(survey), backup };
         let position = match options.to {
             Some(target) => Some(source.read(async |it| it.position_of(target).await).await?),
             None => None,
         };
         make_cluster(&into, &source, position, options, manner, &mut new_store).await
     };
-    let outcome = copy.await;
+    let outcome = match from {
+        Some(place) => backup::readers::keep_during(&place, is_leased, copy).await,
+        None => copy.await,
+    };
     nodes::give_back(dir, &mut old_store).await?;
     nodes::abandon(&into, &mut new_store).await?;
     outcome
@@ -180,6 +192,10 @@ async fn make_cluster(
         cluster.postgres.password = Secret::generate();
         write_private(&dir.new_password_file(), b"")?;
         progress("The superuser gets a new password, which \"tidemark status\" shows.");
+    } else if let Some(place) = &source.backup
+        && backup::had_another_password(place, &cluster.postgres.password).await?
+    {
+        write_private(&dir.new_password_file(), b"")?;
     }
     start_store(dir, &cluster, started).await?;
     let (position, shards) = copy(source, position, Some(&cluster), manner).await?;
@@ -191,6 +207,7 @@ async fn make_cluster(
         start_store(dir, &cluster, started).await?;
     }
 
+    cluster.query.earliest_position = Some(position);
     let survey = Survey::take(&cluster).await?;
     begin_epoch(dir, &mut cluster, survey).await?;
     remove_dir(&dir.creating())?;

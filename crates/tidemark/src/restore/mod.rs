@@ -7,7 +7,11 @@ pub mod clean_stop;
 mod copy;
 pub mod epoch;
 mod fence;
+mod home;
+mod members;
+mod replicas;
 mod silent;
+mod tail;
 pub mod voters;
 
 use std::path::PathBuf;
@@ -29,7 +33,9 @@ use tokio::time::timeout;
 use crate::cluster_dir::ClusterDir;
 use crate::nodes::{self, Started};
 use crate::{output, progress, start_logging, status};
+use checks::Losses;
 use silent::Silent;
+use tail::Tail;
 use voters::Disks;
 
 /// For all that a surviving safekeeper has beyond the bucket.
@@ -97,21 +103,26 @@ async fn restore_elsewhere(
     started: &mut Vec<Started>,
 ) -> Result<Lsn> {
     let mut survey = Survey::take_with_deleted(cluster).await?;
-    let silent = Silent::of(&survey.cluster, dir, destroyed).await?;
+    let silent = Silent::of(&survey, dir, destroyed).await?;
     voters::locate(&mut survey.cluster, &silent.listed).await;
     let survivors = count_survivors(&survey, &silent.listed, silent.roster(), Lsn::ZERO).await?;
     let (reach, roster) = (survivors.reach, &survivors.census.roster);
     let founders = Roster::of_founders(configured_seats(cluster));
     let members = founders.members().filter(|it| roster.duty(*it).is_some());
-    // A restore begins the editions again.
-    let may_have_changed = roster.has_ever_changed() || survey.restored_to().is_some();
+    // A restore begins the editions again. A backup's list may be older than the file.
+    let is_of_now = !survey.is_backup() || roster.edition() > silent.listed.edition();
+    let may_have_changed =
+        is_of_now && (roster.has_ever_changed() || survey.restored_to().is_some());
     ensure!(
         !may_have_changed || roster.seats().is_empty() || members.count() >= founders.majority(),
         "this file is from before most safekeepers were replaced; use one that names those of now, \
          at whatever addresses: {roster}"
     );
-    checks::all(&survey, reach, roster, manner.accept_losses).await?;
+    let losses =
+        Losses { are_accepted: manner.accept_losses, shards_with_disks: &[], are_sought: true };
+    checks::all(&survey, reach, roster, losses).await?;
     silent.foresee(&survey.cluster, &survivors.census)?;
+    let reach = announce(survivors.with_tail);
     if manner.dry_run {
         return Ok(reach);
     }
@@ -119,7 +130,7 @@ async fn restore_elsewhere(
     fence::let_primaries_notice(&survey.cluster).await?;
     let census = voters::census(&survey.cluster, roster.clone()).await?;
     let _lock = silent.wake(&census, started).await?;
-    let survey = salvage(survey, survivors, &silent, manner.accept_losses).await?;
+    let survey = salvage(survey, survivors, &silent, losses).await?;
     let shards = survey.cluster.shards;
     let Restore { epoch, position, .. } = survey.restore().await?;
     let restored = ClusterConfig { epoch, ..cluster.clone() };
@@ -131,7 +142,7 @@ async fn restore_elsewhere(
     ));
     if shards < cluster.shards {
         progress(format_args!(
-            "The bucket is from before a split, so set \"shards = {shards}\" too."
+            "The bucket is from before a split, so set \"shards = {shards}\" beside the epoch."
         ));
     }
     Ok(position)
@@ -144,8 +155,8 @@ async fn restore_here(
     destroyed: &[String],
     started: &mut Vec<Started>,
 ) -> Result<Lsn> {
-    let mut cluster = dir.load()?;
-    let disks = Disks::correct(dir, &mut cluster)?;
+    let (mut cluster, stopped_at) = (dir.load()?, clean_stop::position(dir)?);
+    let disks = find_voters(dir, &mut cluster, started).await?;
     let (is_all_here, mut seen) =
         (disks.roster.seats().iter().all(|(it, _)| cluster.member(&it.name).is_ok()), Lsn::ZERO);
     if disks.may_have_majority(dir, &cluster) {
@@ -173,6 +184,7 @@ async fn restore_here(
         }
         nodes::abandon(dir, started).await?;
     }
+    replicas::flush(dir, &cluster).await;
     if !manner.dry_run {
         processes::end(&dir.homes()).await?;
     }
@@ -186,20 +198,60 @@ async fn restore_here(
             outcome => outcome?,
         }
     }
-    let survey = Survey::take_with_deleted(&cluster).await?;
-    let silent = Silent::of(&survey.cluster, dir, destroyed).await?;
+    let mut survey = Survey::take_with_deleted(&cluster).await?;
+    let silent = Silent::of(&survey, dir, destroyed).await?;
     let survivors = count_survivors(&survey, &silent.listed, disks.roster, seen).await?;
-    let accepts_losses = manner.accept_losses || has_pages(dir, &cluster);
-    checks::all(&survey, survivors.reach, &survivors.census.roster, accepts_losses).await?;
+    let shards_with_disks = &replicas::shards_with_disks(dir, &cluster);
+    let losses = Losses { are_accepted: manner.accept_losses, shards_with_disks, are_sought: true };
+    checks::all(&survey, survivors.reach, &survivors.census.roster, losses).await?;
     silent.foresee(&survey.cluster, &survivors.census)?;
+    members::complete(dir, &mut cluster, survey.cluster.shards, &survivors.census.roster)?;
+    let unpublished = survey.unpublished(replicas::all(dir, &cluster), survivors.with_tail).await?;
+    let in_layers = unpublished.map(|it| it.position);
+    if let Some(position) = in_layers {
+        progress(format_args!("The pageservers that are left have more, up to {position}."));
+    }
+    let reach = announce(in_layers.unwrap_or(survivors.with_tail));
+    if let Some(stopped_at) = stopped_at.filter(|it| *it > reach) {
+        progress(format_args!(
+            "The bucket had more when the cluster was stopped, up to {stopped_at}."
+        ));
+    }
     if manner.dry_run {
-        return Ok(survivors.reach);
+        return Ok(reach);
     }
     fence::close(&survey.cluster).await?;
-    let survey = salvage(survey, survivors, &silent, accepts_losses).await?;
+    if !silent.is_home {
+        fence::let_primaries_notice(&survey.cluster).await?;
+    }
+    survey = salvage(survey, survivors, &silent, losses).await?;
+    if let Some(layers) = survey.unpublished(replicas::all(dir, &cluster), survey.reach).await? {
+        survey = survey.publish(layers).await?;
+    }
     let position = begin_epoch(dir, &mut cluster, survey).await?;
     progress(format_args!("Restored to {position}. \"tidemark up\" starts the cluster."));
     Ok(position)
+}
+
+fn announce(reach: Lsn) -> Lsn {
+    progress(format_args!("A restore reaches {reach}, and gives up whatever was committed later."));
+    reach
+}
+
+/// By the disks here and, if those are no majority, by the bucket's list.
+async fn find_voters(
+    dir: &ClusterDir,
+    cluster: &mut ClusterConfig,
+    started: &mut Vec<Started>,
+) -> Result<Disks> {
+    let mut disks = Disks::correct(dir, cluster)?;
+    if !disks.may_have_majority(dir, cluster) {
+        home::adopt(dir, cluster)?;
+        start_store(dir, cluster, started).await?;
+        disks.add_listed(cluster).await;
+        nodes::abandon(dir, started).await?;
+    }
+    Ok(disks)
 }
 
 /// For `up`, which holds the lock. It restores only what is known to lose nothing.
@@ -209,32 +261,46 @@ pub async fn restore_if_lost(
     started: &mut Vec<Started>,
 ) -> Result<()> {
     if Disks::correct(dir, cluster)?.may_have_majority(dir, cluster) {
+        // A full disk must not keep the cluster down. Without the note, a restore only asks more.
+        drop(home::note(dir, cluster.epoch));
+        return Ok(());
+    }
+    let disks = find_voters(dir, cluster, started).await?;
+    let census = Census::take(cluster, disks.roster).await;
+    if voters::can_commit(&census)
+        && census.roster.seats().iter().any(|(it, _)| cluster.member(&it.name).is_err())
+    {
         return Ok(());
     }
     let refusal = |why: &str| {
+        let mut elsewhere = voters::unheard(cluster, &census);
+        elsewhere.retain(|seat| cluster.member(&seat.name).is_err());
+        let start = String::from_iter(elsewhere.iter().map(|it| format!("start {}, ", it.name)));
         format!(
-            "most safekeepers have lost their disks and {why}, so the bucket may lack the last \
-             commits; bring the disks back, or run \"tidemark restore\", which says how far it reaches"
+            "most safekeepers have lost their disks{} and {why}, so the bucket may lack the last \
+             commits; {start}bring the disks back, or run \"tidemark restore\", which says how far it reaches",
+            if elsewhere.is_empty() { "" } else { " or do not answer," }
         )
     };
     let stopped_at = clean_stop::position(dir)?;
     let stopped_at = stopped_at.with_context(|| refusal("the cluster was not stopped cleanly"))?;
-    progress(format_args!("Restoring from the bucket, to where it stopped, {stopped_at}."));
     processes::end(&dir.homes()).await?;
     start_store(dir, cluster, started).await?;
     let survey = Survey::take_with_deleted(cluster).await?;
     if survey.reach != stopped_at {
         bail!(refusal(&format!("the bucket ends at {}, not {stopped_at}", survey.reach)));
     }
-    checks::all(&survey, stopped_at, &Roster::default(), has_pages(dir, cluster)).await?;
+    // It writes nobody off, so one that answers from elsewhere is no better than one that is silent.
+    let silent = Silent::of(&survey, dir, &[]).await?;
+    let roster = std::cmp::max_by_key(census.roster, silent.listed.clone(), Roster::edition);
+    let census = Census { roster, reports: Default::default() };
+    silent.foresee(&survey.cluster, &census)?;
+    progress(format_args!("Restoring from the bucket, to where it stopped, {stopped_at}."));
+    let shards_with_disks = &replicas::shards_with_disks(dir, cluster);
+    let losses = Losses { are_accepted: false, shards_with_disks, are_sought: false };
+    checks::all(&survey, stopped_at, &Roster::default(), losses).await?;
+    members::complete(dir, cluster, survey.cluster.shards, &census.roster)?;
     begin_epoch(dir, cluster, survey).await.map(drop)
-}
-
-/// Whether a pageserver's directory is left, from which it may put back what the bucket has lost.
-fn has_pages(dir: &ClusterDir, cluster: &ClusterConfig) -> bool {
-    let is_used =
-        |it: &Member| dir.node_dir(&it.name).read_dir().is_ok_and(|mut it| it.next().is_some());
-    cluster.with_role(Role::Pageserver).any(is_used)
 }
 
 pub async fn start_store(
@@ -249,10 +315,19 @@ pub async fn start_store(
     Ok(())
 }
 
-async fn begin_epoch(dir: &ClusterDir, cluster: &mut ClusterConfig, survey: Survey) -> Result<Lsn> {
+async fn begin_epoch(
+    dir: &ClusterDir,
+    cluster: &mut ClusterConfig,
+    mut survey: Survey,
+) -> Result<Lsn> {
     let shards = survey.cluster.shards;
+    if survey.cluster.members != cluster.members {
+        dir.save(cluster)?;
+        survey.cluster.members.clone_from(&cluster.members);
+    }
     let restore = survey.restore().await?;
     (cluster.epoch, cluster.shards) = (restore.epoch, shards);
+    home::note(dir, restore.epoch)?;
     dir.save(cluster)?;
     // Should the disks be lost again before they are used, `up` can do all this once more.
     clean_stop::note(dir, restore.position)?;
@@ -284,8 +359,10 @@ async fn seen_by_witnesses(survey: &Survey) -> Lsn {
 
 /// The safekeepers that are left, which may have committed log that the bucket lacks.
 struct Survivors {
-    /// How far they and the bucket have the log.
+    /// How far they and the bucket have the committed log.
     reach: Lsn,
+    /// And with the [`Tail`].
+    with_tail: Lsn,
     /// How far anybody has seen it committed.
     seen: Lsn,
     census: Census,
@@ -314,10 +391,11 @@ async fn count_survivors(
     }
     let reach = census.reports.values().map(|it| it.commit.end).fold(survey.reach, Lsn::max);
     progress(format_args!("The bucket holds the database up to {}.", survey.reach));
-    if reach > survey.reach {
-        progress(format_args!("A safekeeper that is left has more, up to {reach}."));
+    let with_tail = Tail::find(survey, &census).await.map_or(reach, |it| it.end().max(reach));
+    if with_tail > survey.reach {
+        progress(format_args!("A safekeeper that is left has more, up to {with_tail}."));
     }
-    Ok(Survivors { reach, seen, census })
+    Ok(Survivors { reach, with_tail, seen, census })
 }
 
 /// Stops the safekeepers, and puts all that they have committed by then in the bucket. It comes after
@@ -326,18 +404,25 @@ async fn salvage(
     mut survey: Survey,
     counted: Survivors,
     silent: &Silent<'_>,
-    accepts_losses: bool,
+    losses: Losses<'_>,
 ) -> Result<Survey> {
     let (committed, stopped) =
         fence::stop_safekeepers(&survey.cluster, counted.census.roster, counted.seen).await?;
     silent.confirm(&survey.cluster, &stopped)?;
-    let roster = stopped.roster;
+    let roster = stopped.roster.clone();
     if committed > counted.reach {
         progress(format_args!("The safekeepers that answer now have the log up to {committed}."));
         survey = Survey::take_with_deleted(&survey.cluster).await?;
-        checks::all(&survey, committed.max(survey.reach), &roster, accepts_losses).await?;
+        let losses = Losses { are_sought: false, ..losses };
+        checks::all(&survey, committed.max(survey.reach), &roster, losses).await?;
     }
-    let reach = committed.max(counted.reach);
+    let mut reach = committed.max(counted.reach);
+    if let Some(tail) = Tail::find(&survey, &stopped).await {
+        reach = reach.max(tail.commit(&survey.cluster).await.context("run the restore again")?);
+        let runs = list_log(&survey.cluster).await?;
+        with_survivors(&survey.cluster, &roster, check_history(&survey.cluster, runs, reach))
+            .await?;
+    }
     if reach <= survey.reach {
         return Ok(survey);
     }

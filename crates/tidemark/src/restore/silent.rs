@@ -2,7 +2,7 @@
 //!
 //! Silence proves nothing: a majority that comes back would commit with any primary that has not read the
 //! bucket. So a restore goes on only if most voters are accounted for. Each of those answers and is written off,
-//! or has a directory on this machine that is empty, or is destroyed by the operator's word.
+//! or has an empty directory in the cluster's [home], or is destroyed by the operator's word.
 //! A blank disk answers for a voter only at the address where the bucket lists that one.
 //! A majority of this roster also meets every majority of the next, should a change have been under way.
 
@@ -12,9 +12,11 @@ use anyhow::{Result, ensure};
 use logclient::protocol::{configured_seats, member_id};
 use logclient::{Census, signpost};
 use node::{ClusterConfig, Member, processes};
+use pageserver::restore::Survey;
 use quorum::{Roster, Seat};
 use safekeeper::Memory;
 
+use super::home;
 use super::voters::{self, Disks};
 use crate::cluster_dir::ClusterDir;
 use crate::nodes::Started;
@@ -24,21 +26,21 @@ pub struct Silent<'a> {
     dir: &'a ClusterDir,
     /// The cluster, if `dir` runs its nodes.
     local: Option<ClusterConfig>,
+    /// Whether they have been running there, and not on another machine.
+    pub is_home: bool,
     destroyed: &'a [String],
     /// As the bucket has them.
     pub listed: Roster,
 }
 
 impl<'a> Silent<'a> {
-    pub async fn of(
-        cluster: &ClusterConfig,
-        dir: &'a ClusterDir,
-        destroyed: &'a [String],
-    ) -> Result<Self> {
+    pub async fn of(survey: &Survey, dir: &'a ClusterDir, destroyed: &'a [String]) -> Result<Self> {
+        let cluster = &survey.cluster;
         let local =
             dir.load().ok().filter(|it| it.owner() == cluster.owner() && !dir.is_deployed());
         let local = local.map(|it| ClusterConfig { epoch: cluster.epoch, ..it });
-        Ok(Silent { dir, local, destroyed, listed: signpost::roster(cluster).await? })
+        let is_home = local.is_some() && home::is_here(dir, survey).await?;
+        Ok(Silent { dir, local, is_home, destroyed, listed: signpost::roster(cluster).await? })
     }
 
     /// The newest that a disk on this machine has.
@@ -51,11 +53,14 @@ impl<'a> Silent<'a> {
         let roster = roster_of(cluster, census);
         for name in self.destroyed {
             ensure!(
-                roster.duty(member_id(name)).is_some(),
+                roster.duty(member_id(name)).is_some()
+                    || configured_seats(cluster).iter().any(|it| it.name == *name),
                 "there is no safekeeper named {name}; they are {roster}"
             );
         }
-        self.require_majority(cluster, census, |seat| self.here(seat).is_some())
+        self.require_majority(cluster, census, |seat| {
+            self.here(seat).is_some() && (self.is_home || !self.is_empty_here(seat))
+        })
     }
 
     /// Starts those that have a disk here, so that they give their log and are written off.
@@ -67,7 +72,7 @@ impl<'a> Silent<'a> {
             let Some(member) = self.here(&seat) else { continue };
             // One that is paused has its files open, though its directory may be gone.
             processes::end(&self.dir.homes_of(&seat.name)).await?;
-            if !self.is_lost_here(&seat) {
+            if !self.is_empty_here(&seat) {
                 started.push(Started::spawn(self.dir, local, member).await?);
             }
         }
@@ -81,7 +86,7 @@ impl<'a> Silent<'a> {
 
     /// After [`Silent::wake`], and once those in `census` have been written off.
     pub fn confirm(&self, cluster: &ClusterConfig, census: &Census) -> Result<()> {
-        self.require_majority(cluster, census, |seat| self.is_lost_here(seat))
+        self.require_majority(cluster, census, |seat| self.is_home && self.is_empty_here(seat))
     }
 
     fn require_majority(
@@ -90,29 +95,43 @@ impl<'a> Silent<'a> {
         census: &Census,
         is_in_hand: impl Fn(&Seat) -> bool,
     ) -> Result<()> {
-        let mut at_large = voters::unheard(cluster, census);
-        at_large.retain(|seat| !is_in_hand(seat) && !self.destroyed.contains(&seat.name));
-        let names = Vec::from_iter(at_large.iter().map(|seat| &*seat.name));
-        ensure!(
-            roster_of(cluster, census).has_majority(|it| at_large.iter().all(|seat| seat.id != it)),
-            "{} may come back, and acknowledge commits that the restored cluster lacks; start them, \
-             with empty directories if need be, or, if their disks will never run again, give \
-             \"tidemark restore\" --destroyed {}",
-            names.join(", "),
-            names.join(",")
-        );
-        let is_stranger = |seat: &&Seat| {
-            census.reports.get(&seat.id).is_some_and(voters::is_blank)
-                && self.listed.seat(seat.id).is_none()
-                && self.here(seat).is_none()
+        let is_at_large = |seat: &Seat| {
+            !census.reports.contains_key(&seat.id)
+                && !is_in_hand(seat)
                 && !self.destroyed.contains(&seat.name)
         };
-        let roster = roster_of(cluster, census);
+        let (roster, configured) = (roster_of(cluster, census), configured_seats(cluster));
+        // The file may know of a change that the bucket has missed, as a backup in its place has.
+        let is_in_doubt = configured.iter().any(|seat| roster.seat(seat.id).is_none());
+        let by_file = is_in_doubt.then(|| Roster::of_founders(configured));
+        for roster in [&roster].into_iter().chain(&by_file) {
+            let seats = roster.seats().iter().map(|(seat, _)| seat);
+            let names = Vec::from_iter(seats.filter(|it| is_at_large(it)).map(|it| &*it.name));
+            ensure!(
+                roster.has_majority(|it| roster.seat(it).is_some_and(|it| !is_at_large(it))),
+                "{} may come back, and acknowledge commits that the restored cluster lacks; start them \
+                 where they ran, with empty directories if need be, or, if their disks will never run \
+                 again, give \"tidemark restore\" --destroyed {}",
+                names.join(", "),
+                Vec::from_iter(self.destroyed.iter().map(|it| &**it).chain(names.clone()))
+                    .join(",")
+            );
+        }
+        let mut at_large = voters::unheard(cluster, census);
+        at_large.retain(is_at_large);
+        let is_any_machines =
+            |seat: &Seat| cluster.store.local.is_none() && seat.address.starts_with("127.0.0.1:");
+        let is_stranger = |seat: &&Seat| {
+            census.reports.get(&seat.id).is_some_and(voters::is_blank)
+                && self.listed.seat(seat.id).is_none_or(is_any_machines)
+                && !(self.is_home && self.here(seat).is_some())
+                && !self.destroyed.contains(&seat.name)
+        };
         at_large.extend(roster.seats().iter().map(|(seat, _)| seat).filter(is_stranger).cloned());
         let names = Vec::from_iter(at_large.iter().map(|seat| &*seat.name));
         ensure!(
             roster.has_majority(|it| at_large.iter().all(|seat| seat.id != it)),
-            "the bucket does not say where the safekeepers ran, so those that answer with empty \
+            "the bucket does not say on which machines the safekeepers ran, so those that answer with empty \
              directories may not be the old ones; if the old \
              disks will never run again, give \"tidemark restore\" --destroyed {}",
             names.join(",")
@@ -124,7 +143,7 @@ impl<'a> Silent<'a> {
         self.local.as_ref()?.member(&seat.name).ok()
     }
 
-    fn is_lost_here(&self, seat: &Seat) -> bool {
+    fn is_empty_here(&self, seat: &Seat) -> bool {
         let memory = |local| safekeeper::memory(&self.dir.node_config(local, &seat.name));
         self.here(seat).is_some()
             && matches!(self.local.as_ref().map(memory), Some(Ok(Memory::None)))

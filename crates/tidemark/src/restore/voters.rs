@@ -7,16 +7,17 @@ use anyhow::{Result, bail};
 use base::{Epoch, Lsn};
 use futures::future::try_join_all;
 use logclient::protocol::{configured_seats, member_id, seat};
-use logclient::{Census, Link};
+use logclient::{Census, Link, signpost};
 use node::{ClusterConfig, Member, NodeConfig, Role};
 use quorum::{Duty, Report, Roster, Seat, Standing};
 use safekeeper::Memory;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster_dir::ClusterDir;
 use crate::{options, progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const LIST_WITHIN: Duration = Duration::from_secs(20);
 
 /// What the safekeepers' directories on this machine say, whether or not the configuration has them.
 pub struct Disks {
@@ -51,6 +52,16 @@ impl Disks {
         let disks = Disks::read(dir, cluster);
         disks.enter_members(dir, cluster)?;
         Ok(disks)
+    }
+
+    /// Most safekeepers may have been moved elsewhere, and the disks that knew of it be lost. A store
+    /// that is silent adds nothing, and fails what follows.
+    pub async fn add_listed(&mut self, cluster: &ClusterConfig) {
+        if let Ok(Ok(listed)) = timeout(LIST_WITHIN, signpost::roster(cluster)).await
+            && listed.edition() > self.roster.edition()
+        {
+            self.roster = listed;
+        }
     }
 
     /// Whether most voters have their memory here, or may have it on other machines.

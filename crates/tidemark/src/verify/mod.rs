@@ -31,6 +31,7 @@ use types::PgType;
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir};
 use crate::meter::Meter;
+use crate::positions::lasting_outage;
 use crate::{interruption, operator, output, progress, start_logging};
 use compare::{Pair, Verdict};
 use pieces::Piece;
@@ -40,6 +41,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// For a query node to come back. Hours of work should outlast a restart.
 const RETURN_WAIT_MAX: Duration = Duration::from_secs(30);
 const RETURN_POLL: Duration = Duration::from_millis(500);
+/// Longer than the row store waits for a pageserver.
+const OUTAGE_MAX: Duration = Duration::from_secs(70);
 const PIECE_ATTEMPTS: u32 = 3;
 const BUCKET_WAIT_MAX: Duration = Duration::from_secs(30);
 
@@ -147,6 +150,7 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
     let outcome = tokio::select! {
         () = &mut interrupted => Err(interruption()),
         never = show_progress(&findings, &headway) => match never {},
+        error = lasting_outage(&cluster, &[Role::Pageserver], OUTAGE_MAX, "the comparison") => Err(error),
         outcome = verification => outcome,
     };
     let Findings { tables, rows: row_count, different, unchecked, .. } =
@@ -163,7 +167,7 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
         let silence =
             async { while timeout(BUCKET_WAIT_MAX, headway.heard.notified()).await.is_ok() {} };
         tokio::select! {
-            () = interrupted => return Err(interruption()),
+            () = &mut interrupted => return Err(interruption()),
             () = silence => bail!(
                 "the two views agree, but the bucket could not be checked: {}; keep the \
                  pageservers' directories, and try again",
@@ -180,11 +184,17 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
                      from the bucket's versions, or delete it to do without"
                 ),
                 Some(BucketLoss::MissingLog(gap)) => progress(format_args!(
-                    "The bucket has lost the WAL from {} to {}. A restore may not reach there.",
+                    "The bucket has lost the WAL from {} to {}. A restore to there takes a position, not a time.",
                     gap.start, gap.end
                 )),
                 None => {}
             },
+        }
+        tokio::select! {
+            () = interrupted => return Err(interruption()),
+            checked = crate::restore::check_bucket(cluster.clone()) => checked.context(
+                "the two views agree, but keep the pageservers' directories"
+            )?,
         }
     }
     output(format_args!("The two views agree at {position}: {row_count} rows in {tables} tables."))

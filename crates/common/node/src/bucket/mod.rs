@@ -26,7 +26,7 @@ use crate::config::StoreConfig;
 pub use conditions::{IgnoresConditions, try_conditions};
 use guarded::Guarded;
 use transport::Connector;
-pub use versions::{Deleted, Protection, Unprotected, Versions, WITNESS_HEADER};
+pub use versions::{History, Protection, Unprotected, Version, Versions, WITNESS_HEADER};
 
 /// The object that holds the database as it was created.
 pub const GENESIS: &str = "genesis";

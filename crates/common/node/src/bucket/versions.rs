@@ -52,15 +52,21 @@ pub enum Unprotected {
     Unknown(String, StatusCode),
 }
 
-/// An object that is only hidden by delete markers.
-#[derive(Clone, Debug)]
-pub struct Deleted {
-    /// Its last.
-    pub version: String,
-    pub size: u64,
-    /// By the store's clock.
-    pub at: SystemTime,
-    markers: Vec<String>,
+/// What the bucket keeps under one name. Times are by the store's clock, which may count whole seconds.
+#[derive(Clone, Debug, Default)]
+pub struct History {
+    /// Newest first.
+    pub versions: Vec<Version>,
+    markers: Vec<Version>,
+}
+
+impl History {
+    /// When its last version was deleted, if that is only hidden by delete markers.
+    pub fn deleted_at(&self) -> Option<SystemTime> {
+        let last = self.versions.first().filter(|it| !it.is_latest)?;
+        let times = || self.markers.iter().map(|it| it.last_modified);
+        times().filter(|at| *at > last.last_modified).min().or(times().max())
+    }
 }
 
 pub struct Versions {
@@ -89,27 +95,21 @@ struct Page {
     next_version_id_marker: Option<String>,
     /// Each key's are newest first.
     #[serde(default)]
-    version: Vec<Entry>,
+    version: Vec<Version>,
     #[serde(default)]
-    delete_marker: Vec<Entry>,
+    delete_marker: Vec<Version>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "PascalCase")]
-struct Entry {
+pub struct Version {
     key: String,
-    version_id: String,
+    pub version_id: String,
     is_latest: bool,
     #[serde(with = "humantime_serde")]
-    last_modified: SystemTime,
+    pub last_modified: SystemTime,
     #[serde(default)]
-    size: u64,
-}
-
-#[derive(Default)]
-struct History {
-    last: Option<Entry>,
-    markers: Vec<Entry>,
+    pub size: u64,
 }
 
 struct Answer {
@@ -159,31 +159,10 @@ impl Versions {
         })
     }
 
-    /// What has been deleted below `directory` and can be brought back.
-    pub async fn deleted(&self, directory: &str) -> Result<HashMap<Path, Deleted>> {
-        let deleted = self.histories(&format!("{directory}/")).await?.into_iter();
-        let deleted = deleted.filter_map(|(path, History { last, markers })| {
-            let Entry { version_id, size, .. } = last.filter(|it| !it.is_latest)?;
-            let at = markers.iter().map(|it| it.last_modified).max()?;
-            let markers = markers.into_iter().map(|it| it.version_id).collect();
-            Some((path, Deleted { version: version_id, size, at, markers }))
-        });
-        Ok(deleted.collect())
-    }
-
-    /// Tells the deletions that came after `path` was last written. The store's clock may count whole
-    /// seconds. One of the same second is taken to be earlier if `path` has itself been deleted before.
-    pub async fn is_since(&self, path: &Path) -> Result<impl Fn(&Deleted) -> bool + use<>> {
-        let history = self.histories(path.as_ref()).await?.remove(path).unwrap_or_default();
-        let written = history.last.map(|it| it.last_modified);
-        let was_deleted = !history.markers.is_empty();
-        Ok(move |it: &Deleted| Some(it.at) > written || Some(it.at) == written && !was_deleted)
-    }
-
     /// Of the objects whose names begin so.
-    async fn histories(&self, start: &str) -> Result<HashMap<Path, History>> {
+    pub async fn histories(&self, start: &str) -> Result<HashMap<Path, History>> {
         let (root, prefix) = (self.key(""), self.key(start));
-        let path_of = |entry: &Entry| Path::parse(entry.key.strip_prefix(&root)?).ok();
+        let path_of = |entry: &Version| Path::parse(entry.key.strip_prefix(&root)?).ok();
         let (mut all, mut after) = (HashMap::<_, History>::new(), (String::new(), String::new()));
         if self.is_local {
             return Ok(all);
@@ -199,7 +178,7 @@ impl Versions {
             let page: Page = answer.parse()?;
             for (path, entry) in page.version.into_iter().filter_map(|it| Some((path_of(&it)?, it)))
             {
-                all.entry(path).or_default().last.get_or_insert(entry);
+                all.entry(path).or_default().versions.push(entry);
             }
             for (path, entry) in
                 page.delete_marker.into_iter().filter_map(|it| Some((path_of(&it)?, it)))
@@ -213,9 +192,9 @@ impl Versions {
         }
     }
 
-    pub async fn undelete(&self, path: &Path, deleted: &Deleted) -> Result<()> {
+    pub async fn undelete(&self, path: &Path, deleted: &History) -> Result<()> {
         for marker in &deleted.markers {
-            let (key, query) = (self.key(path.as_ref()), [("versionId", &**marker)]);
+            let (key, query) = (self.key(path.as_ref()), [("versionId", &*marker.version_id)]);
             let answer = self.ask(Method::DELETE, &key, &query).await?;
             if answer.status != StatusCode::NOT_FOUND {
                 answer.success()?;

@@ -55,7 +55,11 @@ async fn list(shard: &Shard) -> Result<(Vec<Run>, Vec<Range<Lsn>>)> {
     let mut runs = archive::list(shard.bucket.store()).await?;
     // Taken after the listing, and from the bucket, so that no run that has expired is missed.
     let oldest = shard.bucket.manifest(shard.number).await?.manifest.oldest();
-    let gaps = gaps(&mut runs, oldest..published, shard.config.cluster.epoch);
+    let mut gaps = gaps(&mut runs, oldest..published, shard.config.cluster.epoch);
+    if !gaps.is_empty() {
+        let restores = crate::restore::Restores::read(shard.bucket.store()).await?;
+        gaps.retain(|gap| !restores.did_without(gap));
+    }
     Ok((runs, gaps))
 }
 

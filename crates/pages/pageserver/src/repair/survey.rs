@@ -135,7 +135,9 @@ async fn lost_of_log(
     // Taken last, since log expires meanwhile.
     let oldest = bucket.manifest(0).await?.manifest.oldest();
     let damaged = faults.into_iter().find(|(run, _)| run.range.end > oldest);
-    let gap = log::gaps(&mut runs, oldest..published, epoch).into_iter().next();
+    let restores = crate::restore::Restores::read(bucket.store()).await?;
+    let gaps = log::gaps(&mut runs, oldest..published, epoch);
+    let gap = gaps.into_iter().find(|gap| !restores.did_without(gap));
     let damaged = damaged.map(|(_, fault)| BucketLoss::DamagedLog(fault.problem));
     Ok(damaged.or(gap.map(BucketLoss::MissingLog)))
 }

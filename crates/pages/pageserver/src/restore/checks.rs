@@ -2,48 +2,67 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use base::Lsn;
 use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
+use skeleton::Skeleton;
 
-use super::image::leftovers;
-use super::{Survey, expiries};
+use super::backup::leftovers;
+use super::{COPIES_MAX, Content, Lost, Survey, contents, expiries, room_for};
 use crate::layer::{Layer, LayerId};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Generation, Manifest, Published};
 use crate::remote::{Swept, manifest_path};
 use crate::{repair, witness};
 
-/// An object that a manifest names, and the bucket lacks.
+/// An object that a manifest names, and the bucket lacks or has damaged.
 pub struct Missing {
+    pub shard: u32,
     pub path: Path,
     /// The newest pages need it, and it cannot be made again from the rest of the bucket.
     pub is_vital: bool,
 }
 
 impl Survey {
-    /// The vital ones come first.
-    pub async fn missing(&self) -> Result<Vec<Missing>> {
-        let missing = try_join_all((0..self.shards.len()).map(|it| self.missing_of(it))).await?;
+    /// Fails if this version could not read the tables. A backup has no head, so an image tells too.
+    pub async fn check_format(&self) -> Result<()> {
+        let unreadable = "this version cannot read the database; use the one that made it";
+        let get = async |key: &str| node::bucket::get(&*self.store, &key.into()).await;
+        lake::check_format(&get(lake::HEAD_KEY).await?.unwrap_or_default()).context(unreadable)?;
+        let layers = self.shards.iter().flat_map(|(_, stored)| &stored.manifest.layers);
+        let parts = layers.filter_map(|it| Some((it.layer.span.end, it.layer.table_part()?)));
+        if let Some(index) = parts.min_by_key(|(end, _)| *end).map(|(_, part)| part.index())
+            && let Some(object) = get(&index.key).await?
+            && let Some(bytes) =
+                object.get(index.range().start as usize..index.range().end as usize)
+            && index.matches(bytes)
+        {
+            Skeleton::parse(index, bytes).context(unreadable)?;
+        }
+        Ok(())
+    }
+
+    /// The vital ones come first. Those of a shard that `is_read` are read, and the others only listed.
+    pub async fn missing(&self, is_read: impl Fn(u32) -> bool) -> Result<Vec<Missing>> {
+        let of_shard = |it: u32| self.missing_of(it as usize, is_read(it));
+        let missing = try_join_all((0..self.cluster.shards).map(of_shard)).await?;
         let mut missing = Vec::from_iter(missing.into_iter().flatten());
         missing.sort_by_key(|it| (!it.is_vital, it.path.clone()));
         missing.dedup_by(|one, other| one.path == other.path);
         Ok(missing)
     }
 
-    async fn missing_of(&self, number: usize) -> Result<Vec<Missing>> {
+    async fn missing_of(&self, number: usize, is_read: bool) -> Result<Vec<Missing>> {
         let (bucket, stored) = &self.shards[number];
         let (layers, lake) = tokio::join!(bucket.list_layers(), bucket.list(lake::DIRECTORY));
         let there = HashSet::<_>::from_iter(layers.into_iter().map(|(path, ..)| path).chain(lake));
         let lacks =
             |it: &Published| repair::paths(bucket, it).into_iter().find(|it| !there.contains(it));
-        if !stored.manifest.layers.iter().any(|it| lacks(it).is_some()) {
+        if !is_read && !stored.manifest.layers.iter().any(|it| lacks(it).is_some()) {
             return Ok(Vec::new());
         }
-        // Its uploader may still be at work, and have let go of them.
-        let latest = bucket.manifest(number as u32).await?.manifest;
-        let named = HashSet::<_>::from_iter(latest.layers.iter().map(|it| it.layer.id));
         let manifest = self.rewound(number, self.cluster.epoch, self.reach)?;
         let ledger = self.read(number, &manifest, |it| it.ledger(manifest.position)).await;
         let map = LayerMap::new(Catalog { manifest: manifest.clone().into(), own: Vec::new() });
@@ -52,8 +71,26 @@ impl Survey {
             current.as_ref().is_none_or(|current| current.contains(&layer.id))
                 && (layer.kind.has_changes() || layer.span.end <= map.oldest())
         };
+        let mut vital = manifest.clone();
+        vital.layers.retain(|it| is_read && is_vital(&it.layer));
+        let read = async |(path, content): (Path, Content)| {
+            let _room = room_for(content.bytes()).await;
+            match content.read(&*self.store, &path).await {
+                Err(error) if error.is::<Lost>() => Ok(vec![path]),
+                outcome => outcome.map(|_| Vec::new()),
+            }
+        };
+        let reads = stream::iter(contents::of_layers(bucket, &vital)).map(read);
+        let damaged = reads.buffer_unordered(COPIES_MAX).try_concat().await?;
+        let spoils = |it| repair::paths(bucket, it).into_iter().find(|it| damaged.contains(it));
+        // Its uploader may still be at work, and have let go of them.
+        let latest = bucket.manifest(number as u32).await?.manifest;
+        let named = HashSet::<_>::from_iter(latest.layers.iter().map(|it| it.layer.id));
         let layers = manifest.layers.iter().filter(|it| named.contains(&it.layer.id));
-        let missing = |it| Some(Missing { path: lacks(it)?, is_vital: is_vital(&it.layer) });
+        let missing = |it| {
+            let path = lacks(it).or_else(|| spoils(it))?;
+            Some(Missing { shard: number as u32, path, is_vital: is_vital(&it.layer) })
+        };
         Ok(layers.filter_map(missing).collect())
     }
 

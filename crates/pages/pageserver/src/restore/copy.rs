@@ -20,7 +20,8 @@ use object_store::path::Path;
 use super::contents::{self, Content, Contents, Lost};
 use super::{COPIES_MAX, Survey, room_for};
 use crate::archive;
-use crate::manifest::Manifest;
+use crate::layer::{LayerKind, Span};
+use crate::manifest::{Manifest, Published};
 use crate::remote::Stored;
 
 pub struct Copier {
@@ -35,6 +36,14 @@ pub struct Original<'a> {
     position: Lsn,
     manifests: Vec<Manifest>,
     objects: Contents,
+    /// Layers that stand in for log which the bucket lacks.
+    shortened: Vec<(Path, Vec<u8>)>,
+}
+
+impl Original<'_> {
+    pub fn needs(&self, path: &Path) -> bool {
+        self.objects.contains_key(path)
+    }
 }
 
 impl Survey {
@@ -42,13 +51,30 @@ impl Survey {
     pub async fn at(&self, position: Lsn) -> Result<Original<'_>> {
         let genesis = (self.genesis.end > Lsn::ZERO).then(|| Path::from(node::bucket::GENESIS));
         let mut objects = Contents::from_iter(genesis.map(|path| (path, Content::Genesis)));
-        let mut manifests = Vec::new();
-        for (number, (bucket, _)) in self.shards.iter().enumerate() {
-            let manifest = self.manifest_at(number, position).await?;
+        let (mut manifests, mut shortened) = (Vec::new(), Vec::new());
+        for (number, (bucket, stored)) in self.shards.iter().enumerate() {
+            let mut manifest = self.manifest_at(number, position).await?;
             objects.extend(contents::of_layers(bucket, &manifest));
+            let rest = manifest.position..position;
+            let has_rest = |it: &&Published| {
+                let Span { start, end, .. } = it.layer.span;
+                it.layer.kind == LayerKind::Changes && start <= rest.start && rest.end < end
+            };
+            if archive::covering(self.runs.clone(), &rest).is_err()
+                && let Some(whole) = stored.manifest.layers.iter().find(has_rest)
+            {
+                let content = Content::Layer(whole.layer.clone());
+                let object = content.read(&*self.store, &bucket.layer_path(whole)).await?;
+                let (layer, object) =
+                    self.shortened(number as u32, &whole.layer, &object, position)?;
+                let short = Published { generation: manifest.generation, layer };
+                shortened.push((bucket.layer_path(&short), object));
+                manifest.layers.push(short);
+                manifest.position = position;
+            }
             manifests.push(manifest);
         }
-        Ok(Original { survey: self, position, manifests, objects })
+        Ok(Original { survey: self, position, manifests, objects, shortened })
     }
 
     pub fn retains(&self, position: Lsn) -> bool {
@@ -99,13 +125,16 @@ impl Copier {
 
     /// Deletes what only earlier surveys named, and adds the log and the manifests.
     pub async fn finish(&mut self, original: Original<'_>) -> Result<()> {
-        let Original { survey, position, manifests, objects } = original;
+        let Original { survey, position, manifests, objects, shortened } = original;
         let log_start = manifests.iter().map(|it| it.position).fold(position, Lsn::min);
         let log = log_start.max(survey.genesis.end)..position;
         archive::copy(&*survey.store, self.to.as_ref().map(|(to, _)| &**to), log).await?;
         let Some((to, owner)) = &self.to else { return Ok(()) };
         let replaced = self.copied.extract_if(|path| !objects.contains_key(path)).collect();
         node::bucket::delete_all(&**to, replaced).await?;
+        for (path, object) in shortened {
+            node::bucket::put_and_check(&**to, &path, object.into()).await?;
+        }
         for ((bucket, _), mut manifest) in survey.shards.iter().zip(manifests) {
             manifest.origin = manifest.origin.owned_by(*owner);
             bucket.in_store(to.clone()).publish(&Stored::default(), manifest).await?;

@@ -2,40 +2,27 @@
 //!
 //! It has no cuts, since Iceberg's metadata names its bucket. A restored cluster's first writes them.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
 use base::Lsn;
 use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::try_join_all;
 use node::ClusterConfig;
 use node::bucket::{GENESIS, SAFEKEEPERS};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt};
-use serde::Deserialize;
 
 use super::contents::{self, Content, Contents};
 use super::view::{Objects, View};
 use super::{Receipts, Survey};
 use crate::archive::Run;
 use crate::manifest::Manifest;
-use crate::remote::Stored;
-
-/// What says which objects a backup holds.
-pub const BACKUP_INDEX: &str = "backup.json";
-
-/// In a backup that has taken a bucket's place, the objects of a later one that was interrupted.
-pub(super) async fn leftovers(store: &dyn ObjectStore) -> Result<HashSet<String>> {
-    #[derive(Deserialize)]
-    struct Index {
-        loose: HashSet<String>,
-    }
-    let index = node::bucket::get(store, &BACKUP_INDEX.into()).await?;
-    let index = index.and_then(|bytes| serde_json::from_slice::<Index>(&bytes).ok());
-    Ok(index.map(|it| it.loose).unwrap_or_default())
-}
+use crate::remote::{Root, Stored, manifest_path};
+use crate::sealed::unseal_manifest;
 
 pub struct Image {
     /// The manifests and the other small objects that a cluster replaces, as of one moment.
@@ -67,6 +54,18 @@ impl Survey {
         }
         let [deed, seats] = [node::deed::KEY, SAFEKEEPERS].map(Path::from);
         let get = |path| node::bucket::get(&*self.store, path);
+        // As they are stored, so that the release which wrote them can read the backup.
+        let paths = Vec::from_iter((0..self.cluster.shards).map(manifest_path));
+        let sealed = paths.iter().map(|path| node::bucket::get(&*self.store, path));
+        for (number, bytes) in try_join_all(sealed).await?.into_iter().enumerate() {
+            if let Some(bytes) = bytes
+                && let Ok(((), Root { manifest, lists })) = unseal_manifest(&bytes)
+                && lists.is_empty()
+                && manifest == *self.shards[number].1.manifest
+            {
+                records.insert(paths[number].clone(), bytes);
+            }
+        }
         let found = tokio::try_join!(get(&deed), get(&seats))?;
         records.extend(Some(deed).zip(found.0).into_iter().chain(Some(seats).zip(found.1)));
         Ok(Image { records, contents })

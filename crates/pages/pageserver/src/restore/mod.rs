@@ -5,15 +5,19 @@
 //! of the restore is written last, and no node can start in the new epoch before it. So a restore
 //! that is cut short anywhere can simply be run again.
 
+mod backup;
 mod checks;
 mod contents;
 mod copy;
+mod hidden_log;
 mod image;
 mod receipts;
 mod record;
 mod room;
+mod shorten;
 mod target;
 mod undelete;
+mod unpublished;
 mod view;
 
 use std::sync::Arc;
@@ -36,15 +40,17 @@ use crate::read::{ReadError, Reader, View};
 use crate::remote::{Bucket, Deposed, Root, Stored, manifest_path};
 use crate::sealed::seal_manifest;
 use crate::{archive, witness};
+pub use backup::{BACKUP_INDEX, Backup};
 pub use checks::Missing;
 pub use contents::{Content, Lost};
 pub use copy::Copier;
-pub use image::{BACKUP_INDEX, Image};
+pub use image::Image;
 pub use receipts::Receipts;
 pub use record::{Restore, Restores, get as get_versioned, put as put_if, take_founders_ticket};
 pub(crate) use record::{expiries, note_expiry};
 pub use room::{COPIES_MAX, room_for};
 pub use target::Target;
+pub use unpublished::{ReplicaDir, Unpublished};
 
 /// Of objects whose sizes are not counted, though each is held in memory on its way.
 pub const TRANSFERS_MAX: usize = 16;
@@ -64,6 +70,8 @@ pub struct Survey {
     runs: Vec<archive::Run>,
     /// There if `store` is a view, in which some objects have been undeleted.
     undeleted: Option<Arc<undelete::Undeleted>>,
+    /// There if the bucket is a backup, from which no cluster has gone on yet.
+    backup: Option<Backup>,
 }
 
 /// All that a restore writes.
@@ -98,7 +106,17 @@ impl Survey {
             shards: shards.len() as u32,
             ..cluster.clone()
         };
-        Ok(Survey { cluster, reach, store, restores, genesis, shards, runs, undeleted: None })
+        Ok(Survey {
+            cluster,
+            reach,
+            store,
+            restores,
+            genesis,
+            shards,
+            runs,
+            undeleted: None,
+            backup: None,
+        })
     }
 
     /// How many objects a restore will undelete.
@@ -115,6 +133,23 @@ impl Survey {
     /// Where the bucket's epoch began, if by a restore.
     pub fn restored_to(&self) -> Option<Lsn> {
         self.restores.last().map(|last| last.position)
+    }
+
+    /// Whether any safekeeper may have voted in the bucket's epoch.
+    pub async fn is_founded(&self) -> Result<bool> {
+        let Some(last) = self.restores.last().filter(|_| !self.is_backup()) else {
+            return Ok(true);
+        };
+        let tickets = last.tickets();
+        let taken = try_join_all(tickets.iter().map(|key| record::get(&*self.store, key))).await?;
+        Ok(tickets.is_empty()
+            || taken.iter().any(Option::is_some)
+            || self.runs.iter().any(|run| run.epoch == last.epoch))
+    }
+
+    /// Whether a backup has just taken the bucket's place.
+    pub fn is_backup(&self) -> bool {
+        self.backup.is_some()
     }
 
     /// Later than the bucket's if a restore was cut short. No earlier epoch can run any more.
@@ -135,6 +170,11 @@ impl Survey {
         let mut then = Survey { reach, ..self.clone() };
         // An empty run would hide that the bucket has no log.
         if reach > self.reach {
+            ensure!(
+                self.cluster.epoch == self.restores.epoch(),
+                "the backup is from before the last restore, so a safekeeper's log cannot be added \
+                 to it; to give that log up, move the safekeepers' directories away"
+            );
             then.runs.push(archive::Run::new(self.cluster.epoch, self.reach..reach));
         }
         then.plan(self.reach).await.map(drop)
@@ -142,20 +182,38 @@ impl Survey {
 
     /// Fences the history so far, and begins a new one at the end of the archived log. That may be
     /// further than this survey found, if a pageserver is still uploading.
-    pub async fn restore(mut self) -> Result<Restore> {
-        if let Some(undeleted) = &self.undeleted {
-            self.plan(self.reach).await?;
-            undeleted.bring_back().await?;
-            let after = Survey::take(&self.cluster).await?;
-            ensure!(after.reach >= self.reach, "the store has not undeleted the log; try again");
-            self = after;
-        }
+    pub async fn restore(self) -> Result<Restore> {
+        let mut survey = self.carry_out().await?;
         loop {
-            match self.try_to_restore().await {
-                Err(error) if error.is::<Deposed>() => self = Survey::take(&self.cluster).await?,
+            match survey.try_to_restore().await {
+                Err(error) if error.is::<Deposed>() => survey = survey.again().await?,
                 outcome => return outcome,
             }
         }
+    }
+
+    /// Makes the bucket what this survey has seen. Only the one that it gives can write.
+    async fn carry_out(self) -> Result<Survey> {
+        if self.undeleted.is_none() && self.backup.is_none() {
+            return Ok(self);
+        }
+        self.plan(self.reach).await?;
+        if let Some(undeleted) = &self.undeleted {
+            undeleted.bring_back().await?;
+        }
+        if let Some(backup) = &self.backup {
+            backup.write_records(&*node::bucket::open(&self.cluster.store)?).await?;
+        }
+        let after = self.again().await?;
+        ensure!(after.reach >= self.reach, "the store has not undeleted the log; try again");
+        Ok(after)
+    }
+
+    async fn again(&self) -> Result<Survey> {
+        let recorded = ClusterConfig { epoch: self.restores.epoch(), ..self.cluster.clone() };
+        let mut survey = Survey::take(&recorded).await?;
+        survey.cluster.epoch = survey.cluster.epoch.max(self.cluster.epoch);
+        Ok(survey)
     }
 
     /// Makes every check, so that a restore that is refused has changed nothing. It reads the log that

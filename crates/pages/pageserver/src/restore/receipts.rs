@@ -8,11 +8,13 @@
 use anyhow::Result;
 use base::Lsn;
 use bytes::Bytes;
+use node::ClusterConfig;
 use object_store::path::Path;
 use object_store::{ObjectStore, PutMode};
 use serde::{Deserialize, Serialize};
 
 use super::record::{get, put};
+use crate::{archive, witness};
 
 const KEY: &str = "epochs/backups";
 
@@ -47,6 +49,22 @@ impl Receipts {
 
     pub async fn strike_out_after(store: &dyn ObjectStore, position: Lsn) -> Result<()> {
         Receipts::change(store, |all| all.retain(|it| it.position <= position)).await.map(drop)
+    }
+
+    /// A bucket that has gone back may have kept its receipts. They must go before its log gets that far again.
+    pub async fn strike_out_unreached(cluster: &ClusterConfig) -> Result<()> {
+        let store = node::bucket::open(&cluster.store)?;
+        let (Receipts { backups: mut unreached }, _) = Receipts::read(&*store).await?;
+        if !unreached.is_empty() {
+            let published = super::published(cluster).await?;
+            unreached.retain(|it| it.position > published);
+        }
+        if !unreached.is_empty() {
+            let archived = witness::end_of(&archive::list(&*store).await?);
+            unreached.retain(|it| it.position > archived);
+            Receipts::change(&*store, |all| all.retain(|it| !unreached.contains(it))).await?;
+        }
+        Ok(())
     }
 
     async fn change(store: &dyn ObjectStore, edit: impl Fn(&mut Vec<Receipt>)) -> Result<Receipts> {

@@ -8,6 +8,7 @@
 //! ```
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use base::{Epoch, LogEnd, Lsn};
@@ -22,7 +23,7 @@ use crate::remote::own;
 use crate::sealed::{is_intact, seal, unseal};
 use crate::shard::Shard;
 
-const KEY: &str = "epochs/restores";
+pub(super) const KEY: &str = "epochs/restores";
 const EXPIRED: &str = "epochs/expired";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +79,11 @@ impl Restores {
     pub(crate) fn end_of(&self, epoch: Epoch) -> Lsn {
         let later = self.all.iter().filter(|restore| restore.epoch > epoch);
         later.map(|restore| restore.position).fold(Lsn::MAX, Lsn::min)
+    }
+
+    /// Whether this log was never archived, since a restore went on from pageservers' layers.
+    pub(crate) fn did_without(&self, gap: &Range<Lsn>) -> bool {
+        self.all.iter().any(|it| it.log_start.end == gap.end && it.position == gap.end)
     }
 
     /// Writes the record again if it is lost, damaged or older than `epoch`, whose first shard has been
@@ -141,7 +147,15 @@ impl Restores {
     }
 }
 
+fn ticket(epoch: Epoch, name: &str) -> String {
+    format!("epochs/{epoch}/{name}")
+}
+
 impl Restore {
+    pub(super) fn tickets(&self) -> Vec<String> {
+        self.founders.iter().map(|name| ticket(self.epoch, name)).collect()
+    }
+
     pub async fn admit_founder(&self, store: &dyn ObjectStore, name: &str) -> Result<bool> {
         Ok(self.founders.iter().any(|founder| founder == name)
             && take_founders_ticket(store, self.epoch, name).await?)
@@ -155,7 +169,7 @@ pub async fn take_founders_ticket(
     epoch: Epoch,
     name: &str,
 ) -> Result<bool> {
-    let (key, token) = (format!("epochs/{epoch}/{name}"), rand::random::<u128>());
+    let (key, token) = (ticket(epoch, name), rand::random::<u128>());
     put(store, &key, seal(&token), PutMode::Create).await
 }
 

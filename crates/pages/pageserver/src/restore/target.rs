@@ -1,11 +1,11 @@
 //! Finds the position that a copy is to be made at, and what the manifests were there.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use base::{LogEnd, Lsn};
 use futures::TryStreamExt;
 use pageclient::Stripe;
-use pgformat::record::Record;
-use pgformat::state::Timestamp;
+use pgformat::record::{Record, Rmgr};
+use pgformat::state::{AUTO_CONF_TAG, Timestamp};
 use pgformat::wal::Scanner;
 
 use super::Survey;
@@ -15,6 +15,9 @@ use crate::ledger::{Mark, Until};
 use crate::manifest::Manifest;
 use crate::read::Reader;
 use crate::{archive, retention, unmarked};
+
+/// Beyond about this age of the oldest transaction id, `ALTER SYSTEM` takes none, and so has no commit.
+const STAMPED_AGE_MAX: u64 = (1 << 31) - 41_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Target {
@@ -58,6 +61,8 @@ impl Survey {
         }
         let oldest =
             self.shards.iter().map(|(_, it)| it.manifest.oldest()).fold(self.genesis.end, Lsn::max);
+        let earliest = self.cluster.query.earliest_position.unwrap_or_default();
+        let oldest = oldest.max(earliest);
         let found =
             found.filter(|found| (oldest..=until.position).contains(found)).with_context(|| {
                 format!(
@@ -87,12 +92,22 @@ impl Survey {
                 None => Ok(ledger),
             }
         };
-        let from = match manifest.layers.is_empty() {
-            true => self.genesis,
-            false => self.read(0, manifest, at_last_commit).await?.log_end,
+        let (from, mut marking, mut unmarked_until, xid_age) = match manifest.layers.is_empty() {
+            true => (self.genesis, Marking::Unproven, Lsn::ZERO, 0),
+            false => {
+                let ledger = self.read(0, manifest, at_last_commit).await?;
+                (ledger.log_end, ledger.marking, ledger.unmarked_until, ledger.state.xid_age())
+            }
         };
         let (mut scanner, mut stamped) = (Scanner::new(self.cluster.id, from), from.end);
-        let mut pieces = Box::pin(archive::read(&*self.store, from.end..end).await?);
+        let (mut last_commit, mut setting) = (from.end, Lsn::ZERO);
+        let pieces = archive::read(&*self.store, from.end..end).await.with_context(|| {
+            format!(
+                "the last commit before that time ends at {}; give that position instead",
+                from.end
+            )
+        });
+        let mut pieces = Box::pin(pieces?);
         while let Some(piece) = pieces.try_next().await? {
             let mut bytes = &piece[..];
             while let Some(record) = scanner.next(&mut bytes)? {
@@ -101,7 +116,27 @@ impl Survey {
                 if stamp.is_some_and(|stamp| stamp <= time) {
                     stamped = record.end;
                 }
+                let mark = Mark::of_commit(&parsed);
+                marking.pass(mark.unwrap_or(Mark::Unknown), Timestamp::is_boot(&parsed));
+                if mark.is_some() {
+                    last_commit = record.end;
+                    if marking == Marking::Unproven {
+                        unmarked_until = record.end;
+                    }
+                } else if parsed.rmgr == Rmgr::Xlog && parsed.main_data.starts_with(AUTO_CONF_TAG) {
+                    setting = record.end;
+                }
             }
+        }
+        if setting > stamped {
+            // The releases that do not mark their commits are those whose ALTER SYSTEM has none.
+            let newest = self.read(0, manifest, |reader| reader.ledger(manifest.position)).await;
+            let until = newest.map_or(Lsn::ZERO, |it| it.unmarked_until).max(unmarked_until);
+            ensure!(
+                until < last_commit && xid_age < STAMPED_AGE_MAX,
+                "the log cannot tell whether an ALTER SYSTEM came before that time; give --to \
+                 {setting} for the same rows with that setting, or {stamped} without it"
+            );
         }
         Ok(stamped)
     }

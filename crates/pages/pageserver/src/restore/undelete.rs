@@ -7,20 +7,20 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use base::Lsn;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use lake::{CacheLimits, Lake};
 use node::ClusterConfig;
-use node::bucket::{Deleted, Versions};
+use node::bucket::{History, Versions};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, GetResult, ObjectStore};
 use parking_lot::Mutex;
 
+use super::backup::Backup;
+use super::hidden_log::HiddenLog;
 use super::view::{Objects, View};
 use super::{Survey, TRANSFERS_MAX, contents};
-use crate::archive::{self, Run};
-use crate::remote::manifest_path;
+use crate::archive;
 
 const CACHE: CacheLimits = CacheLimits { disk_bytes: 64 << 20, memory_bytes: 64 << 20 };
 
@@ -28,14 +28,14 @@ pub(super) struct Undeleted {
     store: Arc<dyn ObjectStore>,
     versions: Versions,
     /// Only those whose names stand for one content.
-    deleted: HashMap<Path, Deleted>,
+    deleted: HashMap<Path, History>,
     needed: Mutex<HashSet<Path>>,
 }
 
 #[async_trait::async_trait]
 impl Objects for Undeleted {
     async fn get(&self, path: &Path, options: GetOptions) -> object_store::Result<GetResult> {
-        let version = self.deleted.get(path).map(|it| it.version.clone());
+        let version = self.deleted.get(path).map(|it| it.versions[0].version_id.clone());
         self.need(path);
         self.store.get_opts(path, GetOptions { version, ..options }).await
     }
@@ -45,7 +45,7 @@ impl Objects for Undeleted {
         let mut all: HashMap<_, _> = there.try_collect().await?;
         let needed = self.needed.lock();
         let needed = needed.iter().filter(|path| path.prefix_matches(directory));
-        all.extend(needed.map(|path| (path.clone(), self.deleted[path].size)));
+        all.extend(needed.map(|path| (path.clone(), self.deleted[path].versions[0].size)));
         Ok(all.into_iter().collect())
     }
 }
@@ -72,75 +72,52 @@ impl Undeleted {
 }
 
 impl Survey {
-    /// Of the bucket as it will be when the objects that it needs have been undeleted.
+    /// Of the bucket as it will be when the objects that it needs have been undeleted, and when a
+    /// backup that has taken its place has the manifests of its index.
     pub async fn take_with_deleted(cluster: &ClusterConfig) -> Result<Survey> {
         let (store, versions) =
             (node::bucket::open(&cluster.store)?, Versions::of(&cluster.store)?);
-        let directories = ["pages", archive::DIRECTORY, lake::DIRECTORY];
-        let listings = match try_join_all(directories.map(|it| versions.deleted(it))).await {
+        let list = async |directory| versions.histories(&format!("{directory}/")).await;
+        let listings = try_join_all(["pages", archive::DIRECTORY, lake::DIRECTORY].map(list));
+        let (listings, backup) = tokio::join!(listings, Backup::unused_in(&*store));
+        let listings = match listings {
             Err(error @ Error::PermissionDenied { .. }) => {
                 tracing::error!("nothing can be undeleted without s3:ListBucketVersions: {error}");
                 Vec::new()
             }
             listings => listings.context("cannot list the versions in the bucket")?,
         };
-        let mut deleted = HashMap::from_iter(listings.into_iter().flatten());
+        let histories = HashMap::from_iter(listings.into_iter().flatten());
+        let backup = backup?.filter(|it| it.is_all_that_there_was(cluster, &histories));
+        let mut deleted = histories.clone();
         // An earlier version of one of these would give up what came later.
-        deleted.retain(|path: &Path, _| {
-            path.filename() != Some("manifest") && path.as_ref() != lake::HEAD_KEY
+        deleted.retain(|path, history| {
+            history.deleted_at().is_some()
+                && path.filename() != Some("manifest")
+                && path.as_ref() != lake::HEAD_KEY
         });
+        let survey = async |store| match &backup {
+            Some(backup) => backup.survey(cluster, store).await,
+            None => Survey::of(cluster, store).await,
+        };
         if deleted.is_empty() {
-            return Survey::of(cluster, store).await;
+            return survey(store).await;
         }
         let undeleted = Arc::new(Undeleted { store, versions, deleted, needed: Mutex::default() });
         let view = Arc::new(View(undeleted.clone()));
-        let first = Survey::of(cluster, view.clone()).await?;
+        let first = survey(view.clone()).await?;
         for (bucket, stored) in &first.shards {
             contents::of_layers(bucket, &stored.manifest).keys().for_each(|it| undeleted.need(it));
         }
-        first.need_log(&undeleted).await.context("cannot list the versions in the bucket")?;
+        let Undeleted { store, versions, .. } = &*undeleted;
+        let log = HiddenLog { survey: &first, store: &**store, versions, histories: &histories };
+        let runs = log.own_runs().await.context("cannot tell which deleted log is needed")?;
+        runs.iter().for_each(|run| undeleted.need(&run.path));
         // Cuts can be made again, so a lake that cannot be read stops nothing.
         if let Err(error) = first.need_cuts(&undeleted).await {
             tracing::warn!("cannot tell which of the lake's deleted files are needed: {error:#}");
         }
-        Ok(Survey { undeleted: Some(undeleted), ..Survey::of(cluster, view).await? })
-    }
-
-    /// The deleted runs that fill a gap in the retained log, or lead on from its end.
-    async fn need_log(&self, undeleted: &Arc<Undeleted>) -> Result<()> {
-        let deleted = undeleted.deleted.keys().filter_map(|it| Run::parse(it, &self.restores));
-        let mut runs = Vec::from_iter(deleted.chain(self.runs.iter().cloned()));
-        let (mut reached, published) = (self.oldest(), self.shards[0].1.manifest.position);
-        runs.retain(|run| run.range.end > reached.max(run.range.start));
-        // What was gone when the manifest was put there has been given up on purpose, as for a backup.
-        let is_since = undeleted.versions.is_since(&manifest_path(0)).await?;
-        runs.retain(|run| {
-            run.range.end <= published || undeleted.deleted.get(&run.path).is_none_or(&is_since)
-        });
-        let mut last: Option<Run> = None;
-        loop {
-            let has_next = |run: &&Run| run.range.contains(&reached);
-            let rank = |run: &&Run| (!undeleted.deleted.contains_key(&run.path), run.range.end);
-            let Some(next) = runs.iter().filter(has_next).max_by_key(rank).cloned() else {
-                let starts = runs.iter().map(|run| run.range.start);
-                match starts.filter(|start| (reached + 1..=published).contains(start)).min() {
-                    Some(start) => reached = start,
-                    None => return Ok(()),
-                }
-                continue;
-            };
-            if undeleted.deleted.contains_key(&next.path) {
-                if let Some(last) = &last
-                    && !agree(undeleted, last, &next).await
-                {
-                    undeleted.needed.lock().remove(&next.path);
-                    runs.retain(|run| *run != next);
-                    continue;
-                }
-                undeleted.need(&next.path);
-            }
-            (reached, last) = (next.range.end, Some(next));
-        }
+        Ok(Survey { undeleted: Some(undeleted), ..survey(view).await? })
     }
 
     /// What a sweep of this bucket would have kept.
@@ -153,17 +130,4 @@ impl Survey {
         paths.filter(|it| kept.includes(it.as_ref())).for_each(|it| undeleted.need(it));
         Ok(())
     }
-}
-
-/// A bucket that was taken back to a backup hides the runs of the history that it left.
-async fn agree(undeleted: &Arc<Undeleted>, earlier: &Run, later: &Run) -> bool {
-    let start = earlier.range.start.max(later.range.start);
-    if start >= earlier.range.end {
-        return true;
-    }
-    let view = View(undeleted.clone());
-    let from = |run: &Run, at: Lsn| at.bytes_since(run.range.start) as usize;
-    tokio::try_join!(earlier.read(&view), later.read(&view)).is_ok_and(|(one, other)| {
-        other[from(later, start)..].starts_with(&one[from(earlier, start)..])
-    })
 }

@@ -1,0 +1,15 @@
+# B157: a full destination, stray files, and a password that failed
+
+**Found by** independent testing of the operator's tools, at 2422e60.
+
+**How it showed.** A destination that had been full never took a backup again. An interrupted backup left temporary files for good. A copy printed a password that had been replaced since the backup, and took only the old one.
+
+**Cause.** A failed backup's objects were deleted only after a success. No index names a temporary file. The copy took today's password into its file, and did not set it.
+
+**Fix.** In a directory, a backup first deletes its temporary files, and what a failed one left that it does not need. The index has a verifier of the configuration's password, and a copy sets the password if that has changed.
+
+**Considered.** Setting it in every copy. That would undo an `ALTER ROLE`, and bring a withdrawn password back.
+
+**Left.** In a bucket, a failed backup's objects still go only after a success, since a rival may need them. `restore --to` keeps the password of then.
+
+**Test.** The three scripts of B157 in `tests/bugs/operator`. Each failed before the fix.
