@@ -20,4 +20,4 @@ That stretch has no archived log, which does not count as a loss. `restore --to`
 
 **Left.** `restore --config` does not use pageservers: they have no request for their catalog. Nor does a restore if a shard has none left.
 
-**Test.** `admitted/restore_gives_up_what_the_survivors_have.sh`, `admitted/restore_leaves_out_what_pageservers_have.sh` and `tools/restore_keeps_what_running_pageservers_have.sh`, in `tests/bugs`. Each failed before the fix.
+**Test.** `admitted/restore_gives_up_what_the_survivors_have.sh`, `admitted/restore_leaves_out_what_pageservers_have.sh`, `tools/restore_cuts_pageservers_layers_at_one_position.sh` and `tools/restore_keeps_what_running_pageservers_have.sh`, in `tests/bugs`. Each failed before the fix.

@@ -10,8 +10,8 @@ IMAGE=$(find "$S3/objects" -name '*.skeleton'); [ -f "$IMAGE" ] || exit 2
 is_named() { grep -qF "${IMAGE##*%2F}\":" "$S3"/objects/*backup.json; }
 # The restore waits for the lock on its directory, once it has found its position.
 mkdir -m 755 "$DIR/k"; exec 9<"$DIR/k"; flock 9
-"$BIN" --dir "$DIR/k" restore --from s3://lake/b --to "$AT" --port $((${PORT:-7400} + 100)) >/dev/null 9<&- & RESTORE=$!
-until grep -q -e "-> FLOCK .* $RESTORE " /proc/locks; do kill -0 $RESTORE && sleep 0.1 || exit 2; done
+"$BIN" --dir "$DIR/k" restore --from s3://lake/b --to "$AT" --port $((${PORT:-7400} + 100)) >/dev/null 9</dev/null & RESTORE=$!
+until [ -n "$(find /proc/$RESTORE/fd -lname "$DIR/k" ! -name 9 2>/dev/null)" ]; do kill -0 $RESTORE && sleep 0.1 || exit 2; done
 q "$OLTP" -c "UPDATE t SET a = 2" || exit 2
 while is_named; do tm checkpoint --compact >/dev/null 2>&1 && tm backup s3://lake/b >/dev/null 2>&1 || exit 2; done
 flock -u 9; exec 9<&-
