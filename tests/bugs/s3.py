@@ -130,7 +130,7 @@ class Handler(BaseHTTPRequestHandler):
             entries = sorted(it for it in {entry(key) for key in tags if key.startswith(prefix)} if it > after)
             page = entries[:random.randrange(8) if unruly(0.5) else 1000]
             rows = "".join(f"<Contents><Key>{escape(it)}</Key><Size>{os.path.getsize(file(it))}</Size><ETag>{tags[it]}</ETag>"
-                           "<LastModified>2027-01-01T00:00:00.000Z</LastModified></Contents>" if it in tags else
+                           f"<LastModified>{time.strftime('%FT%T.000Z', time.gmtime(os.path.getmtime(file(it))))}</LastModified></Contents>" if it in tags else
                            f"<CommonPrefixes><Prefix>{escape(it)}</Prefix></CommonPrefixes>" for it in page)
         more = len(page) < len(entries) and f"<NextContinuationToken>t{quote(page[-1] if page else after)}</NextContinuationToken>"
         self.answer(200, f"<ListBucketResult><IsTruncated>{str(bool(more)).lower()}</IsTruncated>{more or ''}{rows}</ListBucketResult>")

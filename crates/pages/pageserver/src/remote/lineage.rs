@@ -16,6 +16,7 @@ use pgformat::wal::{SEGMENT_BYTES, Scanner};
 use tokio::time::{sleep, timeout};
 
 use super::POLL_INTERVAL;
+use crate::archive;
 use crate::health::Concern;
 use crate::layer::{Layer, LayerKind};
 use crate::ledger::Landmark;
@@ -25,6 +26,7 @@ use crate::shard::Shard;
 /// Of the log before a manifest that was loaded, about this much is read, unless it has no commit.
 const COMPARED_BYTES: u64 = 256 << 20;
 
+const ARCHIVE_WITHIN: Duration = Duration::from_secs(60);
 const SAFEKEEPERS_WITHIN: Duration = Duration::from_secs(10);
 
 /// The position must have been applied.
@@ -63,6 +65,7 @@ pub async fn is_ours(shard: &Arc<Shard>, manifest: &Manifest) -> Result<bool> {
         // One that an earlier version wrote, or that a restore has cut back, has none.
         match theirs {
             Some(theirs) => !theirs.agrees_with(fingerprint(shard, position).await?),
+            None if manifest.origin.owner.is_none() => !has_our_log(shard, position).await?,
             None => false,
         }
     } else {
@@ -83,7 +86,9 @@ pub async fn is_ours(shard: &Arc<Shard>, manifest: &Manifest) -> Result<bool> {
 /// False if they no longer have it even from the manifest's position.
 pub async fn check_loaded(shard: &Arc<Shard>, manifest: &Manifest) -> Result<bool, OtherHistory> {
     let (position, cluster) = (manifest.position, &shard.config.cluster);
-    if manifest.origin.fingerprint.is_none() {
+    if manifest.origin.fingerprint.is_none()
+        && (manifest.origin.owner.is_some() || manifest.layers.is_empty())
+    {
         return Ok(true);
     }
     let ends_before = async {
@@ -110,7 +115,9 @@ pub async fn check_loaded(shard: &Arc<Shard>, manifest: &Manifest) -> Result<boo
 /// Whether the safekeepers' log leads to the manifest. `None` if they have trimmed it beyond that.
 async fn compare(shard: &Arc<Shard>, manifest: &Manifest) -> Result<Option<bool>> {
     let position = manifest.position;
-    let Some(theirs) = manifest.origin.fingerprint else { return Ok(Some(true)) };
+    let Some(theirs) = manifest.origin.fingerprint else {
+        return has_our_log(shard, position).await.map(Some);
+    };
     let ends = manifest.layers.iter().filter(|it| it.layer.kind == LayerKind::Changes);
     let far_back = |end: &Lsn| position.bytes_since(*end) > COMPARED_BYTES;
     let mut from = ends.map(|it| it.layer.span.end).filter(far_back).max().unwrap_or_default();
@@ -131,6 +138,16 @@ async fn compare(shard: &Arc<Shard>, manifest: &Manifest) -> Result<Option<bool>
         }
     }
     Ok((from == position).then_some(true))
+}
+
+/// For a manifest of a release that wrote no owner and no fingerprint. A copy's bucket has the same genesis.
+async fn has_our_log(shard: &Shard, end: Lsn) -> Result<bool> {
+    let store = shard.bucket.store();
+    let check = archive::check_history(store, &shard.config, archive::list(store).await?, end);
+    match timeout(ARCHIVE_WITHIN, check).await.context("the archived log could not be compared")? {
+        Err(error) if error.is::<OtherHistory>() => Ok(false),
+        outcome => outcome.map(|()| true),
+    }
 }
 
 /// Whether the log from `from` on gives the fingerprint. If no commit is in it, what came before is
