@@ -31,7 +31,11 @@ impl Builder<'_, '_> {
     pub fn is_citext_function(&self, row: &PgProc) -> bool {
         let Some((&ty, others)) = row.argument_types.split_first() else { return false };
         let has_signature = match row.name.as_str() {
-            "min" | "max" => others.is_empty(),
+            // Replacing an aggregate shows only in who has written it. So does a grant on it.
+            "min" | "max" => {
+                others.is_empty() && (row.acl.is_some() || self.is_as_old_as_citext(ty, row))
+            }
+            _ if !row.runs_its_namesake => false,
             "citext_eq" | "citext_ne" | "citext_lt" | "citext_le" | "citext_gt" | "citext_ge" => {
                 others == [ty]
             }
@@ -43,6 +47,12 @@ impl Builder<'_, '_> {
         let is_beside =
             |ty: &catalog::PgType| (ty.owner, ty.namespace) == (row.owner, row.namespace);
         has_signature && row.is_compiled && self.citext(ty, row.oid).is_some_and(is_beside)
+    }
+
+    /// The type's input function is made right after it.
+    fn is_as_old_as_citext(&self, ty: Oid, row: &PgProc) -> bool {
+        self.under(|rows| &rows.functions, ty.saturating_add(1))
+            .all(|it| it.name != "citextin" || it.xmin == row.xmin)
     }
 
     pub fn is_citext_operator(&self, row: &PgOperator) -> bool {
@@ -65,11 +75,18 @@ impl Builder<'_, '_> {
     }
 
     pub fn is_citext_cast(&self, row: &PgCast) -> bool {
-        match (row.source, row.target) {
-            (ty, TEXT | VARCHAR | BPCHAR) | (TEXT | VARCHAR | BPCHAR | BOOL | INET, ty) => {
-                self.citext(ty, row.oid).is_some()
+        let calls_own = || {
+            let mut all = self.under(|rows| &rows.functions, row.function);
+            all.any(|it| it.name == CITEXT && it.is_compiled)
+        };
+        let (ty, is_as_made) = match (row.source, row.target) {
+            (ty, to @ (TEXT | VARCHAR | BPCHAR)) => {
+                (ty, row.function == 0 && row.is_implicit == (to != BPCHAR))
             }
-            _ => false,
-        }
+            (TEXT | VARCHAR, ty) => (ty, row.function == 0 && !row.is_implicit),
+            (BPCHAR | BOOL | INET, ty) => (ty, !row.is_implicit && calls_own()),
+            _ => return false,
+        };
+        is_as_made && self.citext(ty, row.oid).is_some()
     }
 }

@@ -21,6 +21,8 @@ pub struct PgProc {
     pub is_sql: bool,
     /// In C or built in. An aggregate counts too.
     pub is_compiled: bool,
+    /// A user's or an extension's, which is strict and runs the C function of its own name.
+    pub runs_its_namesake: bool,
     /// Of a user's plain function in SQL.
     pub source: Option<Box<SqlSource>>,
     /// Read only for those, for PostgreSQL's own functions, and for compiled ones, as an extension has.
@@ -77,6 +79,10 @@ impl CatalogRow for PgProc {
         }
         let is_compiled = [INTERNAL_LANGUAGE, C_LANGUAGE].contains(&language);
         let may_be_known = oid < FIRST_USER_OID || source.is_some() || is_compiled;
+        let runs_its_namesake = oid >= FIRST_USER_OID
+            && language == C_LANGUAGE
+            && is_strict
+            && row.text("prosrc")?.is_ok_and(|symbol| symbol.as_ref() == Some(&name));
         Ok(PgProc {
             oid,
             name,
@@ -88,6 +94,7 @@ impl CatalogRow for PgProc {
             argument_types,
             is_sql,
             is_compiled,
+            runs_its_namesake,
             source,
             acl: if may_be_known { row.acl("proacl")? } else { None },
             xmin: row.xmin,

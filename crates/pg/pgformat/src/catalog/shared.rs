@@ -19,6 +19,9 @@ pub struct PgDatabase {
     pub acl: Option<Vec<Grant>>,
 }
 
+/// The limit of connections by which `DROP DATABASE` marks one as invalid, before it can be interrupted.
+const HALF_DROPPED: i32 = -2;
+
 impl CatalogRow for PgDatabase {
     const NAME: &str = "pg_database";
     const RELATION: Oid = 1262;
@@ -27,13 +30,14 @@ impl CatalogRow for PgDatabase {
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
         let (oid, name, owner) = (row.oid("oid")?, row.name("datname")?, row.oid("datdba")?);
         let (encoding, provider) = (row.int4("encoding")?, row.char("datlocprovider")?);
+        let (is_open, limit) = (row.bool("datallowconn")?, row.int4("datconnlimit")?);
         Ok(PgDatabase {
             oid,
             name,
             owner,
             is_utf8: encoding == UTF8,
-            allows_connections: row.bool("datallowconn")?,
-            connection_limit: row.int4("datconnlimit")?.try_into().ok(),
+            allows_connections: is_open && limit != HALF_DROPPED,
+            connection_limit: limit.try_into().ok(),
             locales: Locales::read(row, provider, &LocaleColumns::OF_DATABASE)?,
             acl: row.acl("datacl")?,
         })
