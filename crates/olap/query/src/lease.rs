@@ -31,7 +31,7 @@ impl Lease {
 
     pub async fn keep(&self, config: &NodeConfig, positions: &Positions) -> Infallible {
         // A leader assumes no more than it would grant, and nothing of a node that it does not know.
-        let last_granted = &Mutex::new(Duration::ZERO);
+        let last_granted = &Mutex::new((Duration::ZERO, false));
         loop {
             let renewed = async {
                 while self.renew(config, positions, last_granted).await.is_err() {
@@ -42,7 +42,7 @@ impl Lease {
                 sleep(WATCH_TIME).await;
                 loop {
                     sleep(WATCH_TIME).await;
-                    let length = *last_granted.lock();
+                    let (length, _) = *last_granted.lock();
                     self.take_if_leaderless(&config.cluster, positions, length).await;
                 }
             };
@@ -75,7 +75,7 @@ impl Lease {
         &self,
         config: &NodeConfig,
         positions: &Positions,
-        last_granted: &Mutex<Duration>,
+        last_granted: &Mutex<(Duration, bool)>,
     ) -> anyhow::Result<()> {
         let (cluster, current_at) = (&config.cluster, BootTime::now());
         let position = positions.latest(Instant::now() + CATCH_UP_WAIT_MAX).await?.position;
@@ -83,16 +83,18 @@ impl Lease {
         let (asked_at, date) = (BootTime::now(), SystemTime::now());
         let length = cluster.query.roles_age_max.saturating_sub(asked_at.since(current_at));
         let (name, address) = (config.name.clone(), cluster.member(&config.name)?.address.clone());
-        let renewal = &Renewal { epoch: cluster.epoch, name, address, position, length };
+        let (_, shares_name) = *last_granted.lock();
+        let renewal =
+            &Renewal { epoch: cluster.epoch, name, address, position, length, shares_name };
         let asking = Vec::from_iter(cluster.with_role(Role::Primary).map(|primary| {
             Box::pin(async move {
                 anyhow::Ok((primary, roles_lease::renew(cluster, primary, renewal).await?))
             })
         }));
         anyhow::ensure!(!asking.is_empty(), "there is no primary");
-        let ((leader, granted), _) = select_ok(asking).await?;
+        let ((leader, (granted, shares_name)), _) = select_ok(asking).await?;
         *self.0.lock() = Some((asked_at + granted, date + granted));
-        *last_granted.lock() = granted;
+        *last_granted.lock() = (granted, shares_name);
         roles_lease::watch(cluster, leader, position).await
     }
 }

@@ -16,7 +16,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logclient::Progress;
 use node::clock::BootTime;
-use node::roles_lease::{LAPSE, RENEW_PATH, Renewal, WATCH_PATH, WATCH_TIME};
+use node::roles_lease::{LAPSE, RENEW_PATH, Renewal, SHARED_NAME, WATCH_PATH, WATCH_TIME};
 use node::{ClusterConfig, Member, State};
 use parking_lot::Mutex;
 use shim::Channel;
@@ -55,7 +55,9 @@ impl Leases {
     pub fn routes(&self) -> Router {
         let (renewed, watched) = (self.clone(), self.clone());
         let renew = async move |Json(renewal): Json<Renewal>| {
-            renewed.of_term()?.renew(&renewal).map(Json).ok_or(StatusCode::CONFLICT)
+            let (length, is_shared) =
+                renewed.of_term()?.renew(&renewal).ok_or(StatusCode::CONFLICT)?;
+            Ok::<_, StatusCode>(([(SHARED_NAME, is_shared.to_string())], Json(length)))
         };
         let watch = async move |Json(position): Json<Lsn>| {
             timeout(WATCH_TIME, watched.of_term()?.until_withdrawn_beyond(position)).await.ok();
@@ -106,7 +108,8 @@ impl OfTerm {
         all
     }
 
-    fn renew(&self, renewal: &Renewal) -> Option<Duration> {
+    /// Gives the lease's length, and whether another process may have one under the same name.
+    fn renew(&self, renewal: &Renewal) -> Option<(Duration, bool)> {
         let mut nodes = self.nodes.lock();
         let Renewal { name, address, .. } = renewal;
         let known = *nodes.get(name).filter(|_| renewal.epoch == self.cluster.epoch)?;
@@ -116,14 +119,22 @@ impl OfTerm {
             return None;
         }
         let length = renewal.length.min(self.cluster.query.roles_age_max);
-        let is_first =
-            self.addresses.lock().entry(name.clone()).or_insert(address.clone()) == address;
-        let holder = if is_first { name.clone() } else { format!("{name} at {address}") };
+        let (mut addresses, apart) = (self.addresses.lock(), format!("{name} at {address}"));
+        if !renewal.shares_name && !nodes.contains_key(&apart) {
+            addresses.entry(name.clone()).or_insert(address.clone());
+        }
+        let holder = if addresses.get(name) == Some(address) { name.clone() } else { apart };
+        drop(addresses);
+        let is_shared = nodes.iter().any(|(other, lease)| {
+            *other != holder
+                && other.split(' ').next() == Some(name)
+                && lease.until > BootTime::now()
+        });
         let lease = nodes.entry(holder).or_insert(known);
         // The node may never hear of this one, and keep a longer one.
         *lease = Lease { confirmed: renewal.position, until: lease.until.max(end_of(length)) };
         self.release(&mut nodes);
-        Some(length)
+        Some((length, is_shared))
     }
 
     /// Under the lock, so that no lease is granted to a node that lacks what is being acknowledged.

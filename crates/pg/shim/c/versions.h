@@ -50,7 +50,7 @@
 #define status_with_id(id) pgstat_get_beentry_by_proc_number(id)
 /* The key of a connection that speaks protocol 3.0, as all of a gateway's do. */
 #define cancel_key() ((int32) ((uint32) MyCancelKey[0] << 24 | MyCancelKey[1] << 16 | MyCancelKey[2] << 8 | MyCancelKey[3]))
-#define grants_with_options(statement) ((statement)->opt != NIL)
+#define sets_expression(subtype) ((subtype) == AT_SetExpression)
 
 /* Of ExecutorCheckPerms_hook. An entry of the range table may have no permissions to check. */
 #define PERMISSIONS_PARAMETERS List *range_table, List *permissions pg_attribute_unused(), bool reports pg_attribute_unused()
@@ -77,7 +77,7 @@
 #define status_at_index(index) pgstat_fetch_stat_beentry(index)
 #define status_with_id(id) pgstat_fetch_stat_beentry(id)
 #define cancel_key() MyCancelKey
-#define grants_with_options(statement) false
+#define sets_expression(subtype) false
 
 #define PERMISSIONS_PARAMETERS List *range_table, bool reports pg_attribute_unused()
 #define PERMISSIONS_ARGUMENTS range_table, reports

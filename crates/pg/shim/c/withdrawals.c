@@ -10,20 +10,28 @@
 #include <linux/futex.h>
 #include <sys/syscall.h>
 
+#include "access/htup_details.h"
 #include "access/xact.h"
 #include "access/xlog.h"
+#include "catalog/dependency.h"
+#include "catalog/objectaccess.h"
 #include "catalog/pg_authid.h"
 #include "catalog/pg_class.h"
+#include "catalog/pg_policy.h"
+#include "catalog/pg_proc.h"
 #include "executor/executor.h"
 #include "storage/lock.h"
 #include "storage/procsignal.h"
 #include "tcop/tcopprot.h"
+#include "utils/lsyscache.h"
 #include "utils/resowner.h"
+#include "utils/syscache.h"
 #include "utils/wait_event.h"
 
 #define ALL_WAITERS PG_UINT32_MAX
 
 static ExecutorCheckPerms_hook_type next_permissions_hook;
+static object_access_hook_type next_access_hook;
 
 static bool withdraws;
 static XLogRecPtr awaited;
@@ -64,11 +72,22 @@ static bool alters_access(AlterTableStmt *statement)
         AlterTableCmd *command = lfirst_node(AlterTableCmd, cell);
         AlterTableType type = command->subtype;
 
-        if (type == AT_ChangeOwner || type == AT_EnableRowSecurity || type == AT_ForceRowSecurity)
+        if (type == AT_ChangeOwner || type == AT_EnableRowSecurity || type == AT_ForceRowSecurity ||
+            type == AT_DetachPartition || type == AT_DetachPartitionFinalize || type == AT_DropInherit || sets_expression(type))
             return true;
         if ((type == AT_SetRelOptions || type == AT_ResetRelOptions) && has_security_option((List *) command->def))
             return true;
     }
+    return false;
+}
+
+static bool gets_members(CreateRoleStmt *statement)
+{
+    ListCell *cell;
+
+    foreach (cell, statement->options)
+        if (strstr(lfirst_node(DefElem, cell)->defname, "members") != NULL)
+            return true;
     return false;
 }
 
@@ -77,9 +96,10 @@ static bool may_withdraw(Node *statement)
     switch (nodeTag(statement)) {
     case T_GrantStmt:
         return !((GrantStmt *) statement)->is_grant;
+    case T_CreateRoleStmt:
+        return gets_members((CreateRoleStmt *) statement);
+    /* A new member comes under the role's restrictive policies. */
     case T_GrantRoleStmt:
-        /* WITH INHERIT FALSE changes a grant that is there. */
-        return !((GrantRoleStmt *) statement)->is_grant || grants_with_options((GrantRoleStmt *) statement);
     case T_AlterRoleStmt:
     case T_DropRoleStmt:
     case T_DropOwnedStmt:
@@ -95,14 +115,19 @@ static bool may_withdraw(Node *statement)
         return true;
     case T_CreatePolicyStmt:
         return !((CreatePolicyStmt *) statement)->permissive;
-    case T_DropStmt:
-        return ((DropStmt *) statement)->removeType == OBJECT_POLICY;
+    /* A policy, a view or a function with its owner's rights may decide by any of these. */
+    case T_CreateFunctionStmt:
+        return ((CreateFunctionStmt *) statement)->replace;
+    case T_DefineStmt:
+        return ((DefineStmt *) statement)->replace;
+    case T_RuleStmt:
+        return ((RuleStmt *) statement)->event == CMD_SELECT;
     case T_RenameStmt:
         return ((RenameStmt *) statement)->renameType == OBJECT_ROLE;
     case T_AlterTableStmt:
         return alters_access((AlterTableStmt *) statement);
     case T_ViewStmt:
-        return ((ViewStmt *) statement)->replace && has_security_option(((ViewStmt *) statement)->options);
+        return ((ViewStmt *) statement)->replace && ((ViewStmt *) statement)->view->relpersistence != RELPERSISTENCE_TEMP;
     case T_TransactionStmt:
         return ((TransactionStmt *) statement)->kind == TRANS_STMT_COMMIT_PREPARED &&
                some_prepared_transaction_withdraws();
@@ -114,6 +139,53 @@ static bool may_withdraw(Node *statement)
 void withdrawals_note_utility(Node *statement)
 {
     withdraws |= may_withdraw(statement);
+}
+
+static bool has_grants(HeapTuple row, AttrNumber column)
+{
+    bool has_some = row != NULL && !heap_attisnull(row, column, NULL);
+
+    if (row != NULL)
+        ReleaseSysCache(row);
+    return has_some;
+}
+
+static bool was_granted(Oid relation)
+{
+    bool was = has_grants(SearchSysCache1(RELOID, relation), Anum_pg_class_relacl);
+    HeapTuple row;
+
+    for (int number = 1; !was && (row = SearchSysCache2(ATTNUM, relation, number)) != NULL; number++)
+        was = has_grants(row, Anum_pg_attribute_attacl);
+    return was;
+}
+
+static bool is_definer(Oid function)
+{
+    HeapTuple row = SearchSysCache1(PROCOID, function);
+    bool is = row != NULL && ((Form_pg_proc) GETSTRUCT(row))->prosecdef;
+
+    if (row != NULL)
+        ReleaseSysCache(row);
+    return is;
+}
+
+static bool can_be_read(Oid relation)
+{
+    char kind = get_rel_relkind(relation);
+
+    return (kind == RELKIND_RELATION || kind == RELKIND_PARTITIONED_TABLE || kind == RELKIND_VIEW || kind == RELKIND_MATVIEW) &&
+           get_rel_persistence(relation) == RELPERSISTENCE_PERMANENT;
+}
+
+/* Grants go with what is dropped, also a column, and by whatever statement that cascades to it. */
+static void on_object_access(ObjectAccessType access, Oid class, Oid object, int part, void *argument)
+{
+    if (next_access_hook)
+        next_access_hook(access, class, object, part, argument);
+    if (access == OAT_DROP && !withdraws && !(((ObjectAccessDrop *) argument)->dropflags & PERFORM_DELETION_INTERNAL))
+        withdraws = class == PolicyRelationId || (class == ProcedureRelationId && is_definer(object)) ||
+                    (class == RelationRelationId && can_be_read(object) && was_granted(object));
 }
 
 /* For ALTER SYSTEM, which has no commit record, and must work when no transaction can get an id. */
@@ -186,6 +258,8 @@ void withdrawals_init(void)
 {
     next_permissions_hook = ExecutorCheckPerms_hook;
     ExecutorCheckPerms_hook = on_permissions;
+    next_access_hook = object_access_hook;
+    object_access_hook = on_object_access;
     RegisterXactCallback(on_transaction_event, NULL);
     RegisterResourceReleaseCallback(on_release, NULL);
 }
