@@ -6,6 +6,6 @@
 
 **Cause, by reading.** The timeout is passed on to the row store, which runs the whole cursor as one Execute.
 
-**Open.** No fix has been tried. One to try: pass 0, since the session has its own timer.
+**Fix.** The row store's backends ignore their own `statement_timeout`. The node already keeps that time for each `FETCH`, and stops the backend by closing its connection.
 
-**Test.** `tests/bugs/drivers/statement_timeout_counts_a_cursors_pauses.sh`, expected to fail.
+**Test.** `tests/bugs/drivers/statement_timeout_counts_a_cursors_pauses.sh`, which fails at d792f16.

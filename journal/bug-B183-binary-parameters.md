@@ -6,6 +6,8 @@
 
 **Cause, by reading.** Bind fails to decode it, before anything can fall back.
 
-**Open.** No fix has been tried. One to try: decode them, or hand the bytes to the row store.
+**Fix.** A parameter that the engine cannot read is kept as it came, and the row store answers. That covers every type, where a reader for each would have left some out.
 
-**Test.** `tests/bugs/drivers/binary_ranges_and_addresses_are_refused_as_parameters.sh`, expected to fail.
+**Cost.** Such statements run on one core.
+
+**Test.** `tests/bugs/drivers/binary_ranges_and_addresses_are_refused_as_parameters.sh`, which fails at d792f16.

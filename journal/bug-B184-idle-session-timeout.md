@@ -6,6 +6,6 @@
 
 **Cause, by reading.** It is in the list of ignored settings in `session/settings.rs`.
 
-**Open.** No fix has been tried. One to try: give the session a timer for it.
+**Fix.** A session that waits for a message outside any transaction ends after that time, with 57P05.
 
-**Test.** `tests/bugs/drivers/idle_session_timeout_does_nothing_for_analysts.sh`, expected to fail.
+**Test.** `tests/bugs/drivers/idle_session_timeout_does_nothing_for_analysts.sh`, which fails at d792f16.

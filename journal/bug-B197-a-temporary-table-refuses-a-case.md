@@ -6,6 +6,9 @@
 
 **Cause, by reading.** `bind/assignment.rs` doubts conditions that no constant can settle.
 
-**Open.** No fix has been tried.
+**Fix.** A doubt is no longer a refusal. The row store plans the query and tells each column's modifier, and the table gets those. The engine still computes the rows.
+The guess is narrower too, so that these forms need no row store: a subquery, or a `CASE` whose first condition reads a column, is not constant. It now also doubts a union that a condition may cut to one branch.
 
-**Test.** `tests/bugs/again/temporary_table_refuses_a_plain_case.sh`, expected to fail.
+**Cost.** One visit to the row store for a doubted column. Where that cannot be had, 42P18 remains.
+
+**Test.** `tests/bugs/again/temporary_table_refuses_a_plain_case.sh`, which fails at d792f16. `analytic temporary::a_scale_that_postgresql_takes_from_its_plan_is_not_dropped` now compares values where it expected refusals.

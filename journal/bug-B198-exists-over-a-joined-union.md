@@ -6,6 +6,7 @@
 
 **Cause, by reading.** `bind/query.rs` takes the order to matter there.
 
-**Open.** No fix has been tried.
+**Fix.** The query of an `EXISTS` passes on no order unless it has an `ORDER BY`. But any other refusal in an `UPDATE` or `DELETE` would have done the same harm, so those now fall back like an `INSERT`:
+the row store gets the numbered rows, and gives the numbers and the new values, which the engine converts.
 
-**Test.** `tests/bugs/again/exists_with_limit_over_a_joined_union_is_refused.sh`, expected to fail.
+**Test.** `tests/bugs/again/exists_with_limit_over_a_joined_union_is_refused.sh`, which fails at d792f16. `analytic temporary::the_row_store_gives_the_rows_of_a_change_that_the_engine_cannot` has the fallback.

@@ -6,6 +6,6 @@
 
 **Cause, by reading.** Presumably the literal comes back as `true`, and fails the comparison in `query.rs`.
 
-**Open.** No fix has been tried.
+**Fix.** Where the text reads back with `true` or `false` in the place of that cast, the cast is written in, and the text is checked again. Taking the two for equal was dropped, since they give a column different names.
 
-**Test.** `tests/bugs/again/insert_with_a_boolean_literal_is_refused.sh`, expected to fail.
+**Test.** `tests/bugs/again/insert_with_a_boolean_literal_is_refused.sh`, which fails at d792f16.

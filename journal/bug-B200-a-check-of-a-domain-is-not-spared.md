@@ -6,6 +6,6 @@
 
 **Cause, by reading.** `session/rows.rs` does not doubt 23514.
 
-**Open.** No fix has been tried.
+**Fix.** Every error that a value can cause is doubted: the classes 21, 22, 23 and 54.
 
-**Test.** `tests/bugs/again/condition_does_not_protect_a_domains_check.sh`, expected to fail.
+**Test.** `tests/bugs/again/condition_does_not_protect_a_domains_check.sh`, which fails at d792f16.

@@ -6,7 +6,7 @@ and in 65 (72 on a cluster) each gave another error of class 22, where the test 
 **Tried and undone.** In one of the four (7367953) we gave rows. PostgreSQL computes the constants in an aggregate's arguments whatever its `FILTER`, and we dropped them if that was always false or null.
 Computing them too made queries fail that PostgreSQL answers ([B52](bug-B52-filter-no-longer-guards-a-constant.md)), so we give rows there again. The script has two such cases.
 
-**Open.** In the other three both fail. PostgreSQL goes row by row in the order of its pages, and we go column by column over the lake and the tail.
+In the other three both fail. PostgreSQL goes row by row in the order of its pages, and we go column by column over the lake and the tail.
 `sql/another_bad_value_is_met_first` shows it with two rows, and that PostgreSQL's own error changes when an update that changes no value moves one of them.
 So no fix can always agree without the rows' order on the pages.
 docs/sql.md leaves open which error is reported, but the test allows it less often than it happens here. The test is unchanged, and still fails on those seeds.
@@ -19,4 +19,7 @@ So the rule only moved which queries disagree, and would have changed every plan
 
 **New seeds.** Without that rule, 9200000..9224000 in memory fails in the same way, for two queries in which PostgreSQL meets a NaN: we give another error in one, and rows in the other. No rows differed.
 
-**Closed as a difference from PostgreSQL.** No row differs, and PostgreSQL's own choice changes with the order of its pages. docs/sql.md says so.
+**Mended by asking.** The row store has the pages and the statistics. After a bad value that comes before the first row, it gets 5 s to meet one too, and its error is sent. An aggregate with a failing constant under a constant `FILTER` is left to it.
+Such an error then comes a few tenths of a second later. The script passes, and fails at d792f16.
+
+**What is left.** With the fallback off, as in the generated comparison, after a first row, or beyond those 5 s, the engine's own error is sent. docs/sql.md leaves that open.

@@ -6,6 +6,8 @@
 
 **Cause, by reading.** The sort by branch is beneath the limit.
 
-**Open.** No fix has been tried.
+**Fix.** A plan that sorts by branch above a recursion with no end of its own is refused at once, so the row store answers. That is checked on the whole plan, and not at each `LIMIT`, since a cursor or a function's first row stops such a recursion too.
 
-**Test.** `tests/bugs/again/limit_no_longer_stops_a_recursion_in_a_union.sh`, expected to fail.
+**What is left.** A recursion that might end by itself still runs for 2 s before the row store takes over.
+
+**Test.** `tests/bugs/again/limit_no_longer_stops_a_recursion_in_a_union.sh`, which fails at d792f16.

@@ -24,3 +24,5 @@ A first attempt refused a window that had its own `ORDER BY`, since windows are 
 **Cost.** Not measured. A union whose rows reach the client is sorted, so its first row comes after the last has been read, and a bare `LIMIT` runs all branches.
 
 **Tests.** `analytic fallback::the_order_of_branches_holds_for_whatever_consumes_it`, which fails at 2422e60, and the end of `crates/olap/sql/tests/sql/order.sql`.
+
+**The order of a joined union** is one of PostgreSQL's own. `tests/bugs/again/joined_union_has_the_order_of_a_plan.sh` finds it under some method of joining, for each of seven joins. See also [W141](bug-W141-a-lateral-union-is-sorted-by-branch.md).

@@ -10,7 +10,8 @@ Found by independent testing of analysts' sessions and of the admitted wrong ans
 
 **Cost.** A second parse for such statements in the row store.
 
-**Not mended.** The catalogs still deny a temporary table, and `READ ONLY` does not protect one. Refusing each catalog query that has its name in a literal was considered, and dropped:
-a table named `t` or `r` would break psql's `\d`, which compares `relkind` with those letters.
+**The catalogs.** The shim refuses a query that reads `pg_class` and compares something with a temporary table's name, or passes that to `to_regclass`. It knows the types, so a table named `r` does not break psql's `relkind = 'r'`,
+as a search of the text would have. A list of all tables still lacks them: that takes rows in a dozen catalogs of a server that cannot write.
+`READ ONLY` now protects them as in PostgreSQL. `tests/bugs/answers/catalogs_deny_a_temporary_table.sh` shows both, and fails at d792f16. [B197](bug-B197-a-temporary-table-refuses-a-case.md) has replaced the refusal for a scale.
 
 **Test.** `analytic fallback::a_temporary_table_stores_postgresqls_values_or_none`, which fails at 2422e60.

@@ -11,7 +11,9 @@ Membership in `pg_depend` was not used: it is one more large catalog to read, an
 
 **Cost.** A few lookups when a catalog is read. The row store answers for users' operators.
 
-**What remains.** A superuser who replaces one of the extension's functions by another compiled one, or remakes one of its casts or aggregates within those oids, is not noticed.
+**Objects that a superuser replaces in place.** A function must also be strict and run the C symbol of its own name, a cast must have its method and context, and an aggregate must be written by the transaction that made the type.
+
+**What remains.** An aggregate that has both been replaced and has grants of its own is not noticed, nor is a replaced support function of the operator classes.
 `builtins.rs` still gathers rights to execute by the range of oids.
 
 **Tests.** `tests/bugs/history/own_operator_on_citext_is_passed_over.sh`, which fails at 2422e60, and `analytic fallback::what_users_add_for_citext_is_not_taken_for_the_extensions`.

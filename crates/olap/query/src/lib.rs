@@ -30,6 +30,7 @@ mod tables;
 mod tail;
 mod task;
 mod temporary;
+mod vouched;
 
 use std::sync::Arc;
 
@@ -68,7 +69,8 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let lake = Lake::open(store, cluster.identity(), &config.dir.join("cache"), cache)?;
     let space = Space::new(spill.clone(), limits);
     space.register_metrics()?;
-    let positions = Arc::new(Positions::new(cluster, lake.clone(), space));
+    let positions =
+        Arc::new(Positions::new(cluster, lake.clone(), space, vouched::Vouched::open(&config.dir)));
 
     let files = Files::new(lake.clone(), limits)?;
     let watched = positions.clone();

@@ -100,3 +100,15 @@ fn register() -> prometheus::Result<Metrics> {
         )?,
     })
 }
+
+/// Users' functions can make up codes, so only so many get a label of their own.
+pub fn count_error(code: types::SqlState) {
+    const CODES_MAX: usize = 1000;
+    static CODES: parking_lot::Mutex<Vec<types::SqlState>> = parking_lot::Mutex::new(Vec::new());
+    let mut codes = CODES.lock();
+    if codes.len() < CODES_MAX && !codes.contains(&code) {
+        codes.push(code);
+    }
+    let label = if codes.contains(&code) { code.as_str() } else { "other" };
+    METRICS.errors.with_label_values(&[label]).inc();
+}

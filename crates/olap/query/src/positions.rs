@@ -24,6 +24,7 @@ use crate::metrics::METRICS;
 use crate::reading::{Reading, View};
 use crate::snapshot::Snapshot;
 use crate::tail::Space;
+use crate::vouched::Vouched;
 
 /// How often the node checks, for its status, that it is current.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -55,7 +56,7 @@ const PAST_WAIT_MIN: Duration = Duration::from_secs(60);
 const PAST_STATEMENT_WAIT_MIN: Duration = Duration::from_secs(90);
 const HORIZON_WAIT: Duration = Duration::from_millis(250);
 
-/// A cut that nobody can compare with the log by then is read on trust, until somebody can.
+/// A cut that nobody can compare with the log by then is read on trust, but only after one that was [`Vouched`] for.
 pub const COMPARISON_WAIT: Duration = Duration::from_secs(1);
 
 const STEP_TIME_MAX: Duration = Duration::from_millis(200);
@@ -86,6 +87,7 @@ pub struct Positions {
     /// The last that were asked for. Finding one takes as long as opening a past position.
     times: Mutex<VecDeque<(Timestamp, Lsn)>>,
     health: Mutex<Health>,
+    vouched: Vouched,
 }
 
 #[derive(Default)]
@@ -101,7 +103,12 @@ struct Health {
 }
 
 impl Positions {
-    pub fn new(cluster: &ClusterConfig, lake: Arc<Lake>, space: Space) -> Positions {
+    pub fn new(
+        cluster: &ClusterConfig,
+        lake: Arc<Lake>,
+        space: Space,
+        vouched: Vouched,
+    ) -> Positions {
         Positions {
             lake,
             space,
@@ -121,6 +128,7 @@ impl Positions {
             pasts: Default::default(),
             times: Default::default(),
             health: Default::default(),
+            vouched,
         }
     }
 
@@ -135,6 +143,7 @@ impl Positions {
             }
             Choice::Exactly(position) => self.exactly(position, deadline).await?,
         };
+        self.check_vouched(deadline).await?;
         self.check_history()?;
         Ok(Reading::new(view, &self.holder))
     }
@@ -174,6 +183,35 @@ impl Positions {
             let compared = &mut self.health.lock().compared;
             *compared = Some((cut.stamp, is_other)).max(*compared);
         }
+    }
+
+    /// A bucket cannot tell of itself that it is not a copy's, which went its own way.
+    async fn check_vouched(&self, deadline: Instant) -> Result<()> {
+        let view = self.available()?;
+        if self.is_vouched(&view) {
+            return Ok(());
+        }
+        self.compare(&view.start.cut, deadline.saturating_duration_since(Instant::now())).await;
+        self.check_history()?;
+        self.is_vouched(&*self.available()?).then_some(()).ok_or_else(|| {
+            not_now(format!(
+                "this node has reached neither a pageserver nor the log since it started, and so \
+                 cannot tell whether the bucket's view at {} is of this cluster's history",
+                view.position
+            ))
+        })
+    }
+
+    fn is_vouched(&self, view: &View) -> bool {
+        self.health.lock().current_at.is_some()
+            || self.is_from_log(view)
+            || self.vouched.covers(&view.start.cut)
+    }
+
+    /// Whether a pageserver has said so of its cut.
+    fn is_from_log(&self, view: &View) -> bool {
+        let cut = &view.start.cut;
+        view.position > cut.position || self.health.lock().compared == Some((cut.stamp, false))
     }
 
     /// A later cut that could not be compared is no better than the last that could.
@@ -575,6 +613,9 @@ impl Positions {
             }
         };
         tokio::join!(compare, check);
+        if let Some(view) = self.available().ok().filter(|it| self.is_from_log(it)) {
+            self.vouched.note(&view.start.cut).await;
+        }
         self.pasts.lock().retain(|(at, _)| at.elapsed() < PAST_KEPT);
         self.recent.lock().retain(|(at, _)| at.elapsed() < RECENT_KEPT);
         sleep(PROBE_INTERVAL).await;

@@ -18,7 +18,7 @@ use types::{Definitions, Error, Result, SqlState};
 
 use crate::choice::Choice;
 use crate::engine::Engine;
-use crate::metrics::METRICS;
+use crate::metrics::count_error;
 use crate::positions::Positions;
 use crate::protocol::arrival::{Arrival, Client, Request};
 use crate::protocol::backend::{Authentication, Output, Severity};
@@ -28,7 +28,7 @@ use crate::reading::{Reading, View};
 use crate::row_store::RowStore;
 use crate::scan::Files;
 use crate::scatter::{self, Peers};
-use crate::session::{Session, Settings, Stored};
+use crate::session::{NO_ROLE, ROLE, Session, Settings, Stored};
 use crate::sessions::{Limits, Sessions};
 use crate::tables::Identity;
 
@@ -127,7 +127,7 @@ impl Server {
                 Session::new(self, seat, settings, output).run(input).await
             }
             Ok(Err(error)) => {
-                METRICS.errors.with_label_values(&[error.code.0]).inc();
+                count_error(error.code);
                 visitor.refuse(error.message.escape_debug());
                 output.report(Severity::Fatal, &error);
                 let _ = timeout_at(deadline, output.flush()).await;
@@ -184,9 +184,16 @@ impl Server {
         let then = past.as_ref().map(|it| &*it.view.catalog);
         let mut identity = Identity::new(catalog, then, role, &database).map_err(unless_stale)?;
         identity.unconfirmed = staleness.and(role.verifier.clone()).filter(|_| key.is_none());
+        identity.has_secret = key.is_some();
 
-        let stored = Stored::new(&self.cluster, catalog, identity.role, identity.database)?;
+        let mut stored = Stored::new(&self.cluster, catalog, identity.role, identity.database)?;
         identity.doubtful_settings = is_too_old.then(|| stored.clone().into());
+        // As in PostgreSQL, a stored role that the login cannot take is passed over.
+        for layer in [&mut stored.server, &mut stored.session] {
+            layer.retain(|name, it| {
+                name != ROLE || it == NO_ROLE || identity.taken_role(Some(it), catalog).is_ok()
+            });
+        }
         let found = &then.unwrap_or(catalog).databases[&identity.database];
         let collation = &found.definitions.default_collation;
         let mut settings = Settings::at_login(role, collation, self.version, &stored, parameters)?;

@@ -82,6 +82,10 @@ impl Temporaries {
         self.0.get(name).map(|it| &**it)
     }
 
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.0.keys()
+    }
+
     pub fn count(&self) -> usize {
         self.0.len()
     }

@@ -1,13 +1,17 @@
-//! Which time zone and `DateStyle` a prepared statement's literals are read under.
+//! Which time zone and `DateStyle` a prepared statement's literals are read under, and what its enums' labels mean.
 //!
 //! PostgreSQL reads them when it analyses the statement: at first, and again after a change of the
 //! search path or of one of its tables. An `ANALYZE` is such a change too, but one that we do not see.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use types::{Error, Result, Zone};
 
 use crate::{Catalog, Definition, Session};
+
+/// What each literal with an enum's labels was read as, by its type and its text.
+pub type Labels = BTreeMap<(u32, String), String>;
 
 /// All copies of a statement share it.
 #[derive(Clone, Debug, Default)]
@@ -18,6 +22,9 @@ struct Analysis {
     zone: Zone,
     search_path: Vec<String>,
     relations: Vec<Definition>,
+    labels: Labels,
+    /// At the last reading, some of those meant other values.
+    has_lost_labels: bool,
 }
 
 impl LastAnalysis {
@@ -33,6 +40,14 @@ impl LastAnalysis {
         last.map_or(&session.zone, |it| &it.zone).clone()
     }
 
+    pub fn has_lost_labels(&self) -> bool {
+        self.0
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .as_ref()
+            .is_some_and(|it| it.has_lost_labels)
+    }
+
     /// After the statement has been bound so, with some literal `read_otherwise` than it would be
     /// now. Gives whether that stands. If not, it must be bound again.
     pub fn confirm(
@@ -40,6 +55,7 @@ impl LastAnalysis {
         catalog: &dyn Catalog,
         session: &Session,
         read_otherwise: bool,
+        labels: &Labels,
     ) -> Result<bool> {
         let (relations, search_path) = (catalog.looked_up(), session.search_path.clone());
         let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
@@ -48,8 +64,18 @@ impl LastAnalysis {
             (&it.search_path, it.relations.len()) == (&search_path, relations.len())
                 && pairs.all(|(then, now)| Arc::ptr_eq(then, now))
         });
+        if let Some(last) = last.as_mut().filter(|_| holds) {
+            last.has_lost_labels =
+                labels.iter().any(|(it, now)| last.labels.get(it).is_some_and(|then| then != now));
+            if last.has_lost_labels {
+                return Err(Error::unsupported(
+                    "an enum's label that has passed to another value since its statement was prepared (prepare it again),",
+                ));
+            }
+        }
         if !holds {
-            *last = Some(Analysis { zone: session.zone.clone(), search_path, relations });
+            let (zone, labels) = (session.zone.clone(), labels.clone());
+            *last = Some(Analysis { zone, search_path, relations, labels, has_lost_labels: false });
         } else if read_otherwise && !relations.is_empty() {
             return Err(Error::unsupported(
                 "a literal that has changed its meaning since its statement was prepared, under \

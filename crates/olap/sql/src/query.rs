@@ -11,12 +11,12 @@ use pg_query::protobuf::{SelectStmt, Token};
 use serde_json::Value as Json;
 use types::{Error, PgType, Result, Value};
 
-use crate::bind::{Assignment, Binder, Bound, check_ends};
+use crate::bind::{Assignment, Binder, Bound, UNKNOWN_DOMAIN, check_ends};
 use crate::error::from_planning;
 use crate::functions::aggregate::is_row;
 use crate::introspection::has_system_schema;
 use crate::lower::{Lowering, OwnPlanner};
-use crate::plan::{Named, Optimized, Rel, bounds, totals};
+use crate::plan::{Collated, Named, Optimized, Rel, Scalar, bounds, totals};
 use crate::prepared::LastAnalysis;
 use crate::{Catalog, Scatter, Session};
 
@@ -58,6 +58,8 @@ pub struct Field {
     pub ty: PgType,
     /// Of one that holds rows: the type with all that their binary form names.
     pub in_binary: Option<PgType>,
+    /// Its domain and its collation, if they are known. No client is told of them.
+    pub untold: Option<(Option<u32>, Option<Arc<types::Collation>>)>,
 }
 
 impl Field {
@@ -66,7 +68,11 @@ impl Field {
         fn described(column: &Field) -> (&str, u32, i32) {
             (&column.name, column.ty.oid(), column.ty.modifier())
         }
-        match then.iter().map(described).eq(now.iter().map(described)) {
+        let mut untold =
+            then.iter().zip(now).filter_map(|(a, b)| a.untold.as_ref().zip(b.untold.as_ref()));
+        match then.iter().map(described).eq(now.iter().map(described))
+            && untold.all(|(a, b)| a == b)
+        {
             true => Ok(()),
             false => Err(Field::changed()),
         }
@@ -242,7 +248,7 @@ impl Query {
         let (catalog, session, fresh) = (binder.catalog, binder.session, binder.restarted());
         binder.read_literals_in(&last.zone(session));
         let bound = self.bind_once(binder)?;
-        if last.confirm(catalog, session, binder.has_read_otherwise)? {
+        if last.confirm(catalog, session, binder.has_read_otherwise, &binder.labels)? {
             return Ok(bound);
         }
         *binder = fresh;
@@ -312,16 +318,15 @@ impl Query {
         })
     }
 
-    /// Whether that text, read now, says all that it means.
-    pub fn is_as_its_text(&self, session: &Session) -> bool {
-        // Only a quoted literal is read by the time zone and the styles.
-        let has_none = |text: &str| {
-            !text.contains('\'')
-                && text.split('$').skip(1).all(|it| it.starts_with(|c: char| c.is_ascii_digit()))
-        };
+    /// Whether that text says all that it means.
+    pub fn is_as_its_text(&self) -> bool {
         !matches!(self.1, Purpose::SetConfig { may_be_users: true } | Purpose::Stored(_))
-            && (self.2.as_ref().is_none_or(|last| last.first_zone(session) == session.zone)
-                || self.0.text.as_deref().is_some_and(has_none))
+            && self.2.as_ref().is_none_or(|last| !last.has_lost_labels())
+    }
+
+    /// The one that its literals were first read in, if the session has another by now.
+    pub fn zone_at_prepare(&self, session: &Session) -> Option<types::Zone> {
+        Some(self.2.as_ref()?.first_zone(session)).filter(|it| *it != session.zone)
     }
 }
 
@@ -350,12 +355,18 @@ fn misread<'a>(made: &Json, read: &'a Json) -> Vec<&'a Json> {
 }
 
 fn fields(bound: &Bound, binder: &Binder) -> Vec<Field> {
-    let field = |name: &String, ty: &PgType| Field {
+    let field = |name: &String, value @ Scalar { ty, domain, .. }: &Scalar| Field {
         name: name.clone(),
         ty: ty.clone(),
         in_binary: ty.has_part(&is_row).then(|| binder.in_binary(ty)),
+        untold: match Collated::of(std::slice::from_ref(value)) {
+            _ if *domain == Some(UNKNOWN_DOMAIN) => None,
+            Collated::Default => Some((*domain, None)),
+            Collated::By(collation) => Some((*domain, Some(collation))),
+            _ => None,
+        },
     };
-    bound.fields.iter().map(|it| field(&it.name, &it.value.ty)).collect()
+    bound.fields.iter().map(|it| field(&it.name, &it.value)).collect()
 }
 
 impl Resolved {

@@ -31,6 +31,8 @@ pub struct Session {
     pub statement_start: i64,
     /// The log position that the statement reads at.
     pub position: String,
+    /// The row store answers what is refused here.
+    pub falls_back: bool,
     /// For `current_setting`, by lower-case name.
     pub settings: BTreeMap<String, String>,
     /// Set once a kernel has looked at [the whole](Circumstances::whole).

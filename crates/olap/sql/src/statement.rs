@@ -28,9 +28,14 @@ pub enum Statement {
     Unlisten,
     ResetAll,
     Show(String),
-    /// With the isolation level, if it names one. `START TRANSACTION` has a tag of its own.
+    /// `SET TRANSACTION` or `SET SESSION CHARACTERISTICS`, as settings with their values.
+    SetModes {
+        modes: Vec<(String, String)>,
+        local: bool,
+    },
+    /// With the same. `START TRANSACTION` has a tag of its own.
     Begin {
-        isolation: Option<String>,
+        modes: Vec<(String, String)>,
         tag: &'static str,
     },
     /// `COMMIT` or `ROLLBACK`.
@@ -287,25 +292,21 @@ fn set_statement(set: &pb::VariableSetStmt) -> Result<Statement> {
         }
         VarSetValue => Some(set.args.iter().map(text_of).collect::<Result<Vec<_>>>()?.join(", ")),
         VarSetMulti if set.name != "TRANSACTION SNAPSHOT" => {
-            let (name, value) = match isolation_level(&set.args)? {
-                Some(level) => ("transaction_isolation", level),
-                None => ("transaction_read_only", "on".to_owned()),
-            };
-            let (name, local) = match set.name == "TRANSACTION" {
-                true => (name.to_owned(), true),
-                false => (format!("default_{name}"), set.is_local),
-            };
-            return Ok(Statement::Set { name, value: Some(value), local });
+            let is_of_one = set.name == "TRANSACTION";
+            let modes = modes(&set.args, if is_of_one { "" } else { "default_" })?;
+            return Ok(Statement::SetModes { modes, local: is_of_one || set.is_local });
         }
         _ => return Err(Error::unsupported(format!("this form of SET {}", set.name))),
     };
     Ok(Statement::Set { name: set.name.clone(), value, local: set.is_local })
 }
 
-/// The last among a transaction's modes. The others change nothing, since nothing is written here.
-fn isolation_level(modes: &[AstNode]) -> Result<Option<String>> {
-    let mut modes = options(modes)?.into_iter();
-    Ok(modes.rfind(|(name, _)| *name == "transaction_isolation").map(|(_, level)| level))
+/// A transaction's modes as settings, whose names get this prefix.
+fn modes(nodes: &[AstNode], prefix: &str) -> Result<Vec<(String, String)>> {
+    Ok(options(nodes)?
+        .into_iter()
+        .map(|(name, value)| (format!("{prefix}{name}"), value))
+        .collect())
 }
 
 /// Anywhere else the call is refused, since it would change the statement that it is part of.
@@ -327,7 +328,12 @@ fn set_config(tree: &pb::SelectStmt) -> Option<Statement> {
             return None;
         }
         may_be_users |= call.funcname.len() == 1;
-        calls.push(Field { name: name.to_owned(), ty: PgType::Text, in_binary: None });
+        calls.push(Field {
+            name: name.to_owned(),
+            ty: PgType::Text,
+            in_binary: None,
+            untold: None,
+        });
         target_list.extend(call.args.iter().zip(["text", "text", "bool"]).map(cast).map(target));
     }
     let bare =
@@ -369,10 +375,10 @@ fn quote_name(name: &str) -> String {
 fn transaction_statement(transaction: &pb::TransactionStmt) -> Result<Statement> {
     use pb::TransactionStmtKind::*;
     let (name, chain) = (transaction.savepoint_name.clone(), transaction.chain);
-    let isolation = isolation_level(&transaction.options)?;
+    let modes = modes(&transaction.options, "")?;
     Ok(match transaction.kind() {
-        TransStmtBegin => Statement::Begin { isolation, tag: "BEGIN" },
-        TransStmtStart => Statement::Begin { isolation, tag: "START TRANSACTION" },
+        TransStmtBegin => Statement::Begin { modes, tag: "BEGIN" },
+        TransStmtStart => Statement::Begin { modes, tag: "START TRANSACTION" },
         TransStmtCommit => Statement::End { commit: true, chain },
         TransStmtRollback => Statement::End { commit: false, chain },
         TransStmtSavepoint => Statement::Savepoint(name),

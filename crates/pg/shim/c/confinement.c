@@ -273,6 +273,7 @@ static void take_times(char *numbers)
 
     statement_start = strtoll(numbers, &numbers, 10);
     SetParallelStartTimestamps(transaction_start, GetCurrentStatementStartTimestamp());
+    visitors_leave_time_to_node();
 }
 
 /* `numbers` are the client's count of temporary tables, whether it has named the position, and what is withdrawn. */
@@ -305,6 +306,10 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
         visitors_replace_stored(set->args);
     else if (strcmp(name, "tidemark.makes_table") == 0)
         visitors_tell_modifiers();
+    else if (strcmp(name, "tidemark.temporaries") == 0)
+        visitors_note_temporaries(set->args);
+    else if (strcmp(name, "tidemark.reads_twice") == 0)
+        visitors_compare_readings();
     else
         next_utility_hook(plan, text, read_only_tree, context, parameters, environment, destination, completion);
 }
@@ -326,6 +331,7 @@ static void on_analysis(ParseState *state, Query *query, JumbleState *jumble)
 
     if (error_context_stack == NULL)
         error_context_stack = &outermost;
+    visitors_note_reading(query);
     if (next_analysis_hook)
         next_analysis_hook(state, query, jumble);
 }
@@ -350,6 +356,7 @@ void confinement_init(void)
                              PGC_POSTMASTER, GUC_NO_SHOW_ALL | GUC_DISALLOW_IN_AUTO_FILE, NULL, NULL, NULL);
     if (!is_confined)
         return;
+    visitors_init();
     replace_builtin(F_CURRENT_SETTING_TEXT, passed_setting);
     replace_builtin(F_CURRENT_SETTING_TEXT_BOOL, passed_setting);
     replace_builtin(F_STATEMENT_TIMESTAMP, clients_statement_start);

@@ -339,6 +339,8 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     stamps_note_utility(plan->utilityStmt);
     if (IsA(plan->utilityStmt, CreatedbStmt))
         plan = with_file_copy(plan);
+    if (alters_system)
+        plan = datestyle_complete(plan);
     if (IsA(plan->utilityStmt, NotifyStmt))
         plan = notifications_label(plan);
     if (vacuums_database(plan->utilityStmt) && context == PROCESS_UTILITY_TOPLEVEL && !IsTransactionBlock())

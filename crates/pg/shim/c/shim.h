@@ -290,6 +290,10 @@ void confinement_init(void);
 void methods_init(void);
 void methods_check_new(Oid relation);
 
+/* datestyle.c */
+struct PlannedStmt;
+struct PlannedStmt *datestyle_complete(struct PlannedStmt *plan);
+
 /* loans.c */
 void loans_check(Oid relation);
 
@@ -297,6 +301,12 @@ void loans_check(Oid relation);
 struct List;
 void visitors_replace_stored(struct List *pairs);
 void visitors_tell_modifiers(void);
+void visitors_note_temporaries(struct List *names);
+void visitors_compare_readings(void);
+struct Query;
+void visitors_note_reading(struct Query *query);
+void visitors_leave_time_to_node(void);
+void visitors_init(void);
 
 /* chains.c */
 void chains_init(void);

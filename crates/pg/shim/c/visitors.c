@@ -1,19 +1,38 @@
 /*
  * Makes a backend of a query node's PostgreSQL stand in for a client's session, which began at another position and
- * may be filling a temporary table.
+ * has its own temporary tables, prepared statements and timeout.
  */
 #include "shim.h"
 
+#include "catalog/pg_class.h"
+#include "catalog/pg_type.h"
 #include "nodes/nodeFuncs.h"
 #include "optimizer/optimizer.h"
 #include "optimizer/planner.h"
+#include "parser/parse_coerce.h"
+#include "utils/builtins.h"
+#include "utils/fmgroids.h"
 #include "utils/guc.h"
 #include "utils/guc_tables.h"
+#include "utils/lsyscache.h"
+#include "utils/memutils.h"
+#include "utils/timeout.h"
 
 /* The query node knows this code. */
 #define MODIFIERS MAKE_SQLSTATE('T', 'M', '0', '0', '1')
+#define UNKNOWN_SIZE "the analytic endpoint does not know the size of \"%s\", which is not logged"
 
 static planner_hook_type next_planner_hook;
+
+/* The names of the session's temporary tables, as the arguments of SET. */
+static List *temporaries;
+static bool makes_table, reads_twice;
+static Query *first_reading;
+
+typedef struct Search {
+    ParamListInfo parameters;
+    bool looks_up_names, names_temporary;
+} Search;
 
 /* Of a user or a library, from ALTER ROLE or ALTER DATABASE. */
 static bool is_stored_custom(const struct config_generic *setting)
@@ -47,15 +66,86 @@ void visitors_replace_stored(List *pairs)
     }
 }
 
-static PlannedStmt *plan_for_table(Query *query, const char *text, int options, ParamListInfo parameters)
+static bool is_in_word(char letter)
+{
+    return isalnum((unsigned char) letter) || letter == '_' || letter == ' ' || IS_HIGHBIT_SET(letter);
+}
+
+/* Also with its schema, in an array, or in a pattern of psql's. A "char" is none, since it is a kind of relation. */
+static bool names_temporary(Oid type, Datum value)
+{
+    Oid element = OidIsValid(get_element_type(type)) ? get_element_type(type) : type, printer;
+    bool is_long;
+    ListCell *cell;
+    char *text;
+
+    if (TypeCategory(element) != TYPCATEGORY_STRING)
+        return false;
+    getTypeOutputInfo(type, &printer, &is_long);
+    text = OidOutputFunctionCall(printer, value);
+    foreach (cell, temporaries) {
+        char *name = strVal(&lfirst_node(A_Const, cell)->val);
+
+        for (char *at = strcasestr(text, name); at != NULL; at = strcasestr(at + 1, name)) {
+            if ((at == text || !is_in_word(at[-1])) && !is_in_word(at[strlen(name)]))
+                return true;
+        }
+    }
+    return false;
+}
+
+/* Only in the query's own text: a constant of a view has no location. */
+static bool is_name_of_temporary(Node *node, void *context)
+{
+    ParamListInfo all = ((Search *) context)->parameters;
+
+    if (node == NULL)
+        return false;
+    if (IsA(node, Const)) {
+        Const *it = (Const *) node;
+
+        return it->location >= 0 && !it->constisnull && names_temporary(it->consttype, it->constvalue);
+    }
+    if (IsA(node, Param) && ((Param *) node)->paramkind == PARAM_EXTERN && all != NULL) {
+        int number = ((Param *) node)->paramid;
+        ParamExternData own, *it = all->paramFetch ? all->paramFetch(all, number, true, &own) : &all->params[number - 1];
+
+        return OidIsValid(it->ptype) && !it->isnull && names_temporary(it->ptype, it->value);
+    }
+    return expression_tree_walker(node, is_name_of_temporary, context);
+}
+
+static bool search_for_temporaries(Node *node, void *context)
+{
+    Search *search = context;
+
+    if (node == NULL)
+        return false;
+    if (IsA(node, Query))
+        return query_tree_walker((Query *) node, search_for_temporaries, search, QTW_EXAMINE_RTES_BEFORE);
+    if (IsA(node, RangeTblEntry)) {
+        search->looks_up_names |= ((RangeTblEntry *) node)->relid == RelationRelationId;
+        return false;
+    }
+    if (IsA(node, OpExpr) || IsA(node, ScalarArrayOpExpr))
+        search->names_temporary |= is_name_of_temporary(node, search);
+    if (IsA(node, FuncExpr)) {
+        FuncExpr *call = (FuncExpr *) node;
+
+        if ((call->funcid == F_TO_REGCLASS || call->funcid == F_TO_REGTYPE) && is_name_of_temporary(node, search))
+            return true;
+        /* A temporary table comes as a WITH query, whose rows have no type. */
+        if (call->funcid == F_PG_TYPEOF && IsA(linitial(call->args), Var) && exprType(linitial(call->args)) == RECORDOID)
+            return true;
+    }
+    return expression_tree_walker(node, search_for_temporaries, search);
+}
+
+static void pg_attribute_noreturn() tell_modifiers(PlannedStmt *plan)
 {
     StringInfo modifiers = makeStringInfo();
-    PlannedStmt *plan;
     ListCell *cell;
 
-    /* The client's query is the first. Those of its functions make no table. */
-    planner_hook = next_planner_hook;
-    plan = planner(query, text, options, parameters);
     foreach (cell, plan->planTree->targetlist) {
         TargetEntry *column = lfirst(cell);
 
@@ -65,9 +155,95 @@ static PlannedStmt *plan_for_table(Query *query, const char *text, int options, 
     ereport(ERROR, errcode(MODIFIERS), errmsg("%s", modifiers->data));
 }
 
+static PlannedStmt *on_plan(Query *query, const char *text, int options, ParamListInfo parameters)
+{
+    Search search = {.parameters = parameters};
+    /* The client's query is the first. Those of its functions make no table. */
+    bool is_for_table = makes_table;
+    PlannedStmt *plan;
+
+    makes_table = false;
+    if (temporaries != NIL && (search_for_temporaries((Node *) query, &search) || (search.looks_up_names && search.names_temporary)))
+        ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+                errmsg("looking up a temporary table in the catalogs is not supported on the analytic endpoint"));
+    plan = (next_planner_hook ? next_planner_hook : standard_planner)(query, text, options, parameters);
+    if (is_for_table)
+        tell_modifiers(plan);
+    return plan;
+}
+
 /* PostgreSQL takes a new table's modifiers from the plan. The next query is only planned, and fails with a list of them. */
 void visitors_tell_modifiers(void)
 {
+    makes_table = true;
+}
+
+/* The catalogs here lack them, and would say that there is no such table. */
+void visitors_note_temporaries(List *names)
+{
+    MemoryContext outer = MemoryContextSwitchTo(TopMemoryContext);
+
+    temporaries = copyObject(names);
+    MemoryContextSwitchTo(outer);
+}
+
+/* The next query comes under the settings that it was prepared with, and then again under those of now. */
+void visitors_compare_readings(void)
+{
+    reads_twice = true;
+}
+
+void visitors_note_reading(Query *query)
+{
+    MemoryContext outer;
+
+    if (!reads_twice || query->commandType == CMD_UTILITY)
+        return;
+    if (first_reading != NULL && !equal(first_reading, query))
+        ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+                errmsg("a literal has changed its meaning since its statement was prepared, under another time zone or "
+                       "DateStyle: prepare it again"));
+    reads_twice = first_reading == NULL;
+    outer = MemoryContextSwitchTo(TopMemoryContext);
+    first_reading = reads_twice ? copyObject(query) : NULL;
+    MemoryContextSwitchTo(outer);
+}
+
+/* Only the primary has an unlogged table's pages. In a list of tables its size is null, so that the others' can be had. */
+static Datum size_if_known(PGFunction size, FunctionCallInfo fcinfo)
+{
+    Oid relation = PG_GETARG_OID(0);
+
+    if (!RELKIND_HAS_STORAGE(get_rel_relkind(relation)) || get_rel_persistence(relation) == RELPERSISTENCE_PERMANENT)
+        return size(fcinfo);
+    if (get_fn_expr_arg_stable(fcinfo->flinfo, 0))
+        ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg(UNKNOWN_SIZE, get_rel_name(relation)));
+    ereport(WARNING, errmsg(UNKNOWN_SIZE, get_rel_name(relation)));
+    PG_RETURN_NULL();
+}
+
+#define KNOWN(size) static Datum known_##size(PG_FUNCTION_ARGS) { return size_if_known(size, fcinfo); }
+KNOWN(pg_indexes_size)
+KNOWN(pg_relation_size)
+KNOWN(pg_table_size)
+KNOWN(pg_total_relation_size)
+
+static void ignore_timeout(void)
+{
+}
+
+/* The node keeps the client's time. Here all of a cursor is one statement, with the pauses between its fetches. */
+void visitors_leave_time_to_node(void)
+{
+    RegisterTimeout(STATEMENT_TIMEOUT, ignore_timeout);
+}
+
+void visitors_init(void)
+{
+    replace_builtin(F_PG_INDEXES_SIZE, known_pg_indexes_size);
+    replace_builtin(F_PG_RELATION_SIZE_REGCLASS_TEXT, known_pg_relation_size);
+    replace_builtin(F_PG_TABLE_SIZE, known_pg_table_size);
+    replace_builtin(F_PG_TOTAL_RELATION_SIZE, known_pg_total_relation_size);
     next_planner_hook = planner_hook;
-    planner_hook = plan_for_table;
+    planner_hook = on_plan;
 }

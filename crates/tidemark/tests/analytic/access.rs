@@ -312,7 +312,11 @@ async fn only_withdrawals_wait_for_a_silent_node_and_they_do_after_a_failover_to
     let cluster = Cluster::start().await;
     let setup = "CREATE ROLE ann; CREATE ROLE bo; CREATE ROLE cy; CREATE ROLE di; CREATE ROLE ed;
         CREATE TABLE a (); CREATE TABLE b (); CREATE TABLE c (); CREATE TABLE d ();
-        CREATE VIEW v AS SELECT; CREATE VIEW w AS SELECT";
+        CREATE VIEW v AS SELECT; CREATE VIEW w AS SELECT; CREATE VIEW x AS SELECT;
+        CREATE TABLE e (n int); GRANT SELECT (n) ON e TO ann; CREATE ROLE gil; CREATE ROLE hal;
+        CREATE TABLE f (n int) PARTITION BY LIST (n); CREATE TABLE g PARTITION OF f DEFAULT;
+        CREATE FUNCTION may() RETURNS bool RETURN true; CREATE FUNCTION can() RETURNS bool RETURN true;
+        CREATE TABLE h (); CREATE POLICY own ON h USING (can())";
     cluster.psql(setup).await;
     cluster.psql("CREATE DATABASE spare").await;
     cluster.psql("BEGIN; REVOKE ALL ON d FROM ann; PREPARE TRANSACTION 'p'").await;
@@ -329,6 +333,12 @@ async fn only_withdrawals_wait_for_a_silent_node_and_they_do_after_a_failover_to
         "CREATE OR REPLACE VIEW w WITH (security_invoker) AS SELECT",
         "UPDATE pg_authid SET rolcanlogin = false WHERE rolname = 'di'",
         "DROP ROLE ed",
+        "GRANT gil TO hal",
+        "CREATE OR REPLACE VIEW x AS SELECT WHERE false",
+        "CREATE OR REPLACE FUNCTION may() RETURNS bool RETURN false",
+        "DROP FUNCTION can CASCADE",
+        "DROP TABLE e",
+        "ALTER TABLE f DETACH PARTITION g",
         "COMMIT PREPARED 'p'",
         "ALTER ROLE ann SET timezone = 'Asia/Tokyo'",
         "ALTER DATABASE postgres SET timezone = 'Asia/Tokyo'",
@@ -391,10 +401,9 @@ async fn a_node_that_is_long_behind_takes_only_the_secret_for_the_superusers_pas
     let is_refused =
         async || log_in(&cluster, &password, "postgres").await.is_err_and(|code| code == "57P03");
     testkit::wait_until("the password to be too old", is_refused).await;
-    for session in [before, session_of(&cluster, &secret).await] {
-        answer(&session, "SET tidemark.read_at = 'available'").await;
-        assert_eq!(answer(&session, "TABLE t").await, "1");
-    }
+    let read = "SET tidemark.read_at = 'available'; TABLE t";
+    assert_eq!(refusal(&before, read).await, "57P03");
+    assert_eq!(answer(&session_of(&cluster, &secret).await, read).await, "1");
     cluster.resume("safekeeper-1").await;
     assert_eq!(answer(&session_of(&cluster, &password).await, "TABLE t").await, "1");
 }

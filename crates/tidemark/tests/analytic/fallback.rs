@@ -345,6 +345,14 @@ SELECT count(*) FROM words WHERE word LIKE 'a'::varchar
 SELECT word::int FROM words WHERE word = '7'
 !CREATE OR REPLACE FUNCTION citext_lt(citext, citext) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN true; END'
 SELECT count(*) FROM words WHERE word < 'a'
+!CREATE OR REPLACE FUNCTION citext_gt(citext, citext) RETURNS bool LANGUAGE c STRICT IMMUTABLE AS 'citext', 'citext_eq'
+SELECT count(*) FROM words WHERE word > 'a'
+!CREATE OR REPLACE AGGREGATE max(citext) (SFUNC = citext_smaller, STYPE = citext)
+SELECT max(word) FROM words
+!CREATE FUNCTION doubled(citext) RETURNS varchar LANGUAGE sql RETURN concat($1, $1)
+!ALTER EXTENSION citext DROP CAST (citext AS varchar); DROP CAST (citext AS varchar)
+!CREATE CAST (citext AS varchar) WITH FUNCTION doubled AS IMPLICIT
+SELECT word::varchar FROM words
 SET search_path = own
 SELECT count(*) FROM public.words WHERE word = 'a'";
     Twins::of(&cluster().await, "postgres").await.play(script).await;
@@ -364,10 +372,14 @@ SELECT same(n) FROM t";
 }
 
 #[tokio::test]
-async fn a_statement_with_no_literal_falls_back_in_any_time_zone() {
+async fn a_statement_whose_literals_mean_the_same_falls_back_in_any_time_zone() {
     let script = "PREPARE p AS SELECT same(to_timestamp($1))
+PREPARE q AS SELECT same('2027-01-01 00:00Z'::timestamptz), 'word'
+PREPARE r AS SELECT same('2027-01-01'::timestamptz)
 SET TIME ZONE 'Asia/Tokyo'
-EXECUTE p (0)";
+EXECUTE p (0)
+EXECUTE q
+EXECUTE r -- 0A000";
     Twins::of(&cluster().await, "postgres").await.play(script).await;
 }
 

@@ -122,3 +122,21 @@ assert float(wire.get_result().get_value(0, 0)) >= sent";
     let cluster = Cluster::start().await;
     python(&["-c", script, &cluster.olap_url()]).await;
 }
+
+#[tokio::test]
+async fn an_open_session_follows_alter_system_unless_it_has_its_own_value() {
+    let cluster = Cluster::start().await;
+    let twins = crate::twins::Twins::of(&cluster, "postgres").await;
+    twins.play("SET intervalstyle = sql_standard").await;
+    for (change, zone) in [("SET timezone = 'Asia/Tokyo'", "Asia/Tokyo"), ("RESET timezone", "UTC")]
+    {
+        let changes = format!("ALTER SYSTEM SET intervalstyle = iso_8601; ALTER SYSTEM {change}");
+        cluster.psql(&format!("{changes}; SELECT pg_reload_conf()")).await;
+        testkit::wait_until("the reload", async || {
+            answer(&twins.rows, "SHOW timezone").await == zone
+        })
+        .await;
+        twins.play("SELECT timestamptz '2024-01-01 20:00Z'::date, interval '1 day'").await;
+    }
+    twins.play("RESET intervalstyle\nSHOW intervalstyle").await;
+}

@@ -140,3 +140,26 @@ CREATE TEMP TABLE made AS SELECT CASE WHEN d > 0 THEN share END FROM shares
 SELECT d = 0 OR share > 1 FROM shares";
     Twins::of(&crate::fallback::cluster().await, "postgres").await.play(script).await;
 }
+
+#[tokio::test]
+async fn the_catalogs_do_not_deny_one_and_read_only_protects_it() {
+    let script = "!CREATE TABLE lasting (n int)
+CREATE TEMP TABLE r (n int)
+SELECT relname FROM pg_class WHERE relkind = 'r' AND relname = 'lasting'
+SELECT to_regclass('lasting')::text, table_type FROM information_schema.tables WHERE table_name = 'lasting'
+SELECT same(n) FROM lasting WHERE n::text = 'r'
+SELECT FROM pg_tables WHERE tablename IN ('q', 'r') -- 0A000
+SELECT FROM pg_class WHERE relname ~ '^(r)$' -- 0A000
+SELECT to_regclass('pg_temp.r') -- 0A000
+PREPARE p (name) AS SELECT count(*) FROM pg_class WHERE relname = $1
+EXECUTE p ('lasting')
+EXECUTE p ('r') -- 0A000
+BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY
+INSERT INTO r VALUES (1)
+COMMIT AND CHAIN
+DROP TABLE r
+ROLLBACK
+BEGIN; SET TRANSACTION READ ONLY; SET TRANSACTION READ WRITE; TRUNCATE r; COMMIT
+DROP TABLE r";
+    Twins::of(&crate::fallback::cluster().await, "postgres").await.play(script).await;
+}

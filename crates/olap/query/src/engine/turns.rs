@@ -17,6 +17,8 @@ const HANDICAP_MAX: Duration = Duration::from_secs(30);
 pub struct Shares {
     share: usize,
     turns: Arc<Semaphore>,
+    /// Only for a role that has no other place, so that a few roles cannot keep everyone waiting.
+    spare: Arc<Semaphore>,
     /// A role has only its share in the queue for `turns`. So however many queries it sends, another
     /// role's waits for one round of them at most.
     by_role: Mutex<HashMap<u32, Weak<Mutex<Share>>>>,
@@ -39,7 +41,11 @@ impl Shares {
     /// Each role may have `share` turns, and there are a quarter more.
     pub fn new(share: usize) -> Shares {
         let turns = Arc::new(Semaphore::new(share + share.div_ceil(4)));
-        Shares { share, turns, by_role: Mutex::default() }
+        Shares { share, turns, spare: Semaphore::new(0).into(), by_role: Mutex::default() }
+    }
+
+    pub fn with_spare(self, turns: usize) -> Shares {
+        Shares { spare: Semaphore::new(turns).into(), ..self }
     }
 
     /// For a query that reads so many rows.
@@ -55,7 +61,13 @@ impl Shares {
         };
         drop(free.map(|()| Place(Some(share.clone()))));
         let place = given.await.expect("the share outlives those that wait for it");
-        (place, self.turns.clone().acquire_owned().await.expect("it is never closed"))
+        let is_only = share.lock().free + 1 == self.share;
+        let turn = tokio::select! {
+            biased;
+            turn = self.turns.clone().acquire_owned() => turn,
+            turn = self.spare.clone().acquire_owned(), if is_only => turn,
+        };
+        (place, turn.expect("it is never closed"))
     }
 
     pub fn is_used_up_by(&self, role: u32) -> bool {

@@ -131,8 +131,12 @@ impl Output {
             Severity::Error => (b'E', "ERROR"),
             Severity::Fatal => (b'E', "FATAL"),
         };
-        let fields =
-            [(b'S', severity), (b'V', severity), (b'C', error.code.0), (b'M', &error.message)];
+        let fields = [
+            (b'S', severity),
+            (b'V', severity),
+            (b'C', error.code.as_str()),
+            (b'M', &error.message),
+        ];
         // Drivers know by this field that they must prepare the statement again.
         let routine = (*error == Field::changed()).then_some((b'R', "RevalidateCachedQuery"));
         let encoding = self.encoding;

@@ -1,9 +1,8 @@
 //! Speaks to one backend of the row store. Drivers hide the bytes of values, which are passed on here.
 
-use std::collections::BTreeSet;
+use std::os::fd::AsFd;
 
 use bytes::{BufMut, Bytes, BytesMut};
-use parking_lot::Mutex;
 use postgres_protocol::IsNull;
 use postgres_protocol::message::frontend;
 use sql::{Description, Field, Format};
@@ -14,13 +13,11 @@ use types::named::Kind;
 use types::text::Encoding;
 use types::{Definitions, Error, NamedType, PgType, Result, SqlState};
 
+use crate::engine::Permits;
 use crate::protocol::frontend::{Body, Input, MESSAGE_BYTES_MAX};
 
 /// The hint of a notice by which the shim says that the answer would not be the primary's.
 const CAUGHT: &str = "tidemark.caught";
-/// Users' functions can make up codes.
-const CODES_MAX: usize = 10_000;
-const RAISE_EXCEPTION: SqlState = SqlState("P0001");
 const STATEMENT: &str = "query";
 
 pub struct Connection {
@@ -28,6 +25,22 @@ pub struct Connection {
     socket: OwnedWriteHalf,
     unsent: BytesMut,
     encoding: Encoding,
+    _backend: Backend,
+}
+
+/// Keeps a turn until its process has gone. One that is in a long call notices only afterwards that nobody waits.
+struct Backend(Option<(UnixStream, Permits)>, tokio::runtime::Handle);
+
+impl Drop for Backend {
+    fn drop(&mut self) {
+        let Some((mut socket, turn)) = self.0.take() else { return };
+        let see_off = async move {
+            socket.shutdown().await.ok();
+            tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.ok();
+            drop(turn)
+        };
+        quota::unowned(|| drop(self.1.spawn(see_off)))
+    }
 }
 
 pub enum Reply {
@@ -37,10 +50,20 @@ pub enum Reply {
 }
 
 impl Connection {
-    pub async fn open(socket: &std::path::Path, parameters: &[(&str, &str)]) -> Result<Connection> {
-        let (input, socket) = UnixStream::connect(socket).await.map_err(lost)?.into_split();
+    pub async fn open(
+        socket: &std::path::Path,
+        parameters: &[(&str, &str)],
+        turn: Permits,
+    ) -> Result<Connection> {
+        let socket = UnixStream::connect(socket).await.map_err(lost)?;
+        let copy =
+            socket.as_fd().try_clone_to_owned().and_then(|it| UnixStream::from_std(it.into()));
+        let _backend =
+            Backend(Some((copy.map_err(lost)?, turn)), tokio::runtime::Handle::current());
+        let (input, socket) = socket.into_split();
         let (unsent, encoding) = Default::default();
-        let mut connection = Connection { input: Input::new(input), socket, unsent, encoding };
+        let mut connection =
+            Connection { input: Input::new(input), socket, unsent, encoding, _backend };
         frontend::startup_message(parameters.iter().copied(), &mut connection.unsent)
             .map_err(lost)?;
         connection.until_ready().await?.map(|()| connection)
@@ -68,7 +91,7 @@ impl Connection {
             let (name, _table, _number) = (column.string()?, column.u32()?, column.u16()?);
             let (oid, size, modifier) = (column.u32()?, column.u16()?, column.u32()?);
             let ty = ty(oid, size.cast_signed(), modifier.cast_signed(), known);
-            column.u16().map(|_format| Field { name, ty, in_binary: None })
+            column.u16().map(|_format| Field { name, ty, in_binary: None, untold: None })
         })?;
         Ok(Description { parameters, columns })
     }
@@ -175,24 +198,12 @@ fn report(mut fields: Body) -> Result<(Error, String)> {
     loop {
         match fields.take(1)?[0] {
             0 => return Ok((error, hint)),
-            b'C' => error.code = lasting(&fields.string()?),
+            b'C' => error.code = SqlState::parse(&fields.string()?),
             b'M' => error.message = fields.string()?,
             b'H' => hint = fields.string()?,
             _ => drop(fields.string()?),
         }
     }
-}
-
-/// A code must last for ever, so each is kept the first time it is seen.
-fn lasting(code: &str) -> SqlState {
-    static CODES: Mutex<BTreeSet<&str>> = Mutex::new(BTreeSet::new());
-    quota::unowned(|| {
-        let mut codes = CODES.lock();
-        if codes.len() < CODES_MAX && !codes.contains(code) {
-            codes.insert(code.to_owned().leak());
-        }
-        codes.get(code).map_or(RAISE_EXCEPTION, |known| SqlState(known))
-    })
 }
 
 fn lost(error: std::io::Error) -> Error {

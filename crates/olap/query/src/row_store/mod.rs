@@ -38,6 +38,8 @@ pub use relay::{Form, Relayed};
 /// Of one role. Each may need a server of its own.
 const CATALOG_QUERIES_MAX: usize = 8;
 const FALLBACKS_MAX: usize = 4;
+/// Of each kind, for the roles that have no other query of it.
+const SPARE_TURNS: usize = 4;
 const SERVERS_KEPT_MAX: usize = 2;
 const SERVER_KEPT: Duration = Duration::from_secs(10);
 /// After this an error goes to the client as the binder made it.
@@ -119,12 +121,12 @@ struct Visit {
     connection: Connection,
     description: Description,
     _server: Server,
-    _turn: Permits,
 }
 
 impl RowStore {
     pub fn new(cluster: ClusterConfig, dir: PathBuf) -> RowStore {
-        let [catalog_turns, fallback_turns] = [CATALOG_QUERIES_MAX, FALLBACKS_MAX].map(Shares::new);
+        let [catalog_turns, fallback_turns] =
+            [CATALOG_QUERIES_MAX, FALLBACKS_MAX].map(|it| Shares::new(it).with_spare(SPARE_TURNS));
         RowStore { cluster, dir, catalog_turns, fallback_turns, servers: Mutex::default() }
     }
 
@@ -227,9 +229,25 @@ impl Request {
         };
         let turn = turns.take(self.tables.login(), 0).await;
         let server = server.unwrap_or_else(|| self.store.server_at(&self.tables));
-        let mut connection = self.connect(&server).await?;
+        let mut connection = self.connect(&server, turn).await?;
         connection.command(&beginning).await??;
         let known = sql::Catalog::definitions(&self.tables);
+        if let Some(then) = self.query.zone_at_prepare(&self.session).filter(|_| will_run) {
+            // The shim refuses the second reading unless it has the literals of the first.
+            let values = [
+                then.name().to_owned(),
+                then.style.dates.to_string(),
+                then.style.intervals.to_string(),
+            ];
+            let [zone, dates, intervals] = values.map(|it| escape_literal(&it));
+            let before = format!(
+                "SAVEPOINT present; SET timezone = {zone}; SET datestyle = {dates}; \
+                 SET intervalstyle = {intervals}; SET tidemark.reads_twice = on"
+            );
+            connection.command(&before).await??;
+            connection.prepare(&sql, declared, known).await?;
+            connection.command("ROLLBACK TO present; RELEASE present; DEALLOCATE ALL").await??;
+        }
         let description = connection.prepare(&sql, declared, known).await.map_err(|error| {
             match has_enclosed && blames_query(&error) {
                 // A `WITH` query cannot do all that a table can.
@@ -237,12 +255,7 @@ impl Request {
                 false => error,
             }
         });
-        Ok(description.map(|description| Visit {
-            connection,
-            description,
-            _server: server,
-            _turn: turn,
-        }))
+        Ok(description.map(|description| Visit { connection, description, _server: server }))
     }
 
     /// The query, what comes before it, and whether it takes temporary tables along.
@@ -255,6 +268,11 @@ impl Request {
         let mut beginning = format!(
             "BEGIN ISOLATION LEVEL REPEATABLE READ; SET tidemark.times = '{transaction_start} {statement_start}'"
         );
+        if self.tables.temporaries.count() > 0 {
+            let names =
+                self.tables.temporaries.names().map(|it| escape_literal(&it.replace('\0', " ")));
+            beginning += &format!("; SET tidemark.temporaries = {}", names.format(", "));
+        }
         if self.reach == Reach::Everything {
             let mut closed = withdrawn::objects(&self.tables)?;
             closed.extend(self.tables.hidden_by_temporaries().map(|it| it.id.oid));
@@ -266,7 +284,7 @@ impl Request {
         Ok((sql, beginning, !enclosed.is_empty()))
     }
 
-    async fn connect(&self, server: &Server) -> Result<Connection> {
+    async fn connect(&self, server: &Server, turn: Permits) -> Result<Connection> {
         let (store, position) = (&self.store, self.tables.reading.position());
         let mut parameters = Vec::from(self.tables.login_at_position()?);
         let start = || PrivateRows::start(&store.cluster, &store.dir, position);
@@ -282,7 +300,8 @@ impl Request {
             settings().filter(|(name, _)| PASSED_SETTINGS.contains(name) || is_too_long(name)),
         );
         parameters.push(("client_encoding", "UTF8"));
-        let opened = Connection::open(&rows.socket_dir().join(".s.PGSQL.5432"), &parameters).await;
+        let opened =
+            Connection::open(&rows.socket_dir().join(".s.PGSQL.5432"), &parameters, turn).await;
         let mut connection = opened.inspect_err(|error| {
             if error.code == SqlState::IO_ERROR {
                 store.servers.lock().retain(|kept| !Arc::ptr_eq(&kept.server, server));
@@ -323,5 +342,5 @@ impl Request {
 
 /// Whether an error says that a query breaks SQL's rules, or names what does not exist.
 pub fn blames_query(error: &Error) -> bool {
-    error.code.0.starts_with("42") && error.code != SqlState::INSUFFICIENT_PRIVILEGE
+    error.code.as_str().starts_with("42") && error.code != SqlState::INSUFFICIENT_PRIVILEGE
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use datafusion::arrow::array::{ArrayRef, BinaryBuilder, RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::{DataType, Field as ArrowField, Schema};
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use quota::Work;
 use sql::{Field, Format};
 use tokio::sync::mpsc;
@@ -24,7 +24,7 @@ const BATCH_BYTES: usize = 64 << 10;
 const BATCHES_AHEAD: usize = 256;
 
 /// Of the error by which the shim's `visitors.c` tells a plan's modifiers.
-const MODIFIERS: SqlState = SqlState("TM001");
+const MODIFIERS: SqlState = SqlState(*b"TM001");
 
 /// How the values are wanted.
 #[derive(Clone, PartialEq)]
@@ -64,6 +64,18 @@ impl Request {
             }
         };
         futures::stream::try_unfold((given, task), next).boxed()
+    }
+
+    /// Of several bad values, PostgreSQL reports the first on its pages. `None` unless it soon comes to one.
+    pub async fn first_error(
+        mut self,
+        parameters: Vec<(PgType, Value)>,
+        columns: Vec<Field>,
+    ) -> Option<Error> {
+        self.time_max = self.time_max.min(super::REVIEW_TIME_MAX);
+        let form =
+            Form { formats: vec![Format::Text; columns.len()], encoding: Encoding::default() };
+        self.run(parameters, columns, form).try_for_each(|_| async { Ok(()) }).await.err()
     }
 
     /// Those of the columns of a table that is made of the query. It is planned, and not run.

@@ -17,9 +17,9 @@ use crate::rights::denied;
 use crate::row_store::blames_query;
 use crate::temporary::Temporary;
 
-const DUPLICATE_TABLE: SqlState = SqlState("42P07");
-const SEQUENCE_LIMIT: SqlState = SqlState("2200H");
-const UNIQUE_VIOLATION: SqlState = SqlState("23505");
+const DUPLICATE_TABLE: SqlState = SqlState(*b"42P07");
+const SEQUENCE_LIMIT: SqlState = SqlState(*b"2200H");
+const UNIQUE_VIOLATION: SqlState = SqlState(*b"23505");
 
 impl Session {
     /// The types of its parameters.
@@ -69,6 +69,17 @@ impl Session {
         let targets = self.targets(change).await?;
         let (action, mut tag) =
             (change.action.as_ref().map_err(Error::clone)?, change.command.to_owned());
+        let is_definition = matches!(
+            action,
+            Action::Create(_)
+                | Action::Drop { .. }
+                | Action::Truncate { .. }
+                | Action::Index { .. }
+        );
+        if is_definition && self.settings.is_read_only {
+            return Err(SqlState::READ_ONLY
+                .error(format!("cannot execute {tag} in a read-only transaction")));
+        }
         if let Action::Create(creation) = action
             && let Some(count) = self.create(creation, parameters).await?
         {

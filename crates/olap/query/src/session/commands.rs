@@ -89,8 +89,13 @@ impl Session {
         parameters: &Parameters,
     ) -> Result<String> {
         let tag = match statement {
-            Statement::Begin { isolation, tag } => {
-                self.begin(isolation.as_deref()).map(|()| tag)?
+            Statement::Begin { modes, tag } => self.begin(modes).map(|()| tag)?,
+            Statement::SetModes { modes, local } => {
+                if *local {
+                    modes.iter().take(1).for_each(|(name, _)| self.warn_unless_in_block(name));
+                }
+                modes.iter().try_for_each(|(name, value)| self.set(name, Some(value), *local))?;
+                "SET"
             }
             Statement::End { commit, chain } => self.end_block(*commit, *chain)?,
             Statement::Savepoint(name) => self.set_savepoint(name).map(|()| "SAVEPOINT")?,
@@ -264,6 +269,7 @@ impl Session {
 
     fn show(&self, name: &str) -> Result<Rows> {
         let mut all = self.all_settings();
+        all.extend(self.settings.unhonoured().clone());
         let values = if name == SHOW_ALL {
             let names = all.keys().map(|name| Settings::spelling(name).to_owned()).collect();
             let descriptions = vec![String::new(); all.len()];

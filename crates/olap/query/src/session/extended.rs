@@ -139,8 +139,15 @@ impl Session {
         let zone = self.settings.zone().clone();
         let decode = move || {
             let parameter = |(index, ty): (usize, PgType)| {
-                let value = sql::decode(values[index].as_deref(), &ty, formats[index], &zone)?;
-                Ok((ty, value))
+                let (sent, format) = (values[index].as_deref(), formats[index]);
+                let read = |ty| sql::decode(sent, &ty, format, &zone).map(|value| (ty, value));
+                match read(ty.clone()) {
+                    // The row store gets it as it came.
+                    Err(error) if error.code == SqlState::FEATURE_NOT_SUPPORTED => {
+                        read(PgType::Opaque(types::NamedType::other(ty.oid(), &ty.to_string())))
+                    }
+                    outcome => outcome,
+                }
             };
             types.into_iter().enumerate().map(parameter).collect()
         };

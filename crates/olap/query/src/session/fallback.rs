@@ -64,7 +64,7 @@ impl Session {
 
     /// One, or none if the session or the query does not allow it.
     pub(super) fn fallback(&self, query: &Query, context: &Context) -> Vec<Request> {
-        let is_allowed = self.settings.falls_back() && query.is_as_its_text(&context.session);
+        let is_allowed = self.settings.falls_back() && query.is_as_its_text();
         Vec::from_iter(is_allowed.then(|| self.request(query, context, Reach::Everything)))
     }
 

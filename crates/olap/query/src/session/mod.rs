@@ -24,13 +24,13 @@ use futures::FutureExt;
 use futures::future::OptionFuture;
 use quota::{Stop, Work};
 use sql::Statement;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use types::time::UNIX_EPOCH_MICROS;
 use types::{Error, Result, SqlState};
 
 use crate::engine::work::{apart, canceled, in_place};
-use crate::metrics::METRICS;
+use crate::metrics::count_error;
 use crate::protocol::backend::{Output, Severity, Signal, TransactionStatus};
 use crate::protocol::frontend::{Body, Input, MESSAGE_BYTES_MAX, Message, violation};
 use crate::server::Server;
@@ -39,7 +39,7 @@ use crate::temporary::{Room, Temporaries};
 use extended::Prepared;
 use portal::Portal;
 pub use settings::{
-    IDENTIFIER_BYTES_MAX, SEARCH_PATH, Scattering, Settings, is_made_up, only_tunes,
+    IDENTIFIER_BYTES_MAX, NO_ROLE, ROLE, SEARCH_PATH, Scattering, Settings, is_made_up, only_tunes,
 };
 pub use stored::Stored;
 use transaction::Transaction;
@@ -50,11 +50,18 @@ const NAMED_MAX: usize = 10_000;
 const QUICK_TEXT_BYTES_MAX: usize = 4096;
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(5);
 
+const IDLE_IN_TRANSACTION: (SqlState, &str) =
+    (SqlState::IDLE_IN_TRANSACTION, "idle-in-transaction");
+const IDLE_SESSION: (SqlState, &str) = (SqlState(*b"57P05"), "idle-session");
+const TRANSACTION_TIMEOUT: (SqlState, &str) = (SqlState(*b"25P04"), "transaction");
+
 pub struct Session {
     server: Arc<Server>,
     seat: Seat,
     output: Output,
     settings: Settings,
+    /// The catalog whose layer of the server's they have.
+    settings_from: std::sync::Weak<::rows::Catalog>,
     /// A current catalog has had the stored settings that the session began with.
     are_settings_confirmed: bool,
     /// The values that the client has been told of.
@@ -91,6 +98,7 @@ impl Session {
             seat,
             output,
             settings,
+            settings_from: Default::default(),
             are_settings_confirmed: false,
             reported: BTreeMap::new(),
             transaction: None,
@@ -169,8 +177,13 @@ impl Session {
             if outcome.is_err() && occupant.terminate.is_cancelled() {
                 return Err(terminated());
             }
+            if outcome.is_err()
+                && self.transaction_deadline().is_some_and(|it| it <= Instant::now())
+            {
+                return Err(timed_out(TRANSACTION_TIMEOUT));
+            }
             if let Err(error) = &outcome {
-                METRICS.errors.with_label_values(&[error.code.0]).inc();
+                count_error(error.code);
                 self.output.report(Severity::Error, error);
                 self.fail();
                 (self.statement_start, self.is_skipping, self.copy_in) = (None, true, None);
@@ -278,10 +291,13 @@ impl Session {
         let (start, timestamp) =
             *self.statement_start.get_or_insert_with(|| (Instant::now(), now()));
         if self.transaction.is_none() {
+            self.follow_server_settings();
             self.settings.start_transaction();
             self.transaction = Some(self.new_transaction(timestamp));
         }
-        let (at, work) = (start + self.settings.statement_timeout()?, Work::current()?);
+        let own = self.settings.statement_timeout().map(|it| start + it);
+        let (at, work) =
+            (own.into_iter().chain(self.transaction_deadline()).min()?, Work::current()?);
         let alarm = self.server.engine.alarms.spawn(async move {
             sleep_until(at).await;
             work.stop(Stop::TimedOut)
@@ -329,16 +345,26 @@ impl Session {
     }
 
     fn unless_idle_too_long<T, F: Future<Output = T>>(
-        &self,
+        &mut self,
         next: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
-        let is_in_block = self.status() != TransactionStatus::Idle;
-        let limit = self.settings.idle_in_transaction_timeout().filter(|_| is_in_block);
+        let is_between = self.transaction.is_none();
+        let (idle, kind) = match self.status() {
+            TransactionStatus::Idle => {
+                (self.settings.idle_session_timeout().filter(|_| is_between), IDLE_SESSION)
+            }
+            _ => (self.settings.idle_in_transaction_timeout(), IDLE_IN_TRANSACTION),
+        };
+        let ends = [
+            idle.map(|it| (Instant::now() + it, kind)),
+            self.transaction_deadline().filter(|_| !is_between).map(|it| (it, TRANSACTION_TIMEOUT)),
+        ];
+        let end = ends.into_iter().flatten().min_by_key(|(at, _)| *at);
         async move {
-            timeout(limit.unwrap_or(Duration::MAX), next).await.map_err(|_| {
-                SqlState::IDLE_IN_TRANSACTION
-                    .error("terminating connection due to idle-in-transaction timeout")
-            })
+            match end {
+                Some((at, kind)) => timeout_at(at, next).await.map_err(|_| timed_out(kind)),
+                None => Ok(next.await),
+            }
         }
     }
 }
@@ -355,6 +381,10 @@ async fn in_time(deadline: Option<Deadline>, work: impl Future<Output = Result<(
         Some(()) = OptionFuture::from(deadline.as_ref().map(|it| sleep_until(it.at))) => Err(canceled("statement timeout")),
         outcome = work => outcome,
     }
+}
+
+fn timed_out((code, kind): (SqlState, &str)) -> Error {
+    code.error(format!("terminating connection due to {kind} timeout"))
 }
 
 fn terminated() -> Error {

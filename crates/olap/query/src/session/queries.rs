@@ -130,7 +130,11 @@ impl Session {
             return Err(SqlState::WRONG_OBJECT_TYPE.error(message));
         };
         let columns: Vec<_> = table.all_columns().map(|column| column.name.clone()).collect();
-        let generated = self.generated_columns(table.id.oid, &context).await?;
+        // Under policies PostgreSQL copies a query, whose columns are all alike.
+        let generated = match context.tables.readers_rights().is_under_policies(table) {
+            true => vec![],
+            false => self.generated_columns(table.id.oid, &context).await?,
+        };
         let query = copied.query(&columns, &generated)?;
         let planned = match self.server.draft(&query, &[], &context).await {
             Ok(Draft::Waiting(_)) => {
@@ -290,20 +294,42 @@ impl Session {
                 moved = self.waiting(positions.safe(choice, moved, deadline), wait).await?;
             }
             if !Arc::ptr_eq(&moved.view, &first.view) {
+                let (first, is_earlier) = (first.clone(), moved.position() < first.position());
                 context = self.begin_reading(moved, *wait)?;
                 draft = server.draft(query, parameters, &context).await;
+                // There a name may mean what has been dropped since, with its grants. That may show only in the plan.
+                if is_earlier {
+                    match self.finish_draft(draft, &context, began, wait).await? {
+                        Ok(planned) => return Ok((context, Ok(planned))),
+                        Err(_) => context = self.begin_reading(first, *wait)?,
+                    }
+                    draft = server.draft(query, parameters, &context).await;
+                }
             }
         }
+        let planned = self.finish_draft(draft, &context, began, wait).await?;
+        Ok((context, planned))
+    }
+
+    /// The outer error is that of the wait for its tables.
+    async fn finish_draft(
+        &mut self,
+        draft: Result<Draft>,
+        context: &Context,
+        began: Instant,
+        wait: &mut Duration,
+    ) -> Result<Result<Planned>> {
+        let (server, choice) = (self.server.clone(), self.settings.read_at());
+        let (positions, deadline) = (&server.positions, began + self.settings.max_wait());
         let resolved = match draft {
             Ok(Draft::Waiting(resolved)) => resolved,
-            Ok(Draft::Planned(planned)) => return Ok((context, Ok(planned))),
-            Err(refusal) => return Ok((context, Err(refusal))),
+            Ok(Draft::Planned(planned)) => return Ok(Ok(planned)),
+            Err(refusal) => return Ok(Err(refusal)),
         };
         let (reading, missing) = (&context.tables.reading, context.tables.missing());
         self.waiting(positions.load(choice, reading, &missing, began, deadline), wait).await?;
         let work = (server.clone(), context.clone());
-        let planned = apart(&context.memory, move || work.0.finish(resolved, &work.1)).await;
-        Ok((context, planned))
+        Ok(apart(&context.memory, move || work.0.finish(resolved, &work.1)).await)
     }
 
     async fn waiting<T>(&mut self, position: impl Future<Output = T>, wait: &mut Duration) -> T {
@@ -348,11 +374,12 @@ impl Session {
             let is_founder =
                 known.catalog.roles.get(occupant.identity.role).is_some_and(Identity::is_founder);
             match choice {
-                _ if is_founder && has_own_role && occupant.identity.unconfirmed.is_none() => {
-                    Ok(())
-                }
+                _ if is_founder && has_own_role && occupant.identity.has_secret => Ok(()),
                 Choice::Latest if !is_fixed => Ok(()),
                 Choice::Available => positions.check_rights(deadline).await,
+                _ if is_founder && has_own_role && occupant.identity.unconfirmed.is_none() => {
+                    positions.check_rights(deadline).await
+                }
                 _ => positions.latest(deadline).await.map(drop),
             }
         };
@@ -361,6 +388,21 @@ impl Session {
         let both = tokio::try_join!(biased; reading, roles);
         occupant.activity.lock().wait = None;
         both.map(|(reading, ())| reading)
+    }
+
+    /// As after a reload in PostgreSQL, an open session takes what `ALTER SYSTEM` has stored. Only between transactions.
+    pub(super) fn follow_server_settings(&mut self) {
+        let (Ok(view), who) = (self.server.positions.available(), &self.seat.occupant.identity)
+        else {
+            return;
+        };
+        let known = std::mem::replace(&mut self.settings_from, Arc::downgrade(&view.catalog));
+        if !known.ptr_eq(&self.settings_from)
+            && let Ok(stored) =
+                Stored::new(&self.server.cluster, &view.catalog, who.role, who.database)
+        {
+            self.settings.follow_server(stored.server);
+        }
     }
 
     /// A node with no lease may have given the session stored settings that had already been changed.
@@ -411,6 +453,7 @@ impl Session {
             transaction_start: self.transaction.as_ref().map_or(statement_start, |it| it.start),
             statement_start,
             position: tables.reading.position().to_string(),
+            falls_back: self.settings.falls_back(),
             settings: self.all_settings(),
             ..Default::default()
         };

@@ -7,6 +7,7 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringView
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use sql::{CopyFormat, Field, Format};
+use types::named::Kind;
 use types::text::Style;
 use types::{ColumnBuilder, Error, PgType, Result, SqlState, Value, Zone};
 
@@ -160,6 +161,17 @@ impl Rows {
         let is_refusal = error.code == SqlState::FEATURE_NOT_SUPPORTED;
         let is_of_value = is_of_value(&error);
         let is_doubted = std::mem::take(&mut self.may_fail_needlessly) && is_of_value;
+        if is_of_value
+            && !is_doubted
+            && !self.is_refused
+            && let Some((request, parameters)) = self.instead.pop_front()
+        {
+            let theirs = request.first_error(parameters, self.columns.clone()).await;
+            // PostgreSQL's 0A000 for a NaN that is cast is about a value too, unlike the row store's own refusals.
+            let is_met =
+                |it: &Error| self::is_of_value(it) || it.message.starts_with("cannot convert");
+            return Err(theirs.filter(is_met).unwrap_or(error));
+        }
         let Some((request, parameters)) =
             self.instead.pop_front().filter(|_| is_refusal || is_doubted)
         else {
@@ -182,6 +194,20 @@ impl Rows {
         self.batches = request.run(parameters, self.columns.clone(), form.clone()).fuse().boxed();
         (self.is_refused, self.relayed_as) = (true, Some(form));
         Ok(())
+    }
+
+    /// A stored composite is held as its text, which has neither the sign nor the payload of a NaN.
+    fn leave_floats_to_row_store(&mut self, formats: &[Format]) {
+        let is_float = |ty: &PgType| matches!(ty, PgType::Float4 | PgType::Float8);
+        let holds_floats = |ty: &PgType| matches!(ty.kind(), Kind::Composite { fields, .. } if fields.iter().any(|it| it.1.has_part(&is_float)));
+        let mut sent = self.columns.iter().zip(formats).filter(|it| *it.1 == Format::Binary);
+        if !self.is_refused
+            && !self.instead.is_empty()
+            && sent.any(|it| it.0.ty.has_part(&holds_floats))
+        {
+            let refusal = Error::unsupported("the binary form of a composite's floats");
+            (self.batches, self.is_refused) = (futures::stream::iter([Err(refusal)]).boxed(), true);
+        }
     }
 
     /// Appends one value, unless it is null. Says whether it has.
@@ -265,6 +291,7 @@ impl Rows {
     ) -> Result<u64> {
         let formats = formats.for_each_of(self.columns.len())?;
         let (form, mut count) = (Form { formats, encoding: zone.style.encoding }, 0);
+        self.leave_floats_to_row_store(&form.formats);
         while let Some(batch) =
             self.next(rows_max.unwrap_or(u64::MAX) - count, Some(&form), output).await?
         {
@@ -304,6 +331,7 @@ impl Rows {
         }
         let formats = vec![format.format; self.columns.len()];
         let form = Form { formats, encoding: zone.style.encoding };
+        self.leave_floats_to_row_store(&form.formats);
         while let Some(batch) = self.next(u64::MAX, Some(&form), output).await? {
             for row in 0..batch.num_rows() {
                 let write = |index, out: &mut _| {
@@ -327,7 +355,7 @@ impl Rows {
 
 /// Whether computing some value has failed: for its count of rows, its data, a domain's constraint or its size.
 pub fn is_of_value(error: &Error) -> bool {
-    ["21", "22", "23", "54"].iter().any(|class| error.code.0.starts_with(class))
+    ["21", "22", "23", "54"].iter().any(|class| error.code.as_str().starts_with(class))
 }
 
 /// Why the row store is asked after such an error.
@@ -342,5 +370,5 @@ fn computes_alike(a: &Zone, b: &Zone) -> bool {
 }
 
 pub fn text_column(name: &str) -> Field {
-    Field { name: name.to_owned(), ty: PgType::Text, in_binary: None }
+    Field { name: name.to_owned(), ty: PgType::Text, in_binary: None, untold: None }
 }

@@ -29,6 +29,9 @@ const SCATTER: &str = "tidemark.scatter";
 const MAX_WAIT: &str = "tidemark.max_wait";
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
+const IDLE_SESSION_TIMEOUT: &str = "idle_session_timeout";
+const TRANSACTION_TIMEOUT: &str = "transaction_timeout";
+pub const READ_ONLY: &str = "transaction_read_only";
 pub const SEARCH_PATH: &str = "search_path";
 const TIME_ZONE: &str = "timezone";
 
@@ -76,6 +79,8 @@ static KNOWN: &[(&str, &str, Kind)] = &[
     (LAST_WAIT, "", Kind::Fixed),
     (STATEMENT_TIMEOUT, "0", Kind::Time),
     (IDLE_TIMEOUT, "0", Kind::Time),
+    (IDLE_SESSION_TIMEOUT, "0", Kind::Time),
+    (TRANSACTION_TIMEOUT, "0", Kind::Time),
     (SEARCH_PATH, "\"$user\", public", Kind::Names),
     ("TimeZone", "UTC", Kind::Zone),
     ("application_name", "", Kind::Text),
@@ -116,7 +121,7 @@ static KNOWN: &[(&str, &str, Kind)] = &[
     ("timezone_abbreviations", "Default", Kind::Only(&[])),
     ("transaction_deferrable", "off", Kind::Text),
     (ISOLATION, READ_COMMITTED, Kind::Isolation),
-    ("transaction_read_only", "on", Kind::Exceeded),
+    (READ_ONLY, "on", Kind::Exceeded),
     ("transform_null_equals", "off", OFF),
     ("xmlbinary", "base64", Kind::Text),
     ("xmloption", "content", Kind::Text),
@@ -140,7 +145,7 @@ const REPORTED: [&str; 13] = [
 ];
 
 /// How the names begin of settings that only tune PostgreSQL. Scripts set them, and they do nothing.
-const IDLE_PREFIXES: [&str; 17] = [
+const IDLE_PREFIXES: [&str; 15] = [
     "check_function_bodies",
     "cpu_",
     "cursor_tuple_fraction",
@@ -148,7 +153,6 @@ const IDLE_PREFIXES: [&str; 17] = [
     "enable_",
     "escape_string_warning",
     "from_collapse_limit",
-    "idle_session_timeout",
     "jit",
     "join_collapse_limit",
     "lock_timeout",
@@ -156,7 +160,6 @@ const IDLE_PREFIXES: [&str; 17] = [
     "plan_cache_mode",
     "random_page_cost",
     "synchron",
-    "transaction_timeout",
     "work_mem",
 ];
 
@@ -199,6 +202,13 @@ pub struct Settings {
     pub defaulted: Arc<BTreeSet<String>>,
     /// Made-up settings as they were stored at the login. Some may take a superuser to set.
     pub stored: Arc<Values>,
+    /// The server's layer, as the session has last seen it.
+    server: Arc<Values>,
+    /// The names that the login has taken from elsewhere, and those that the session has set since.
+    of_login: Arc<BTreeSet<String>>,
+    of_session: Arc<BTreeSet<String>>,
+    /// The transaction has asked to be, and so cannot make, drop or empty a temporary table.
+    pub is_read_only: bool,
 }
 
 impl Settings {
@@ -224,6 +234,9 @@ impl Settings {
             ("lc_ctype", ctype),
             ("server_version_num", &version_number),
         ]);
+        let is_gone =
+            |name| major_version >= Version::V18 && ["lc_collate", "lc_ctype"].contains(&name);
+        let values = values.filter(|(name, _)| !is_gone(*name));
         let values = Arc::new(
             values.map(|(name, value)| (name.to_ascii_lowercase(), value.into())).collect(),
         );
@@ -236,6 +249,10 @@ impl Settings {
             unhonoured_at_login: Arc::default(),
             defaulted: Arc::default(),
             stored: Arc::new(made_up.map(|(name, value)| (name.clone(), value.clone())).collect()),
+            server: stored.server.clone().into(),
+            of_login: Arc::default(),
+            of_session: Arc::default(),
+            is_read_only: false,
         };
         settings.zone.style.version = major_version;
         settings.note_current_role(Some(role));
@@ -248,9 +265,9 @@ impl Settings {
         // It may be a time, which is read in the zone and the style that the login ends up with.
         all.sort_by_key(|(name, ..)| name.eq_ignore_ascii_case(READ_AT));
         for (name, value, is_stored) in all {
-            match (settings.set(name, Some(value)), known(name)) {
-                (Err(error), _) if !is_stored => return Err(error),
-                (Err(_), Some((_, _, Kind::Only(_) | Kind::Style | Kind::Zone))) => {
+            match settings.set(name, Some(value)) {
+                Err(error) if !is_stored => return Err(error),
+                Err(_) if bears_on_answers(name) => {
                     Arc::make_mut(&mut settings.unhonoured).insert(name.clone(), value.clone());
                 }
                 _ => {}
@@ -258,7 +275,47 @@ impl Settings {
         }
         let (at_login, unhonoured_at_login) =
             (settings.values.clone(), settings.unhonoured.clone());
-        Ok(Settings { at_login, unhonoured_at_login, ..settings })
+        let names = stored.session.keys().chain(asked.iter().map(|it| &it.0));
+        let of_login = Arc::new(names.map(|it| it.to_ascii_lowercase()).collect());
+        Ok(Settings {
+            at_login,
+            unhonoured_at_login,
+            of_login,
+            of_session: Arc::default(),
+            ..settings
+        })
+    }
+
+    /// Takes a new layer of the server's wherever nothing overrides it.
+    pub fn follow_server(&mut self, server: Values) {
+        let before = std::mem::replace(&mut self.server, server.clone().into());
+        for name in BTreeSet::from_iter(before.keys().chain(server.keys())) {
+            let is_own =
+                self.of_login.contains(name) || [ROLE, "client_encoding"].contains(&&**name);
+            if is_own || before.get(name) == server.get(name) {
+                continue;
+            }
+            let value = server.get(name).map_or(known(name).map_or("", |it| it.1), String::as_str);
+            let mut new = self.clone();
+            match new.set(name, None).and_then(|()| new.set(name, Some(value))) {
+                Ok(()) => {
+                    Arc::make_mut(&mut self.at_login)
+                        .insert(name.clone(), new.values[name].clone());
+                    Arc::make_mut(&mut self.unhonoured_at_login).remove(name);
+                }
+                Err(_) if bears_on_answers(name) => {
+                    Arc::make_mut(&mut self.unhonoured_at_login)
+                        .insert(name.clone(), value.to_owned());
+                }
+                Err(_) => continue,
+            }
+            if is_made_up(name) {
+                Arc::make_mut(&mut self.stored).insert(name.clone(), value.to_owned());
+            }
+            if !self.of_session.contains(name) {
+                self.set(name, None).ok();
+            }
+        }
     }
 
     /// From [all](Settings::all) that a session has there.
@@ -277,6 +334,10 @@ impl Settings {
             unhonoured_at_login,
             defaulted,
             stored: Arc::default(),
+            server: Arc::default(),
+            of_login: Arc::default(),
+            of_session: Arc::default(),
+            is_read_only: false,
         })
     }
 
@@ -300,7 +361,7 @@ impl Settings {
     pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
         let key = name.to_ascii_lowercase();
         let is_never_reset = self.zone.style.version >= Version::V18
-            && [ISOLATION, "transaction_read_only", "transaction_deferrable"].contains(&&*key);
+            && [ISOLATION, READ_ONLY, "transaction_deferrable"].contains(&&*key);
         if value.is_none() && is_never_reset {
             let message = format!("parameter \"{key}\" cannot be reset");
             return Err(SqlState::FEATURE_NOT_SUPPORTED.error(message));
@@ -311,6 +372,8 @@ impl Settings {
         }
         let returning = self.unhonoured_at_login.get(&key).filter(|_| value.is_none()).cloned();
         let is_defaulted = value.is_none() && !self.at_login.contains_key(&key);
+        let (is_set, is_on) =
+            (value.is_some(), value.is_some_and(|it| TRUTHS[0].contains(&&*it.to_lowercase())));
         let value = match value {
             Some(value) => checked(&key, value, self.values.get(&key), &self.zone)?,
             None => self.at_login.get(&key).cloned().unwrap_or_default(),
@@ -333,6 +396,13 @@ impl Settings {
         } else if self.defaulted.contains(&key) {
             Arc::make_mut(&mut self.defaulted).remove(&key);
         }
+        if key == READ_ONLY {
+            self.is_read_only = is_on;
+        }
+        match is_set {
+            true => Arc::make_mut(&mut self.of_session).insert(key.clone()),
+            false => Arc::make_mut(&mut self.of_session).remove(&key),
+        };
         Arc::make_mut(&mut self.values).insert(key, value);
         Ok(())
     }
@@ -372,7 +442,7 @@ impl Settings {
         self.set(ISOLATION, Some(&level))?;
         let printing = KNOWN.iter().filter(|(_, _, kind)| matches!(kind, Kind::Zone | Kind::Style));
         printing.into_iter().try_for_each(|(name, _, _)| self.set(name, None))?;
-        self.unhonoured = self.unhonoured_at_login.clone();
+        (self.unhonoured, self.of_session) = (self.unhonoured_at_login.clone(), Arc::default());
         Ok(())
     }
 
@@ -392,6 +462,11 @@ impl Settings {
         &self.values
     }
 
+    /// Each with the value that is stored for it.
+    pub fn unhonoured(&self) -> &Values {
+        &self.unhonoured
+    }
+
     pub fn reported(&self) -> impl Iterator<Item = (&'static str, &str)> {
         REPORTED.into_iter().filter_map(|name| Some((name, self.get(name).ok()?)))
     }
@@ -406,6 +481,7 @@ impl Settings {
 
     /// Each transaction starts from the default level, whatever the last one had.
     pub fn start_transaction(&mut self) {
+        self.is_read_only = false;
         if self.values[ISOLATION] != self.values[DEFAULT_ISOLATION] {
             let level = self.values[DEFAULT_ISOLATION].clone();
             Arc::make_mut(&mut self.values).insert(ISOLATION.to_owned(), level);
@@ -452,6 +528,14 @@ impl Settings {
         self.time(IDLE_TIMEOUT)
     }
 
+    pub fn idle_session_timeout(&self) -> Option<Duration> {
+        self.time(IDLE_SESSION_TIMEOUT)
+    }
+
+    pub fn transaction_timeout(&self) -> Option<Duration> {
+        self.time(TRANSACTION_TIMEOUT)
+    }
+
     pub fn schemas_in(search_path: &str, user: &str) -> Vec<String> {
         let schemas = parse_names(search_path).into_iter().flatten();
         let mut seen = BTreeSet::new();
@@ -474,6 +558,11 @@ pub fn is_made_up(name: &str) -> bool {
 /// Whether it does nothing here, and would stop no query in PostgreSQL.
 pub fn only_tunes(name: &str) -> bool {
     IDLE_PREFIXES.iter().any(|prefix| name.starts_with(prefix)) && !name.ends_with("_timeout")
+}
+
+/// Of a stored setting that cannot be taken.
+fn bears_on_answers(name: &str) -> bool {
+    matches!(known(name), Some((_, _, Kind::Only(_) | Kind::Style | Kind::Zone)))
 }
 
 fn known(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {

@@ -7,7 +7,7 @@
 use tokio::time::Instant;
 use types::{Error, Result, SqlState};
 
-use super::settings::{ISOLATION, READ_AT};
+use super::settings::{ISOLATION, READ_AT, READ_ONLY};
 use super::{Session, Settings, check_room};
 use crate::choice::Choice;
 use crate::protocol::backend::{Severity, TransactionStatus};
@@ -17,6 +17,8 @@ use crate::temporary::Temporaries;
 pub struct Transaction {
     /// `now()`.
     pub start: i64,
+    /// From when it first had a `transaction_timeout`.
+    ends_by: Option<Instant>,
     /// `Idle` unless it had a `BEGIN`.
     pub status: TransactionStatus,
     /// It has had an Execute message, so a further statement is one of a pipeline.
@@ -69,6 +71,7 @@ impl Session {
     pub(super) fn new_transaction(&self, start: i64) -> Transaction {
         Transaction {
             start,
+            ends_by: None,
             status: TransactionStatus::Idle,
             has_executed: false,
             progress: Progress::Nothing,
@@ -78,6 +81,14 @@ impl Session {
             temporaries_before: self.temporaries.clone(),
             savepoints: Vec::new(),
         }
+    }
+
+    /// When the transaction that is under way, or one that begins now, has taken too long.
+    pub(super) fn transaction_deadline(&mut self) -> Option<Instant> {
+        let from_now = self.settings.transaction_timeout().map(|it| Instant::now() + it);
+        let Some(own) = &mut self.transaction else { return from_now };
+        own.ends_by = from_now.and(own.ends_by).or(from_now);
+        own.ends_by
     }
 
     pub(super) fn status(&self) -> TransactionStatus {
@@ -153,15 +164,13 @@ impl Session {
         }
     }
 
-    pub(super) fn begin(&mut self, isolation: Option<&str>) -> Result<()> {
+    pub(super) fn begin(&mut self, modes: &[(String, String)]) -> Result<()> {
         if self.status() == TransactionStatus::InBlock {
             let warning =
                 SqlState::ACTIVE_TRANSACTION.error("there is already a transaction in progress");
             self.output.report(Severity::Warning, &warning);
         }
-        if isolation.is_some() {
-            self.set(ISOLATION, isolation, true)?;
-        }
+        modes.iter().try_for_each(|(name, value)| self.set(name, Some(value), true))?;
         self.transaction.iter_mut().for_each(|it| it.status = TransactionStatus::InBlock);
         Ok(())
     }
@@ -182,11 +191,12 @@ impl Session {
             |it: &&Transaction| it.status == TransactionStatus::Failed && it.savepoints.is_empty();
         let undone = self.transaction.as_ref().filter(is_undone);
         let level = undone.map_or(&self.settings, |it| &it.settings_before).isolation().to_owned();
+        let is_read_only = self.settings.is_read_only;
         self.end_transaction(commit);
         if chain {
             self.settings.set(ISOLATION, Some(&level))?;
             self.transaction = Some(self.new_transaction(super::now()));
-            self.begin(None)?;
+            self.begin(&[(READ_ONLY.to_owned(), is_read_only.to_string())])?;
         }
         Ok(if commit { "COMMIT" } else { "ROLLBACK" })
     }

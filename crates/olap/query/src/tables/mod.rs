@@ -38,6 +38,9 @@ pub struct Identity {
     /// The password's verifier, if it was accepted while the node was not known to be current.
     #[serde(skip)]
     pub unconfirmed: Option<String>,
+    /// It has logged in with the cluster's secret, or with a key that is made from it.
+    #[serde(skip)]
+    pub has_secret: bool,
     /// The stored settings that the session began with, if the node may have missed a change of them by then.
     #[serde(skip)]
     pub doubtful_settings: Option<Arc<Stored>>,
@@ -69,6 +72,7 @@ impl Identity {
             user_name,
             database_name,
             unconfirmed: None,
+            has_secret: false,
             doubtful_settings: None,
         })
     }

@@ -12,7 +12,7 @@ use types::{Error, Result, SqlState};
 use super::Tables;
 use crate::rights::Rights;
 
-const INVALID_DEFINITION: SqlState = SqlState("42P17");
+const INVALID_DEFINITION: SqlState = SqlState(*b"42P17");
 
 impl Tables {
     /// For a table that is read with these rights. `None` if all its rows are seen.

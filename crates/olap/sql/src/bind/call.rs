@@ -78,6 +78,7 @@ impl Binder<'_> {
         let within = within.map(|node| self.aggregate_key(node)).collect::<Result<Vec<_>>>()?;
         let filter = call.agg_filter.as_deref().map(|filter| self.condition(filter, "FILTER"));
         let filter = filter.transpose()?;
+        filter.iter().try_for_each(|it| self.check_spared_constants(it, &arguments))?;
         let mut order = vec![];
         for (key, direction) in within {
             if key.ty == PgType::Unknown && matches!(name, "mode" | "percentile_disc") {
@@ -128,6 +129,24 @@ impl Binder<'_> {
             self.note_row(&value.ty, vec![None; columns]);
         }
         Ok(value.of_domain(domain))
+    }
+
+    /// PostgreSQL computes an aggregate's constants whatever its filter, but only if they are immutable and its plan keeps
+    /// the aggregate. Without the row store to tell, rows do less harm than an error.
+    fn check_spared_constants(&self, filter: &Scalar, arguments: &[Scalar]) -> Result<()> {
+        let folded = |it: &Scalar| {
+            let mut own = it.clone();
+            fold(&mut own, self.session).map(|()| own)
+        };
+        let is_spared = self.session.falls_back
+            && folded(filter).is_ok_and(|it| crate::plan::filters::is_never_true(&it))
+            && arguments.iter().any(|it| folded(it).is_err());
+        match is_spared {
+            true => {
+                Err(Error::unsupported("a constant that fails, under a FILTER that no row passes,"))
+            }
+            false => Ok(()),
+        }
     }
 
     fn aggregate_key(&mut self, node: &AstNode) -> Result<(Scalar, Direction)> {

@@ -116,12 +116,15 @@ impl Binder<'_> {
                 Err(Error::unsupported("a literal of type regclass"))
             }
             Op::Constant(_) => {
+                let is_label = to.has_part(&|it| matches!(it, PgType::Enum(_)));
+                let label = is_label.then(|| (to.oid(), format!("{:?}", value.value())));
                 value = cast::convert(value, to)?;
                 if let PgType::Interval(Some(_)) = to {
                     value = cast::convert(value.relabel(PgType::INTERVAL), to)?;
                 }
                 let now = self.session_at_prepare.is_some().then(|| value.clone());
                 fold(&mut value, self.session_at_prepare.as_ref().unwrap_or(self.session))?;
+                self.labels.extend(label.map(|it| (it, format!("{:?}", value.value()))));
                 if let Some(mut now) = now {
                     // As values, no two NaNs are equal.
                     self.has_read_otherwise |= fold(&mut now, self.session).is_err()

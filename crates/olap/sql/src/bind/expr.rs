@@ -88,7 +88,7 @@ impl Binder<'_> {
             }
             Ast::CollateClause(collate) => self.collate(collate),
             Ast::GroupingFunc(grouping) if grouping.args.len() >= 32 => {
-                Err(SqlState("54023").error("GROUPING must have fewer than 32 arguments"))
+                Err(SqlState(*b"54023").error("GROUPING must have fewer than 32 arguments"))
             }
             Ast::GroupingFunc(grouping) => {
                 Ok(Scalar::new(Op::Grouping, self.exprs(&grouping.args)?, PgType::Int4))

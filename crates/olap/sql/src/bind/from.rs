@@ -330,7 +330,11 @@ impl Binder<'_> {
         let percent = match self.evaluate(percent, "the size of a sample")? {
             Some(percent @ Value::Float4(0.0..=100.0)) => Scalar::constant(percent, PgType::Float4),
             None => return Ok(item),
-            _ => return Err(SqlState("2202H").error("sample percentage must be between 0 and 100")),
+            _ => {
+                return Err(
+                    SqlState(*b"2202H").error("sample percentage must be between 0 and 100")
+                );
+            }
         };
         let kernel =
             kernel!(|call| (draw: Float8, percent: Float4) draw < f64::from(percent) / 100.0);

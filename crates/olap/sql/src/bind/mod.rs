@@ -42,6 +42,7 @@ use types::{Definitions, Error, PgType, Result, SqlState, Value, Zone};
 
 pub use assignment::{Assignment, is_bare_values};
 pub use branch_order::check_ends;
+pub use domain::UNKNOWN_DOMAIN;
 use domain::common_domain;
 pub use query::Bound;
 
@@ -59,6 +60,7 @@ pub struct Binder<'a> {
     session_at_prepare: Option<Session>,
     /// Whether that has made a difference.
     pub has_read_otherwise: bool,
+    pub labels: crate::prepared::Labels,
     /// The types of `$1` and on, `Unknown` until a use settles them.
     pub parameter_types: Vec<PgType>,
     /// `None` while a statement is only described.
@@ -127,6 +129,7 @@ impl<'a> Binder<'a> {
             subquery_names: Default::default(),
             session_at_prepare: None,
             has_read_otherwise: false,
+            labels: Default::default(),
             is_in_view: false,
             names_default_collation: false,
             are_operators_ours: false,

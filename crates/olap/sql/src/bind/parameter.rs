@@ -17,7 +17,7 @@ impl Binder<'_> {
             *ty = to.plain();
         } else if ty.oid() != to.oid() {
             let number = index + 1;
-            return Err(SqlState("42P08")
+            return Err(SqlState(*b"42P08")
                 .error(format!("inconsistent types deduced for parameter ${number}")));
         }
         Ok(ty.clone())
@@ -45,7 +45,7 @@ impl Binder<'_> {
         let types = &self.parameter_types;
         let late = self.untyped_parameters.iter().find(|index| types[**index] != PgType::Unknown);
         let (code, index) = match (late, types.iter().position(|ty| *ty == PgType::Unknown)) {
-            (Some(index), _) => (SqlState("42P08"), *index),
+            (Some(index), _) => (SqlState(*b"42P08"), *index),
             (_, Some(index)) => (SqlState::INDETERMINATE_DATATYPE, index),
             _ => return Ok(()),
         };

@@ -100,9 +100,7 @@ impl Binder<'_> {
         self.scopes.truncate(scopes);
         self.common_tables.truncate(common_tables);
         match bound? {
-            bound if bound.rel.size() > Rel::SIZE_MAX => {
-                Err(SqlState::STATEMENT_TOO_COMPLEX.error("the statement's plan is too large"))
-            }
+            bound if bound.rel.size() > Rel::SIZE_MAX => Err(Error::unsupported("so large a plan")),
             bound => Ok(bound),
         }
     }

@@ -3,7 +3,7 @@
 use super::frame::option;
 use super::*;
 use crate::functions::{cast, compare};
-use crate::plan::{Over, SortKey, WindowFunction};
+use crate::plan::{Direction, Over, SortKey, WindowFunction};
 
 pub fn is_window_function(name: &str) -> bool {
     let ranks = ["row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile"];
@@ -154,12 +154,14 @@ impl Binder<'_> {
 
     /// PostgreSQL reads a query's windows after all its clauses, and those that no call names too.
     pub(super) fn read_put_off_windows(&mut self) -> Result<()> {
-        for mut window in std::mem::take(&mut self.scope().put_off_windows) {
-            // What it inherits has been read. Only a frame that is not of rows needs it again.
-            if window.frame_options & (option::NOT_DEFAULT | option::ROWS) == option::NOT_DEFAULT {
-                window.order_clause = self.inherit(window.clone())?.order_clause;
-            }
-            self.window(&window)?;
+        let mut orders: BTreeMap<String, Vec<(Scalar, Direction)>> = BTreeMap::new();
+        for window in std::mem::take(&mut self.scope().put_off_windows) {
+            // What it inherits has been read. Reading that again would double the time at each level of nesting.
+            let inherited = orders.get(&window.refname).filter(|_| !window.refname.is_empty());
+            let order =
+                [self.window_order(&window)?, inherited.cloned().unwrap_or_default()].concat();
+            self.ordered_window(&window, order.clone())?;
+            orders.insert(window.name, order);
         }
         Ok(())
     }
@@ -182,11 +184,24 @@ impl Binder<'_> {
     }
 
     fn window(&mut self, window: &pb::WindowDef) -> Result<Over> {
+        let order = self.window_order(window)?;
+        self.ordered_window(window, order)
+    }
+
+    fn window_order(&mut self, window: &pb::WindowDef) -> Result<Vec<(Scalar, Direction)>> {
         let mut order = vec![];
         for node in &window.order_clause {
             let (key, direction) = query::sort_by(node)?;
             order.push((self.window_key(key)?, direction));
         }
+        Ok(order)
+    }
+
+    fn ordered_window(
+        &mut self,
+        window: &pb::WindowDef,
+        order: Vec<(Scalar, Direction)>,
+    ) -> Result<Over> {
         // PostgreSQL reads `PARTITION BY` after `ORDER BY`.
         let mut partition = vec![];
         for node in &window.partition_clause {

@@ -5,7 +5,7 @@ use types::{Error, Result, SqlState, Version};
 use super::{BINARY_HEADER, CopyFormat};
 use crate::Format;
 
-const BAD_FORMAT: SqlState = SqlState("22P04");
+const BAD_FORMAT: SqlState = SqlState(*b"22P04");
 const END_MARK: &[u8] = b"\\.";
 
 /// `None` is null.

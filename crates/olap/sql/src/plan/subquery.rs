@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use types::{Error, PgType, Result, SqlState};
+use types::{Error, PgType, Result};
 
 use super::guard;
 pub use super::guard::Guarded;
@@ -427,7 +427,9 @@ fn through_domain(
         ));
     }
     if outer.size() * inner.size() > 10 * Rel::SIZE_MAX {
-        return Err(SqlState::STATEMENT_TOO_COMPLEX.error("too many correlated subqueries"));
+        return Err(Error::unsupported(
+            "a correlated subquery over so many tables, partitions or other subqueries",
+        ));
     }
     let keys = arguments.iter().cloned().map(Named::fresh).collect();
     let domain = Domain {

@@ -283,7 +283,7 @@ impl Endpoint for Engine {
     async fn ask(&mut self, sql: &str) -> Answer {
         let answer = AssertUnwindSafe(self.answer(sql)).catch_unwind().await;
         answer.unwrap_or_else(|_| Err(Error::internal("a panic"))).unwrap_or_else(|error| {
-            Answer::Error { code: error.code.0.to_owned(), message: error.message }
+            Answer::Error { code: error.code.as_str().to_owned(), message: error.message }
         })
     }
 

@@ -74,7 +74,7 @@ fn truth(found: Found, silent: bool) -> Result<Option<bool>> {
         [Json::Bool(truth)] => Ok(Some(truth)),
         [Json::Null] => Ok(None),
         _ if silent => Ok(None),
-        _ => Err(SqlState("22038").error("single boolean result is expected")),
+        _ => Err(SqlState(*b"22038").error("single boolean result is expected")),
     }
 }
 
@@ -94,7 +94,7 @@ fn search(json: &str, path: &str, variables: &str) -> Result<Found> {
 
 /// A lax path has none of these.
 fn is_of_structure(error: &Error) -> bool {
-    error.code.0.starts_with("2203")
+    error.code.as_str().starts_with("2203")
 }
 
 struct Search<'a> {
@@ -137,12 +137,12 @@ impl Search<'_> {
             out.push(item.clone());
             return Ok(());
         };
-        let misfit = |code, needed| match self.is_lax {
-            true => Ok(()),
-            false => {
-                Err(SqlState(code).error(format!("a strict JSON path does not find {needed}")))
-            }
-        };
+        let misfit =
+            |code, needed| match self.is_lax {
+                true => Ok(()),
+                false => Err(SqlState::parse(code)
+                    .error(format!("a strict JSON path does not find {needed}"))),
+            };
         let elements = match item {
             Json::Array(elements) => Some(&elements[..]),
             _ => self.is_lax.then_some(std::slice::from_ref(item)),

@@ -16,7 +16,7 @@ pub fn to_regex(pattern: &str, escape: &str) -> Result<String> {
             _ if Some(character) == escape => match characters.next() {
                 Some('"') if open_brackets == 0 => {
                     out.push_str(separators.next().ok_or_else(|| {
-                        SqlState("2200C").error("more than two escape-double-quote separators")
+                        SqlState(*b"2200C").error("more than two escape-double-quote separators")
                     })?)
                 }
                 Some(escaped) => out.extend(['\\', escaped]),

@@ -20,7 +20,7 @@ fn inputs_are_read_as_postgresql_reads_them() {
         };
         let ty = ty.unwrap();
         let printed = parse(input, &ty, &zone).and_then(|value| to_string(&value, &ty, &zone));
-        let found = printed.unwrap_or_else(|error| format!("!{}", error.code.0));
+        let found = printed.unwrap_or_else(|error| format!("!{}", error.code.as_str()));
         if found != expected {
             wrong.push(format!("{case}\t{found}"));
         }

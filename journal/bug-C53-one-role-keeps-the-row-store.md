@@ -1,0 +1,16 @@
+# C53: one role kept the row store from all others
+
+**Found by** independent testing of analysts' sessions and the guards.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Five idle cursors of two roles kept a superuser waiting | There were five turns in all | Four more are kept for roles that have no other query there |
+| Queries that had timed out filled a server's connections | A turn ended when the socket was closed, which a backend in one long call does not notice | A turn lasts until the backend has closed its end |
+
+Ending idle cursors once others wait was dropped, since it fails honest exports.
+
+**Cost.** Up to 23 backends where there were 15.
+
+**What is left.** Six roles together can still take every turn.
+
+**Test.** `tests/bugs/analysts/idle_cursors_keep_the_row_store_from_others.sh`, `tests/bugs/guards/cancelled_queries_fill_the_row_store.sh`, which fail at d792f16.
