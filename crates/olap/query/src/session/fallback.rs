@@ -8,6 +8,7 @@ use super::Session;
 use super::portal::Parameters;
 use super::queries::{Context, oids};
 use super::rows::{Rows, text_column};
+use crate::choice::Choice;
 use crate::engine::work::apart;
 use crate::row_store::{Reach, Request, blames_query};
 
@@ -44,7 +45,10 @@ impl Session {
                 if blames_query(&refusal) {
                     refusal = catalogs.review(types, refusal).await;
                 }
-                requests.retain(|_| refusal.code == SqlState::FEATURE_NOT_SUPPORTED);
+                let is_for_row_store = refusal.code == SqlState::FEATURE_NOT_SUPPORTED
+                    || refusal.code == SqlState::INSUFFICIENT_PRIVILEGE
+                        && self.may_have_unknown_grant(query);
+                requests.retain(|_| is_for_row_store);
             }
         }
         while let Some(request) = requests.first() {
@@ -60,6 +64,13 @@ impl Session {
             requests.remove(0);
         }
         Err(refusal)
+    }
+
+    /// Only the row store knows of grants on `tableoid`, and those are today's only at the latest position.
+    fn may_have_unknown_grant(&self, query: &Query) -> bool {
+        self.settings.read_at() == Choice::Latest
+            && !self.settings.is_repeatable()
+            && query.text().is_some_and(|it| it.to_lowercase().contains("tableoid"))
     }
 
     /// One, or none if the session or the query does not allow it.
