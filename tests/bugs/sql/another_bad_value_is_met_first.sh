@@ -3,6 +3,8 @@
 # B45. Of two bad values, each endpoint reports another. That is why `make test-sql QUERIES=7322000..7370000` fails.
 # PostgreSQL goes row by row, and the analytic endpoint column by column.
 . "$(dirname "$0")/compare.sh"; up
+# The row store may answer, with its notice.
+export PGOPTIONS="-c client_min_messages=warning"
 q "$OLTP" -c "CREATE TABLE t (id int, a numeric, b numeric); INSERT INTO t VALUES (1, 1, 'NaN'), (2, 1e20, 1)" || exit 2
 for id in 1 2; do same "SELECT a::int, b::int FROM t WHERE id = $id"; done; [ $FAILED = 0 ] || exit 2
 same 'SELECT a::int, b::int FROM t'

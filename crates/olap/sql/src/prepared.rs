@@ -64,7 +64,8 @@ impl LastAnalysis {
             (&it.search_path, it.relations.len()) == (&search_path, relations.len())
                 && pairs.all(|(then, now)| Arc::ptr_eq(then, now))
         });
-        if let Some(last) = last.as_mut().filter(|_| holds) {
+        // A table looks changed with its enum, though PostgreSQL does not analyse anew for that.
+        if let Some(last) = last.as_mut().filter(|it| it.search_path == search_path) {
             last.has_lost_labels =
                 labels.iter().any(|(it, now)| last.labels.get(it).is_some_and(|then| then != now));
             if last.has_lost_labels {

@@ -45,10 +45,11 @@ impl Session {
                 if blames_query(&refusal) {
                     refusal = catalogs.review(types, refusal).await;
                 }
-                let is_for_row_store = refusal.code == SqlState::FEATURE_NOT_SUPPORTED
-                    || refusal.code == SqlState::INSUFFICIENT_PRIVILEGE
-                        && self.may_have_unknown_grant(query);
-                requests.retain(|_| is_for_row_store);
+                let is_denial = refusal.code == SqlState::INSUFFICIENT_PRIVILEGE;
+                if is_denial && !requests.is_empty() && self.may_have_unknown_grant(query) {
+                    refusal = Error::unsupported("a grant on tableoid");
+                }
+                requests.retain(|_| refusal.code == SqlState::FEATURE_NOT_SUPPORTED);
             }
         }
         while let Some(request) = requests.first() {

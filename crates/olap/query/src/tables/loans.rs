@@ -1,8 +1,8 @@
 //! What a view lends at a named position.
 //!
 //! One row may decide who sees another, as a list of members does, and in the past that would go by who was let in
-//! then. So there a view lends its owner's privileges only if it reads one table, once, and takes each row by itself.
-//! The shim's `loans.c` has the rule for the row store, which has the last word, and also allows plain totals.
+//! then. So there a view lends its owner's privileges only if it reads one table, once, and takes each row by itself
+//! or totals them plainly. The shim's `loans.c` has the rule for the row store, which has the last word.
 
 use std::sync::Arc;
 

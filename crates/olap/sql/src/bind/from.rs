@@ -348,14 +348,7 @@ impl Binder<'_> {
         let own = self.catalog.inside_view(schema, name);
         let catalog = own.as_deref().unwrap_or(self.catalog);
         let view = self.for_stored_sql(catalog).subquery(query.tree())?;
-        let goes_row_by_row = |node: &Node| {
-            use Node::*;
-            matches!(
-                node,
-                Scan(_) | Values { .. } | Union(_) | Project(_) | Filter(_) | Barrier | Unnest(_)
-            )
-        };
-        if view.rel.any(&|node| !goes_row_by_row(node)) {
+        if loan::combines_rows(query.tree(), &view.rel) {
             catalog.check_combining_rows()?;
         }
         Ok(view)

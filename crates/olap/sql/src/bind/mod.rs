@@ -14,6 +14,7 @@ mod frame;
 mod from;
 mod from_function;
 mod group;
+mod loan;
 mod naming;
 mod operator;
 mod parameter;
