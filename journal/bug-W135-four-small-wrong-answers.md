@@ -7,9 +7,9 @@
 | An unlogged table's size was 0 | The row store has none of its pages | It is refused. In a list of tables it is null, with a warning, since a refusal would break `\dt+` for the whole database |
 | `COPY` under policies lacked generated columns | PostgreSQL then copies a query | So do we |
 | A NaN in a composite lost its sign in binary | A composite is held as its text | The row store sends composites with floats in binary |
-| A correlated `unnest` lost its order in a join | A join dropped its key | The key outlasts joins, as in a nested loop |
+| A correlated `unnest` lost its order in a join | A join dropped its key | The key outlasts joins, and the row store answers what relies on it. Only sorting by it differed from PostgreSQL for a small table, which it hashes |
 
-**Cost.** Those composites are read on one core.
+**Cost.** Those composites and subqueries are read on one core.
 
 **What is left, by reading.** A NaN in a geometric value still loses its sign, and so does one in a composite with the fallback off.
 

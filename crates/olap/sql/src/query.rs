@@ -234,7 +234,7 @@ impl Query {
             };
             let outputs = bound.fields.into_iter().map(|field| Named::fresh(field.value)).collect();
             let rel = bound.rel.sort(bound.order).project(outputs);
-            check_ends(&rel)?;
+            check_ends(&rel, session)?;
             let rel = if self.is_stored() { rel } else { rel.held_back_if_guarded() };
             Ok(Resolved { columns, rel, query: (self.clone(), parameters.to_vec()) })
         })

@@ -137,6 +137,7 @@ TABLE t
 SELECT same(1), 'f'::boolean, 't'::boolean IS TRUE AS b INTO TEMP flags
 SELECT bool, b FROM flags
 CREATE TEMP TABLE made AS SELECT CASE WHEN d > 0 THEN share END FROM shares
+SELECT m FROM big, generate_series(1, 1 + 0 / d) m WHERE d IN (SELECT n FROM big)
 SELECT d = 0 OR share > 1 FROM shares";
     Twins::of(&crate::fallback::cluster().await, "postgres").await.play(script).await;
 }

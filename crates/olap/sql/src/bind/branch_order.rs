@@ -4,6 +4,8 @@
 //! Above a join or a window's sort, PostgreSQL's order depends on its plan. Whatever would make a value
 //! of that order, or choose rows by it, is refused.
 
+use std::sync::atomic::Ordering;
+
 use super::*;
 use crate::plan::{
     Column, Edge, Named, Node, Origin, Rel, SortKey, WindowCall, WindowFunction, is_endless,
@@ -42,12 +44,19 @@ pub fn of_union(left: &[SortKey], right: &[SortKey]) -> (Vec<SortKey>, Vec<(Colu
     united.unzip()
 }
 
-/// That of a join of sides with these orders. A side's own `ORDER BY` does not outlast a join.
-pub fn of_join(sides: [Vec<SortKey>; 2]) -> Vec<SortKey> {
-    let has_branches = sides.iter().any(|order| is_of_branches(order));
-    let lasts = |order: &Vec<SortKey>| order.first().is_some_and(|it| it.origin != Origin::Sort);
-    let keys = sides.into_iter().filter(lasts).flatten();
-    if has_branches { keys.map(mixed).collect() } else { keys.collect() }
+/// That of a join of sides with these orders. A side's own `ORDER BY` does not outlast a join. A function's elements on
+/// the left keep theirs, as in a nested loop, and are marked if another plan `may_mix` them.
+pub fn of_join([mut left, right]: [Vec<SortKey>; 2], may_mix: bool) -> Vec<SortKey> {
+    if let Some(SortKey { origin: origin @ (Origin::Elements | Origin::JoinedElements), .. }) =
+        left.first_mut()
+        && !is_of_branches(&right)
+    {
+        if may_mix {
+            *origin = Origin::JoinedElements;
+        }
+        return left;
+    }
+    [left, right].into_iter().filter(|order| is_of_branches(order)).flatten().map(mixed).collect()
 }
 
 /// The same where PostgreSQL runs the right side for each left row in turn. `number` tells those apart.
@@ -56,13 +65,25 @@ pub fn of_loop([left, right]: [Vec<SortKey>; 2], number: Scalar) -> Vec<SortKey>
 }
 
 /// A sort by branch gives no row before it has all, and PostgreSQL's reader may stop the recursion.
-pub fn check_ends(rel: &Rel) -> Result<()> {
+/// Without the row store, one that might end is tried.
+pub fn check_ends(rel: &Rel, session: &Session) -> Result<()> {
     quota::checkpoint();
     match &rel.node {
-        Node::Sort(keys) if is_of_branches(keys) && is_endless(rel) => {
-            Err(Error::unsupported("the order of UNION ALL beside an endless recursion"))
+        Node::Sort(keys)
+            if is_of_branches(keys)
+                && (is_endless(rel) || session.falls_back && is_cut_short(rel)) =>
+        {
+            Err(Error::unsupported("the order of UNION ALL beside a recursion that may not end"))
         }
-        _ => rel.inputs.iter().try_for_each(check_ends),
+        _ => rel.inputs.iter().try_for_each(|input| check_ends(input, session)),
+    }
+}
+
+fn is_cut_short(rel: &Rel) -> bool {
+    match &rel.node {
+        Node::Limit { fetch: Some(_), .. } => false,
+        Node::Recursive { may_be_cut_short, .. } => may_be_cut_short.load(Ordering::Relaxed),
+        _ => rel.inputs.iter().any(is_cut_short),
     }
 }
 
@@ -99,7 +120,7 @@ fn relies_on_inherited(
 pub fn check_known(order: &[SortKey]) -> Result<()> {
     match is_mixed(order) {
         true => Err(Error::unsupported(
-            "relying on the order of UNION ALL or VALUES above a join or a window, without ORDER BY,",
+            "relying on the order of UNION ALL, VALUES or an array above a join or a window, without ORDER BY,",
         )),
         false => Ok(()),
     }
@@ -110,7 +131,9 @@ fn mixed(sort: SortKey) -> SortKey {
 }
 
 fn is_mixed(order: &[SortKey]) -> bool {
-    order.first().is_some_and(|first| first.origin == Origin::Mixed)
+    order
+        .first()
+        .is_some_and(|first| matches!(first.origin, Origin::Mixed | Origin::JoinedElements))
 }
 
 pub fn is_of_branches(order: &[SortKey]) -> bool {

@@ -3,7 +3,7 @@
 //! Within one operator, conditions protect what follows them. But a subquery becomes a join, and a view's or
 //! a virtual column is computed beneath its uses, so there a condition may come too late.
 
-use super::{Column, JoinKind, Named, Node, Op, Rel, Scalar, SortKey, is_endless};
+use super::{Column, Comparison, JoinKind, Named, Node, Op, Rel, Scalar, SortKey, is_endless};
 
 impl Rel {
     pub fn may_fail_needlessly(&self) -> bool {
@@ -28,11 +28,27 @@ impl Rel {
         self.extend(vec![key]).sort(order).project(own.iter().map(Named::kept).collect())
     }
 
+    /// One is joined by its parameters' values, and before any condition that has a subquery.
+    fn has_fallible_lateral_item(&self) -> bool {
+        let is_of_parameter = |it: &Scalar| it.op == Op::Compare(Comparison::NotDistinct);
+        std::iter::successors(Some(self), |rel| rel.inputs.first()).any(|rel| {
+            matches!(&rel.node, Node::Join { conditions, .. } if conditions.iter().any(is_of_parameter))
+                && rel.inputs[1].any_scalar(&Scalar::may_fail)
+        })
+    }
+
     /// Those that may still fail once it has given a row. `None` if a condition guards the use of one.
     fn fallible_columns(&self) -> Option<Vec<Column>> {
         quota::checkpoint();
         if matches!(self.node, Node::Aggregate { .. } | Node::Sort(_)) {
             return Some(vec![]);
+        }
+        let is_subquery = matches!(
+            self.node,
+            Node::Join { kind: JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_), .. }
+        );
+        if is_subquery && self.inputs[0].has_fallible_lateral_item() {
+            return None;
         }
         let beneath = self.inputs.iter().map(Rel::fallible_columns).collect::<Option<Vec<_>>>()?;
         let mut all = beneath.concat();

@@ -163,8 +163,10 @@ pub enum Origin {
     Sort,
     /// It numbers so many branches of `UNION ALL`, from 0.
     Branches(i64),
-    /// It numbers what a function gives for an outer row. A join keeps that order, as a nested loop does.
+    /// It numbers what a function gives for an outer row.
     Elements,
+    /// The same, beneath a join that may have mixed them.
+    JoinedElements,
     /// Branches were in turn beneath a join or a window, which may have mixed them.
     Mixed,
 }

@@ -377,6 +377,8 @@ fn is_default(value: &AstNode) -> bool {
 
 fn assigned(node: &AstNode) -> Result<&pb::ResTarget> {
     let Ast::ResTarget(target) = ast(node)? else { return Err(incomplete()) };
+    let is_shared = matches!(child(&target.val).and_then(ast), Ok(Ast::MultiAssignRef(_)));
+    refuse_if(is_shared, "assigning a row to several columns")?;
     refuse_if(!target.indirection.is_empty(), "assigning to a part of a column").map(|()| &**target)
 }
 
