@@ -23,4 +23,4 @@ A node that is not beside the store waits for one read, or 10 s, until it has on
 staying up. Its refusal of the head now comes from the look at the start, by the same decoder, so no test changes the head's format under a running node.
 
 **A backup of such a cluster (B152).** Independent testing found that `backup` and `restore` both succeeded on it, since a backup has no head, and that its tables then could not be read. `backup` now refuses it too.
-That format 1 does not open remains a broken promise. A reader needs the catalog as it was before aff40692, and skeletons as they were before 13d17794.
+Format 1 has since been given [a migration](bug-B152-the-first-format-did-not-open.md).

@@ -53,12 +53,16 @@ const READ_ATTEMPTS: usize = 3;
 /// Fails for a head that is as it was written, in a format that this version does not read.
 pub fn check_format(sealed: &[u8]) -> Result<()> {
     if is_intact(sealed) {
-        unseal_root::<Head>(sealed).with_context(|| format!("cannot use {KEY}"))?;
+        Head::parse(sealed).with_context(|| format!("cannot use {KEY}"))?;
     }
     Ok(())
 }
 
 impl Head {
+    fn parse(sealed: &[u8]) -> Result<Head> {
+        crate::first_format::head(sealed).unwrap_or_else(|| unseal_root(sealed))
+    }
+
     /// Of two heads of one epoch, the later has the greater.
     pub(crate) fn age(&self) -> (u64, u64, Option<Stamp>) {
         (self.generation, self.claims, self.newest().map(|cut| cut.stamp))
@@ -141,7 +145,7 @@ impl StoredHead {
         match read.await {
             Ok((version, bytes)) if !is_intact(&bytes) => Ok(Err((version, bytes))),
             Ok((version, bytes)) => {
-                let head = unseal_root(&bytes).with_context(|| format!("cannot use {KEY}"))?;
+                let head = Head::parse(&bytes).with_context(|| format!("cannot use {KEY}"))?;
                 Ok(Ok(StoredHead { head: Arc::new(head), version: Some(version) }))
             }
             Err(object_store::Error::NotModified { .. }) => Ok(Ok(self.clone())),

@@ -12,6 +12,7 @@ mod cut_object;
 mod data_file;
 mod digest;
 mod extent;
+mod first_format;
 mod follower;
 #[doc(hidden)]
 pub mod fuzz;

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 /// Format 11 has the fields of 10, in whose catalog an implicit cast to a length reads as an explicit one.
 /// It also has more [forms](crate::data_file::Form) of columns.
 const FORMAT: u16 = 11;
-const OLDEST_FORMAT: u16 = 2;
+const OLDEST_FORMAT: u16 = crate::first_format::FORMAT;
 
 /// Of the head and of a cut's root. In format 2 they have no [`Origin`], and in format 3 its
 /// fingerprint has no tail. In format 4 a root does not say what it has [shown](crate::Shown).
@@ -65,7 +65,7 @@ pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
 pub(crate) fn unseal_root<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
     let (format, plain) = open(sealed, ROOT_FORMAT)?;
     types::added::reading_format(format, || match format {
-        OLDEST_FORMAT => without_origin(&plain),
+        2 => without_origin(&plain),
         _ => Ok(postcard::from_bytes(&plain)?),
     })
 }

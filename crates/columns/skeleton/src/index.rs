@@ -21,8 +21,8 @@ use crate::{Damaged, Image, SECTION_PAGES_MAX, heap, toast};
 /// Of the index and the bones, and of all that turns a value back into its bytes.
 const FORMAT: u16 = 3;
 
-/// Its bones have each [`ColumnChunk`] as this format of the lake's records does.
-const OLDEST_FORMAT: u16 = 2;
+const OLDEST_FORMAT: u16 = 1;
+/// In format 2, bones have each [`ColumnChunk`] as this format of the lake's records does.
 const OLDEST_CHUNK_FORMAT: u16 = 6;
 
 /// Columns of a file that are nearer than this are fetched with one request.
@@ -105,7 +105,8 @@ impl Skeleton {
 
     pub(crate) fn reading_bones<T>(&self, read: impl FnOnce() -> T) -> T {
         match self.format {
-            OLDEST_FORMAT => types::added::reading_format(OLDEST_CHUNK_FORMAT, read),
+            OLDEST_FORMAT => types::added::reading_format(OLDEST_FORMAT, read),
+            2 => types::added::reading_format(OLDEST_CHUNK_FORMAT, read),
             _ => read(),
         }
     }

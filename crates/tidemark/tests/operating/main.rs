@@ -3,6 +3,7 @@
 mod authority;
 mod deploying;
 mod examples;
+mod first_format;
 mod following;
 mod formats;
 mod importing;

@@ -48,6 +48,8 @@ pub struct FileIndex {
     /// For each row group, those of each column. A file of a format before 7 has none here.
     #[serde(deserialize_with = "types::added::since::<7, _, _>")]
     pub chunks: Chunks,
+    #[serde(skip, default = "crate::first_format::is_being_read")]
+    pub is_of_first_format: bool,
 }
 
 impl FileIndex {

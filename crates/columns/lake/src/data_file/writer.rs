@@ -45,8 +45,16 @@ impl FileWriter {
         let (schema, properties) = layout.parquet()?;
         let parquet = File::new(Vec::new(), schema.root_schema_ptr(), properties.into())?;
         let (addresses, row_groups, positions, chunks) = Default::default();
-        let index =
-            FileIndex { columns, addresses, row_groups, value_bytes: 0, positions, forms, chunks };
+        let index = FileIndex {
+            columns,
+            addresses,
+            row_groups,
+            value_bytes: 0,
+            positions,
+            forms,
+            chunks,
+            is_of_first_format: false,
+        };
         Ok(FileWriter {
             parquet,
             encoder: None,

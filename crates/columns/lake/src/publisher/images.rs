@@ -63,7 +63,8 @@ impl StripeImage {
             let index = lake.file_index(&stored.index.as_blob()).await?;
             let differs = |it: &&Column| index.forms.of(it.number) != forms.of(it.number);
             let is_dropped = |own: &Column| columns.iter().all(|it| it.number != own.number);
-            anyhow::Ok(index.columns.iter().filter(differs).all(is_dropped))
+            let has_same_forms = index.columns.iter().filter(differs).all(is_dropped);
+            anyhow::Ok(has_same_forms && !index.is_of_first_format)
         };
         Ok(try_join_all(self.files.iter().map(suits)).await?.into_iter().all(|it| it))
     }

@@ -60,7 +60,10 @@ impl<'a> Encoder<'a> {
             return None;
         }
         // Making its contents would take all that withholding it has saved.
-        if !matches!(self.way, Way::Numbers { .. }) && Withheld::at(&self.column, row).is_some() {
+        if !matches!(self.way, Way::Numbers { .. })
+            && Withheld::at(&self.column, row).is_some()
+            && !super::first_format::is_being_read()
+        {
             return None;
         }
         Some(match &self.way {

@@ -3,6 +3,7 @@
 mod budget;
 mod decode;
 mod encode;
+mod first_format;
 mod jsonb;
 pub(crate) mod nested;
 mod printed;
@@ -49,9 +50,11 @@ pub enum Form {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Field {
     pub stored: Stored,
+    #[serde(deserialize_with = "first_format::is_dropped")]
     pub is_dropped: bool,
     /// Its value in a tuple that is older than it. A table's tuple becomes a value of its row type as
     /// it is, so such a value can be stored long after the column was added.
+    #[serde(deserialize_with = "crate::added::since::<2, _, _>")]
     pub missing: Option<Vec<u8>>,
 }
 
