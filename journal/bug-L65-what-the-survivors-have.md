@@ -18,6 +18,6 @@ That stretch has no archived log, which does not count as a loss. `restore --to`
 | Making WAL from the layers | They have the changes to pages, and not the records |
 | Refusing while a pageserver is ahead | One nearly always is, so every restore would need an option |
 
-**Left.** `restore --config` does not use pageservers: they have no request for their catalog. Nor does a restore if a shard has none left.
+`restore --config` copies the catalog and those layers from each pageserver that answers, by a new request. A shard that has no pageserver left counts as far as it is published.
 
 **Test.** `admitted/restore_gives_up_what_the_survivors_have.sh`, `admitted/restore_leaves_out_what_pageservers_have.sh`, `tools/restore_cuts_pageservers_layers_at_one_position.sh` and `tools/restore_keeps_what_running_pageservers_have.sh`, in `tests/bugs`. Each failed before the fix.

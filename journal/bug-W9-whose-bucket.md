@@ -18,8 +18,10 @@ a cluster of a6a0212 with two shards, cuts and images came up with all its rows 
 
 **Cost.** New formats: manifest and local catalog 2, head and a cut's root 3, the deed 1, and `mark` in the configuration. The
 previous ones are read, but a6a0212 reads none of the new, so there is no way back, and during a rolling upgrade its nodes stop
-following the manifest and the cuts until their turn. Two clusters of a6a0212 of which one is the other's copy, in the same epoch,
-cannot be told apart until the bucket's own has run this version once.
+following the manifest and the cuts until their turn.
+
+**Two clusters of a6a0212,** of which one is the other's copy, in the same epoch, were not told apart: the cluster wrote its deed in the copy's bucket. A manifest with no owner and no fingerprint is now adopted only if
+the last archived runs equal the safekeepers' log, as far as they have it. Test: `tests/bugs/tools/copys_bucket_without_an_owner_is_taken.sh`, which failed before.
 
 **Checked independently.** A hole: for a minute after a look, whatever was read from an outside store was believed. When a `restore
 --to` copy's bucket took the place of its source's, every node read the copy's `epochs/restores` and stopped. Now only a layer or an

@@ -82,6 +82,7 @@ pub async fn run(mut config: NodeConfig) -> Result<()> {
     let routes =
         witness::start(config.cluster.clone(), config.me()?.shard, bucket.clone(), health.clone());
     let routes = routes.merge(peers::routes(config.dir.clone()));
+    let routes = routes.merge(restore::replica_dir::routes(&config, me.shard));
     node::admin::serve_with(&config, move || reported.status(), routes).await?;
 
     let serving = Serving::default();

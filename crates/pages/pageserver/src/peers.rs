@@ -28,7 +28,7 @@ use crate::remote::status_of;
 use crate::shard::Shard;
 use crate::split::handover;
 
-const PATH: &str = "/layers/1";
+pub const PATH: &str = "/layers/1";
 const CHUNK_BYTES: usize = 256 << 10;
 
 /// A peer serves reads meanwhile.

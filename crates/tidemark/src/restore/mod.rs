@@ -122,7 +122,8 @@ async fn restore_elsewhere(
         Losses { are_accepted: manner.accept_losses, shards_with_disks: &[], are_sought: true };
     checks::all(&survey, reach, roster, losses).await?;
     silent.foresee(&survey.cluster, &survivors.census)?;
-    let reach = announce(survivors.with_tail);
+    let replicas = replicas::elsewhere(&survey, survivors.with_tail).await;
+    let reach = announce(replicas::reach_with(&survey, &replicas, survivors.with_tail).await?);
     if manner.dry_run {
         return Ok(reach);
     }
@@ -130,7 +131,7 @@ async fn restore_elsewhere(
     fence::let_primaries_notice(&survey.cluster).await?;
     let census = voters::census(&survey.cluster, roster.clone()).await?;
     let _lock = silent.wake(&census, started).await?;
-    let survey = salvage(survey, survivors, &silent, losses).await?;
+    let survey = salvage(survey, survivors, &silent, losses).await?.publish_from(&replicas).await?;
     let shards = survey.cluster.shards;
     let Restore { epoch, position, .. } = survey.restore().await?;
     let restored = ClusterConfig { epoch, ..cluster.clone() };
@@ -184,7 +185,7 @@ async fn restore_here(
         }
         nodes::abandon(dir, started).await?;
     }
-    replicas::flush(dir, &cluster).await;
+    replicas::flush(&cluster).await;
     if !manner.dry_run {
         processes::end(&dir.homes()).await?;
     }
@@ -198,7 +199,7 @@ async fn restore_here(
             outcome => outcome?,
         }
     }
-    let mut survey = Survey::take_with_deleted(&cluster).await?;
+    let survey = Survey::take_with_deleted(&cluster).await?;
     let silent = Silent::of(&survey, dir, destroyed).await?;
     let survivors = count_survivors(&survey, &silent.listed, disks.roster, seen).await?;
     let shards_with_disks = &replicas::shards_with_disks(dir, &cluster);
@@ -206,12 +207,8 @@ async fn restore_here(
     checks::all(&survey, survivors.reach, &survivors.census.roster, losses).await?;
     silent.foresee(&survey.cluster, &survivors.census)?;
     members::complete(dir, &mut cluster, survey.cluster.shards, &survivors.census.roster)?;
-    let unpublished = survey.unpublished(replicas::all(dir, &cluster), survivors.with_tail).await?;
-    let in_layers = unpublished.map(|it| it.position);
-    if let Some(position) = in_layers {
-        progress(format_args!("The pageservers that are left have more, up to {position}."));
-    }
-    let reach = announce(in_layers.unwrap_or(survivors.with_tail));
+    let replicas = replicas::here(dir, &cluster);
+    let reach = announce(replicas::reach_with(&survey, &replicas, survivors.with_tail).await?);
     if let Some(stopped_at) = stopped_at.filter(|it| *it > reach) {
         progress(format_args!(
             "The bucket had more when the cluster was stopped, up to {stopped_at}."
@@ -224,10 +221,7 @@ async fn restore_here(
     if !silent.is_home {
         fence::let_primaries_notice(&survey.cluster).await?;
     }
-    survey = salvage(survey, survivors, &silent, losses).await?;
-    if let Some(layers) = survey.unpublished(replicas::all(dir, &cluster), survey.reach).await? {
-        survey = survey.publish(layers).await?;
-    }
+    let survey = salvage(survey, survivors, &silent, losses).await?.publish_from(&replicas).await?;
     let position = begin_epoch(dir, &mut cluster, survey).await?;
     progress(format_args!("Restored to {position}. \"tidemark up\" starts the cluster."));
     Ok(position)
@@ -452,10 +446,11 @@ pub async fn check_bucket(cluster: ClusterConfig) -> Result<()> {
     drop(log);
     let start = first.map_or_else(|trimmed| trimmed.start, |_| Lsn::ZERO);
     let runs = list_log(&cluster).await?;
-    let reach = match runs.iter().filter(|it| !it.range.is_empty()).map(|it| it.range.end).max() {
-        Some(end) => end,
-        None => timeout(ANSWER_WITHIN, published(&cluster)).await.context(silent)??,
-    };
+    let archived = runs.iter().filter(|it| !it.range.is_empty()).map(|it| it.range.end).max();
+    let mut reach = archived.unwrap_or_default();
+    if reach < start {
+        reach = reach.max(timeout(ANSWER_WITHIN, published(&cluster)).await.context(silent)??);
+    }
     ensure!(
         reach == Lsn::ZERO || reach >= start,
         "the bucket's log ends before the safekeepers' begins; is this the right bucket?"

@@ -1,25 +1,53 @@
-//! What the pageservers in the cluster's directory can give to a restore.
+//! What the pageservers can give to a restore.
 
 use std::time::Duration;
 
+use anyhow::Result;
+use base::Lsn;
 use node::{ClusterConfig, Member, Role};
 use pageclient::PageClient;
-use pageserver::restore::ReplicaDir;
+use pageserver::restore::{ReplicaDir, Survey};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster_dir::ClusterDir;
 use crate::nodes::POLL_EVERY;
-use crate::status;
+use crate::{progress, status};
 
 /// One whose disk is full writes no more.
 const FLUSH_WITHIN: Duration = Duration::from_secs(30);
 
-fn open(dir: &ClusterDir, cluster: &ClusterConfig, member: &Member) -> Option<ReplicaDir> {
-    ReplicaDir::open(cluster, member.shard, dir.node_dir(&member.name))
+pub fn here(dir: &ClusterDir, cluster: &ClusterConfig) -> Vec<ReplicaDir> {
+    let open = |it: &Member| ReplicaDir::open(cluster, it.shard, dir.node_dir(&it.name));
+    cluster.with_role(Role::Pageserver).filter_map(open).collect()
 }
 
-pub fn all(dir: &ClusterDir, cluster: &ClusterConfig) -> Vec<ReplicaDir> {
-    cluster.with_role(Role::Pageserver).filter_map(|it| open(dir, cluster, it)).collect()
+/// Copies from those that answer, and have more than `reach`.
+pub async fn elsewhere(survey: &Survey, reach: Lsn) -> Vec<ReplicaDir> {
+    let (cluster, mut found) = (&survey.cluster, Vec::new());
+    flush(cluster).await;
+    for member in cluster.with_role(Role::Pageserver) {
+        let start = survey.published(member.shard);
+        match status::ask(cluster, member).await {
+            None => {
+                progress(format_args!("{} is silent, so its layers are not used.", member.name))
+            }
+            Some(status) if status.consumed <= Some(reach.max(start)) => {}
+            Some(_) => match ReplicaDir::fetch(cluster, member, start).await {
+                Ok(replica) => found.push(replica),
+                Err(error) => {
+                    progress(format_args!("The layers of {} are not used: {error:#}.", member.name))
+                }
+            },
+        }
+    }
+    found
+}
+
+/// How far a restore gets with these, if the log ends at `reach`.
+pub async fn reach_with(survey: &Survey, all: &[ReplicaDir], reach: Lsn) -> Result<Lsn> {
+    let Some(found) = survey.unpublished(all, reach).await? else { return Ok(reach) };
+    progress(format_args!("The pageservers that are left have more, up to {}.", found.position));
+    Ok(found.position)
 }
 
 /// Those with a pageserver's directory left, from which it may put back what the bucket has lost.
@@ -30,7 +58,7 @@ pub fn shards_with_disks(dir: &ClusterDir, cluster: &ClusterConfig) -> Vec<u32> 
 }
 
 /// Has those that run write what they have only in memory. That is the first step of an upload.
-pub async fn flush(dir: &ClusterDir, cluster: &ClusterConfig) {
+pub async fn flush(cluster: &ClusterConfig) {
     let flush = async |member: &Member| {
         let applied = status::ask(cluster, member).await?.consumed?;
         let mut alone = cluster.clone();
@@ -39,7 +67,8 @@ pub async fn flush(dir: &ClusterDir, cluster: &ClusterConfig) {
             .retain(|it| (it.role, it.shard) != (member.role, member.shard) || it == member);
         let pages = PageClient::new(&alone);
         let is_on_disk = async {
-            while open(dir, cluster, member).is_some_and(|it| it.position() < applied) {
+            let catalog = || ReplicaDir::fetch(cluster, member, Lsn::MAX);
+            while catalog().await.is_ok_and(|it| it.position() < applied) {
                 sleep(5 * POLL_EVERY).await;
             }
         };

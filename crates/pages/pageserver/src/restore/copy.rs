@@ -20,8 +20,7 @@ use object_store::path::Path;
 use super::contents::{self, Content, Contents, Lost};
 use super::{COPIES_MAX, Survey, room_for};
 use crate::archive;
-use crate::layer::{LayerKind, Span};
-use crate::manifest::{Manifest, Published};
+use crate::manifest::Manifest;
 use crate::remote::Stored;
 
 pub struct Copier {
@@ -52,25 +51,11 @@ impl Survey {
         let genesis = (self.genesis.end > Lsn::ZERO).then(|| Path::from(node::bucket::GENESIS));
         let mut objects = Contents::from_iter(genesis.map(|path| (path, Content::Genesis)));
         let (mut manifests, mut shortened) = (Vec::new(), Vec::new());
-        for (number, (bucket, stored)) in self.shards.iter().enumerate() {
+        for (number, (bucket, _)) in self.shards.iter().enumerate() {
             let mut manifest = self.manifest_at(number, position).await?;
             objects.extend(contents::of_layers(bucket, &manifest));
-            let rest = manifest.position..position;
-            let has_rest = |it: &&Published| {
-                let Span { start, end, .. } = it.layer.span;
-                it.layer.kind == LayerKind::Changes && start <= rest.start && rest.end < end
-            };
-            if archive::covering(self.runs.clone(), &rest).is_err()
-                && let Some(whole) = stored.manifest.layers.iter().find(has_rest)
-            {
-                let content = Content::Layer(whole.layer.clone());
-                let object = content.read(&*self.store, &bucket.layer_path(whole)).await?;
-                let (layer, object) =
-                    self.shortened(number as u32, &whole.layer, &object, position)?;
-                let short = Published { generation: manifest.generation, layer };
-                shortened.push((bucket.layer_path(&short), object));
-                manifest.layers.push(short);
-                manifest.position = position;
+            if archive::covering(self.runs.clone(), &(manifest.position..position)).is_err() {
+                shortened.extend(self.extend_by_layer(number, &mut manifest, position).await?);
             }
             manifests.push(manifest);
         }

@@ -13,6 +13,7 @@ mod hidden_log;
 mod image;
 mod receipts;
 mod record;
+pub(crate) mod replica_dir;
 mod room;
 mod shorten;
 mod target;
@@ -48,9 +49,10 @@ pub use image::Image;
 pub use receipts::Receipts;
 pub use record::{Restore, Restores, get as get_versioned, put as put_if, take_founders_ticket};
 pub(crate) use record::{expiries, note_expiry};
+pub use replica_dir::ReplicaDir;
 pub use room::{COPIES_MAX, room_for};
 pub use target::Target;
-pub use unpublished::{ReplicaDir, Unpublished};
+pub use unpublished::Unpublished;
 
 /// Of objects whose sizes are not counted, though each is held in memory on its way.
 pub const TRANSFERS_MAX: usize = 16;
@@ -128,6 +130,11 @@ impl Survey {
     fn oldest(&self) -> Lsn {
         let oldest = self.shards.iter().map(|(_, stored)| stored.manifest.oldest()).min();
         oldest.unwrap_or_default().max(self.genesis.end)
+    }
+
+    /// Where a shard's manifest ends. One that is not in service has nothing to add to the bucket.
+    pub fn published(&self, shard: u32) -> Lsn {
+        self.shards.get(shard as usize).map_or(Lsn::MAX, |(_, stored)| stored.manifest.position)
     }
 
     /// Where the bucket's epoch began, if by a restore.
