@@ -93,6 +93,10 @@ impl ClusterDir {
         self.root.join("stopped")
     }
 
+    pub fn store_users_file(&self) -> PathBuf {
+        self.root.join("store.lock")
+    }
+
     pub fn home_file(&self) -> PathBuf {
         self.root.join("home")
     }

@@ -142,20 +142,6 @@ pub async fn abandon(dir: &ClusterDir, nodes: &mut Vec<Started>) -> Result<()> {
     Ok(())
 }
 
-/// Ends nodes that a command started for its own use and then ran without the lock, unless the
-/// cluster has come up around them.
-pub async fn give_back(dir: &ClusterDir, nodes: &mut Vec<Started>) -> Result<()> {
-    if nodes.is_empty() {
-        return Ok(());
-    }
-    let (_lock, running) = (dir.lock().await?, processes::Processes::scan());
-    let homes: Vec<_> = nodes.iter().flat_map(|node| dir.homes_of(&node.member.name)).collect();
-    if running.belonging_to(&dir.homes()).len() > running.belonging_to(&homes).len() {
-        return Ok(());
-    }
-    abandon(dir, nodes).await
-}
-
 pub fn ensure_node_dir(dir: &ClusterDir, member: &Member) -> Result<()> {
     ensure_dir(&dir.nodes(), PASSABLE)?;
     let mode = if member.role == Role::Primary { PASSABLE } else { PRIVATE };

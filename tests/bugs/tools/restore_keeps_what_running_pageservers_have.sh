@@ -13,8 +13,8 @@ insert 1; FIRST=$(q "$OLTP" -c "SELECT pg_current_wal_lsn()"); insert 101
 for n in 1 2 3; do tm node stop safekeeper-$n 2>/dev/null; rm -r "$DIR/c/nodes/safekeeper-$n"; done
 if [ "${BY:-dir}" = dir ]; then tm restore >/dev/null || exit 2; else
     tm store-faults --clear >/dev/null 2>&1
-    "$BIN" --dir "$DIR/none" restore --config "$DIR/c/config/gateway-1.toml" --destroyed safekeeper-1,safekeeper-2 >/dev/null || exit 2
-    tm down --now 2>/dev/null; sed -i 's/^epoch = 0$/epoch = 1/' "$DIR/c/cluster.toml"
+    "$BIN" --dir "$DIR/none" restore --config "$DIR/c/config/gateway-1.toml" --destroyed safekeeper-1,safekeeper-2 2>&1 | tee "$DIR/said"
+    tm down --now 2>/dev/null; sed -i "s/^epoch = 0$/$(grep -o 'epoch = [0-9]*' "$DIR/said")/" "$DIR/c/cluster.toml"
     for it in store-1 safekeeper-{1,2,3}; do tm node start "$it" 2>/dev/null; done
 fi
 up; tm checkpoint >/dev/null && tm verify >/dev/null || bad "the restored cluster is not whole"

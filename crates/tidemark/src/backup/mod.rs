@@ -28,8 +28,9 @@ use pageserver::restore::{
 
 use crate::cluster_dir::ClusterDir;
 use crate::meter::Meter;
+use crate::restore::borrowed::BorrowedStore;
 use crate::restore::clean_stop;
-use crate::{nodes, output, positions, preflight, progress, restore, start_logging, status};
+use crate::{output, positions, preflight, progress, restore, start_logging, status};
 use index::Index;
 use place::Destination;
 pub use place::Place;
@@ -67,14 +68,14 @@ pub async fn backup(dir: &ClusterDir, options: BackupOptions) -> Result<()> {
     let earlier =
         claim(&destination, &cluster).await.with_context(|| format!("cannot use {place}"))?;
 
-    let mut started = Vec::new();
+    let mut store = None;
     let run = async {
         let is_here = options.config.is_none() && !dir.is_deployed();
         let lock = if is_here { Some(dir.lock().await?) } else { None };
         let stopped_at = if is_here { clean_stop::position(dir)? } else { None };
         let stored = options.bucket_only.then_some(Lsn::ZERO).or(stopped_at);
         if is_here && stored.is_some() {
-            restore::start_store(dir, &cluster, &mut started).await?;
+            store = BorrowedStore::take(dir, &cluster).await?;
         }
         drop(lock);
         let committed = match stored {
@@ -84,7 +85,9 @@ pub async fn backup(dir: &ClusterDir, options: BackupOptions) -> Result<()> {
         update(&cluster, committed, &destination, earlier, options.trust_earlier).await
     };
     let position = run.await;
-    nodes::give_back(dir, &mut started).await?;
+    if let Some(store) = store {
+        store.give_back(dir).await?;
+    }
     output(position?)
 }
 

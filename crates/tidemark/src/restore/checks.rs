@@ -42,6 +42,13 @@ pub async fn all(survey: &Survey, reach: Lsn, roster: &Roster, losses: Losses<'_
         true => anyhow!("{error:#}; {}", EARLIER),
         false => error,
     })?;
+    if let Some(end) = survey.backup_end().filter(|end| *end > reach) {
+        anyhow::ensure!(
+            losses.are_accepted,
+            "the backup reaches {end}, and its log from {reach} is missing; put that back, or give \
+             \"tidemark restore\" --accept-losses to give up those commits"
+        );
+    }
     let mut missing = missing?;
     missing.sort_by_key(|it| (!it.is_vital, is_borne(it.shard)));
     for Missing { shard, path, is_vital } in missing.iter().take(NAMED_MAX) {

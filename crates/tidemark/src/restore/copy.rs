@@ -13,6 +13,7 @@ use pgformat::state::Timestamp;
 use types::time::Zone;
 use types::{PgType, Value};
 
+use super::borrowed::BorrowedStore;
 use super::{Manner, begin_epoch, checks, start_store};
 use crate::backup::{self, Place};
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir, remove_dir, write_private};
@@ -112,7 +113,7 @@ pub(super) async fn run(
 ) -> Result<Lsn> {
     let default = options.from.as_ref().map(|_| dir.root());
     let into = ClusterDir::at(options.into.as_deref().or(default).context("--to needs --into")?)?;
-    let (mut old_store, mut new_store) = (Vec::new(), Vec::new());
+    let (mut old_store, mut new_store) = (None, Vec::new());
     // Without a position to keep, it can go on from the next backup.
     let (from, is_leased) = (options.from.clone(), options.to.is_some() && !manner.dry_run);
     let copy = async {
@@ -128,7 +129,7 @@ pub(super) async fn run(
             (None, Some(old)) => Survey::take_with_deleted(&old).await?,
             (None, None) => {
                 let (old, _lock) = (dir.load()?, dir.lock().await?);
-                start_store(dir, &old, &mut old_store).await?;
+                old_store = BorrowedStore::take(dir, &old).await?;
                 Survey::take_with_deleted(&old).await?
             }
         };
@@ -145,7 +146,9 @@ pub(super) async fn run(
         Some(place) => backup::readers::keep_during(&place, is_leased, copy).await,
         None => copy.await,
     };
-    nodes::give_back(dir, &mut old_store).await?;
+    if let Some(store) = old_store {
+        store.give_back(dir).await?;
+    }
     nodes::abandon(&into, &mut new_store).await?;
     outcome
 }

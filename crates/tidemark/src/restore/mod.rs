@@ -2,6 +2,7 @@
 //!
 //! `docs/restore.md` says when to use it, and why two histories never mix.
 
+pub mod borrowed;
 mod checks;
 pub mod clean_stop;
 mod copy;
@@ -25,7 +26,7 @@ use logclient::protocol::configured_seats;
 use logclient::{Census, Directory, LogReader, signpost};
 use node::{ClusterConfig, Member, NodeConfig, Role, Status, processes};
 use pageserver::archive::{self, Run};
-use pageserver::restore::{Restore, Survey, published};
+use pageserver::restore::{ReplicaDir, Restore, Survey, published};
 use quorum::Roster;
 use safekeeper::Memory;
 use tokio::time::timeout;
@@ -103,6 +104,19 @@ async fn restore_elsewhere(
     started: &mut Vec<Started>,
 ) -> Result<Lsn> {
     let mut survey = Survey::take_with_deleted(cluster).await?;
+    // The last restore may have been interrupted before it could name its epoch.
+    let names = cluster.with_role(Role::Safekeeper).map(|it| &it.name);
+    if let Some(last) = survey.last_restore().filter(|it| it.epoch > cluster.epoch)
+        && (last.epoch, last.position) == (survey.newest_epoch(), survey.reach)
+        && names.eq(&last.founders)
+        && !survey.is_founded().await?
+        && !fence::has_begun(&survey, &survey.cluster).await?
+    {
+        return match manner.dry_run {
+            true => Ok(last.position),
+            false => name_epoch(cluster, last, survey.cluster.shards).await,
+        };
+    }
     let silent = Silent::of(&survey, dir, destroyed).await?;
     voters::locate(&mut survey.cluster, &silent.listed).await;
     let survivors = count_survivors(&survey, &silent.listed, silent.roster(), Lsn::ZERO).await?;
@@ -122,8 +136,12 @@ async fn restore_elsewhere(
         Losses { are_accepted: manner.accept_losses, shards_with_disks: &[], are_sought: true };
     checks::all(&survey, reach, roster, losses).await?;
     silent.foresee(&survey.cluster, &survivors.census)?;
-    let replicas = replicas::elsewhere(&survey, survivors.with_tail).await;
-    let reach = announce(replicas::reach_with(&survey, &replicas, survivors.with_tail).await?);
+    let replicas = replicas::elsewhere(&survey, survivors.reach).await;
+    if !replicas.is_empty() {
+        // They may have published since.
+        survey = Survey::take_with_deleted(&survey.cluster).await?;
+    }
+    let reach = announce(&survey, &survivors, &replicas).await?;
     if manner.dry_run {
         return Ok(reach);
     }
@@ -131,9 +149,15 @@ async fn restore_elsewhere(
     fence::let_primaries_notice(&survey.cluster).await?;
     let census = voters::census(&survey.cluster, roster.clone()).await?;
     let _lock = silent.wake(&census, started).await?;
-    let survey = salvage(survey, survivors, &silent, losses).await?.publish_from(&replicas).await?;
+    let survey = salvage(survey, survivors, &silent, &replicas, losses).await?;
     let shards = survey.cluster.shards;
-    let Restore { epoch, position, .. } = survey.restore().await?;
+    name_epoch(cluster, &survey.restore().await?, shards).await
+}
+
+/// The last step of a restore of other machines.
+async fn name_epoch(cluster: &ClusterConfig, restore: &Restore, shards: u32) -> Result<Lsn> {
+    let Restore { epoch, position, .. } = *restore;
+    let founders = Roster::of_founders(configured_seats(cluster));
     let restored = ClusterConfig { epoch, ..cluster.clone() };
     // Its history is now that of this bucket.
     signpost::write(&restored, &founders, |_| async { Ok(()) }).await?;
@@ -208,7 +232,7 @@ async fn restore_here(
     silent.foresee(&survey.cluster, &survivors.census)?;
     members::complete(dir, &mut cluster, survey.cluster.shards, &survivors.census.roster)?;
     let replicas = replicas::here(dir, &cluster);
-    let reach = announce(replicas::reach_with(&survey, &replicas, survivors.with_tail).await?);
+    let reach = announce(&survey, &survivors, &replicas).await?;
     if let Some(stopped_at) = stopped_at.filter(|it| *it > reach) {
         progress(format_args!(
             "The bucket had more when the cluster was stopped, up to {stopped_at}."
@@ -221,15 +245,25 @@ async fn restore_here(
     if !silent.is_home {
         fence::let_primaries_notice(&survey.cluster).await?;
     }
-    let survey = salvage(survey, survivors, &silent, losses).await?.publish_from(&replicas).await?;
+    let survey = salvage(survey, survivors, &silent, &replicas, losses).await?;
     let position = begin_epoch(dir, &mut cluster, survey).await?;
     progress(format_args!("Restored to {position}. \"tidemark up\" starts the cluster."));
     Ok(position)
 }
 
-fn announce(reach: Lsn) -> Lsn {
+/// Says how far the restore will reach.
+async fn announce(survey: &Survey, survivors: &Survivors, replicas: &[ReplicaDir]) -> Result<Lsn> {
+    let tail = Tail::find(survey, &survivors.census, replicas).await;
+    let mut reach = tail.map_or(Lsn::ZERO, |it| it.end()).max(survivors.reach).max(survey.reach);
+    if reach > survey.reach {
+        progress(format_args!("A safekeeper that is left has more, up to {reach}."));
+    }
+    if let Some(unpublished) = survey.unpublished(replicas, reach).await? {
+        reach = unpublished.position;
+        progress(format_args!("The pageservers that are left have more, up to {reach}."));
+    }
     progress(format_args!("A restore reaches {reach}, and gives up whatever was committed later."));
-    reach
+    Ok(reach)
 }
 
 /// By the disks here and, if those are no majority, by the bucket's list.
@@ -355,8 +389,6 @@ async fn seen_by_witnesses(survey: &Survey) -> Lsn {
 struct Survivors {
     /// How far they and the bucket have the committed log.
     reach: Lsn,
-    /// And with the [`Tail`].
-    with_tail: Lsn,
     /// How far anybody has seen it committed.
     seen: Lsn,
     census: Census,
@@ -385,19 +417,16 @@ async fn count_survivors(
     }
     let reach = census.reports.values().map(|it| it.commit.end).fold(survey.reach, Lsn::max);
     progress(format_args!("The bucket holds the database up to {}.", survey.reach));
-    let with_tail = Tail::find(survey, &census).await.map_or(reach, |it| it.end().max(reach));
-    if with_tail > survey.reach {
-        progress(format_args!("A safekeeper that is left has more, up to {with_tail}."));
-    }
-    Ok(Survivors { reach, with_tail, seen, census })
+    Ok(Survivors { reach, seen, census })
 }
 
-/// Stops the safekeepers, and puts all that they have committed by then in the bucket. It comes after
+/// Stops the safekeepers, and puts all that they and the pageservers have by then in the bucket. It comes after
 /// [`checks::all`] and [`fence::close`].
 async fn salvage(
     mut survey: Survey,
     counted: Survivors,
     silent: &Silent<'_>,
+    replicas: &[ReplicaDir],
     losses: Losses<'_>,
 ) -> Result<Survey> {
     let (committed, stopped) =
@@ -411,18 +440,18 @@ async fn salvage(
         checks::all(&survey, committed.max(survey.reach), &roster, losses).await?;
     }
     let mut reach = committed.max(counted.reach);
-    if let Some(tail) = Tail::find(&survey, &stopped).await {
+    if let Some(tail) = Tail::find(&survey, &stopped, replicas).await {
         reach = reach.max(tail.commit(&survey.cluster).await.context("run the restore again")?);
         let runs = list_log(&survey.cluster).await?;
         with_survivors(&survey.cluster, &roster, check_history(&survey.cluster, runs, reach))
             .await?;
     }
-    if reach <= survey.reach {
-        return Ok(survey);
+    if reach > survey.reach {
+        let archive = archive_log(&survey.cluster, survey.reach..reach);
+        with_survivors(&survey.cluster, &roster, archive).await?;
+        survey = Survey::take_with_deleted(&survey.cluster).await?;
     }
-    with_survivors(&survey.cluster, &roster, archive_log(&survey.cluster, survey.reach..reach))
-        .await?;
-    Survey::take_with_deleted(&survey.cluster).await
+    survey.publish_from(replicas).await
 }
 
 async fn with_survivors(

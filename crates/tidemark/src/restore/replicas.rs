@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
 use base::Lsn;
 use node::{ClusterConfig, Member, Role};
 use pageclient::PageClient;
@@ -41,13 +40,6 @@ pub async fn elsewhere(survey: &Survey, reach: Lsn) -> Vec<ReplicaDir> {
         }
     }
     found
-}
-
-/// How far a restore gets with these, if the log ends at `reach`.
-pub async fn reach_with(survey: &Survey, all: &[ReplicaDir], reach: Lsn) -> Result<Lsn> {
-    let Some(found) = survey.unpublished(all, reach).await? else { return Ok(reach) };
-    progress(format_args!("The pageservers that are left have more, up to {}.", found.position));
-    Ok(found.position)
 }
 
 /// Those with a pageserver's directory left, from which it may put back what the bucket has lost.

@@ -9,7 +9,7 @@ use base::{Lsn, Term};
 use logclient::protocol::Call;
 use logclient::{Census, Link};
 use node::{ClusterConfig, Role};
-use pageserver::restore::Survey;
+use pageserver::restore::{ReplicaDir, Survey};
 use quorum::{Gossip, Report, Request, Seat, Standing};
 
 use crate::status;
@@ -24,7 +24,7 @@ pub struct Tail {
 
 impl Tail {
     /// That of the log which an election among the survivors would adopt.
-    pub async fn find(survey: &Survey, census: &Census) -> Option<Tail> {
+    pub async fn find(survey: &Survey, census: &Census, replicas: &[ReplicaDir]) -> Option<Tail> {
         let (id, best) = census.reports.iter().max_by_key(|(_, it)| (it.tip(), it.commit.end))?;
         let is_known = |position: Lsn| position <= best.commit.end;
         let agrees = |it: &Report| is_known(it.commit.end) || it.promised <= best.last_term;
@@ -35,6 +35,10 @@ impl Tail {
             return None;
         }
         let committed = census.reports.values().map(|it| it.commit.end).max()?;
+        // Layers have only committed log, and do not say of which term.
+        if replicas.iter().any(|it| it.is_of(&survey.cluster) && it.position() > committed) {
+            return None;
+        }
         for pageserver in survey.cluster.with_role(Role::Pageserver) {
             if let Some(it) = status::ask(&survey.cluster, pageserver).await
                 && it.consumed > Some(committed)

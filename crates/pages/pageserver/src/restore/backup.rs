@@ -89,6 +89,10 @@ impl Backup {
         Ok(is_unused.then_some(backup))
     }
 
+    pub(super) fn position(&self) -> Option<Lsn> {
+        self.index.position
+    }
+
     fn lacks(&self, run: &Run) -> bool {
         (run.epoch, Some(run.range.end)) > (self.index.cluster.epoch, self.index.position)
     }

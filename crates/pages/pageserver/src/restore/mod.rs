@@ -154,6 +154,15 @@ impl Survey {
             || self.runs.iter().any(|run| run.epoch == last.epoch))
     }
 
+    /// Where the backup that has just taken the bucket's place says that it ends.
+    pub fn backup_end(&self) -> Option<Lsn> {
+        self.backup.as_ref()?.position()
+    }
+
+    pub fn last_restore(&self) -> Option<&Restore> {
+        self.restores.last()
+    }
+
     /// Whether a backup has just taken the bucket's place.
     pub fn is_backup(&self) -> bool {
         self.backup.is_some()

@@ -52,13 +52,19 @@ impl Survey {
         let known = &replica.layers.catalog.manifest;
         // It may have missed the last rounds.
         let start = known.position.min(manifest.position);
+        let is_shared_end =
+            |it: &Published| it.layer.span.end == known.position && manifest.names(it);
         Ok([known.epoch, manifest.epoch] == [self.cluster.epoch; 2]
             && [known.shards, manifest.shards] == [self.cluster.shards; 2]
             && start > Lsn::ZERO
             && match start < self.reach {
                 true => self.digest(start).await? == Some(replica.digest(start, self.reach)?),
                 // A restore publishes with no fingerprint.
-                false => manifest.origin.fingerprint.is_none() || known.origin == manifest.origin,
+                false => {
+                    manifest.origin.fingerprint.is_none()
+                        || known.origin == manifest.origin
+                        || known.layers.iter().any(is_shared_end)
+                }
             })
     }
 
