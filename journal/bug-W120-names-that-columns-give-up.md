@@ -27,3 +27,15 @@ So for DuckDB all share the id of the address, a number, though reading two at o
 
 **Tests.** `exactness comparisons::a_name_that_a_column_has_given_up_cannot_be_read`. `outside.py` checks of every table that DuckDB has each column's name.
 The three scripts in `tests/bugs/outside` that first showed it fail on 2422e60.
+
+## Giving `SELECT *` back
+
+That cost broke everyday use, on every table with a `jsonb` or an enum. A name now gets a stand-in only if some column of the database has a type that goes by its own name. That covers an overflowed column, twins in case, and another table's column.
+
+**No schema gives both.** In DuckDB every field that a name can mean is in `*`. So a field `c` must be readable, and every use of it right or an error.
+A text as a `variant`, a struct, a list, a map and a `blob` were tried on 1.5.5. Each can be grouped and compared, and its `max` of `low` and `high` was `low`. A field that reads as null makes `count(c)` wrong.
+
+**Open again, for this:** a subquery that names a renamed column takes an alias of that name from the enclosing query, if no table has the name. `tests/bugs/outside/renamed_column_is_taken_from_an_alias.sh` shows it, and passed before.
+And `SELECT *` still fails where there is a stand-in.
+
+**Test.** `exactness comparisons::all_columns_are_read_at_once_if_no_other_has_a_name_that_they_gave_up`. `other_engines_compare_json_as_text.sh` is again as it was at 2422e60.

@@ -26,7 +26,7 @@ try:
     for sql in CONTROLS + QUERIES:
         expected = postgres.execute(sql).fetchall()
         try: found = duck.execute(sql).fetchall()
-        except (duckdb.BinderException, duckdb.ConversionException): print(f"refused: {sql}"); continue
+        except duckdb.BinderException: print(f"refused: {sql}"); continue
         print(f"{'BAD: ' * (found != expected)}{sql}: PostgreSQL {expected}, DuckDB {found}")
         if found != expected and sql in CONTROLS: sys.exit(2)
         failed |= found != expected

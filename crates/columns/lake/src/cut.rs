@@ -121,6 +121,10 @@ impl Cut {
         Duration::from_millis(self.stamp.0.saturating_sub(stamp.0))
     }
 
+    pub(crate) fn is_published(&self, table: TableId) -> bool {
+        self.tables.contains_key(&table) || self.families.contains_key(&table)
+    }
+
     pub fn is_held_back(&self, table: TableId) -> bool {
         self.cursor.behind().contains_key(&table)
     }
@@ -234,6 +238,11 @@ impl Table {
     /// Only a table that an older version wrote is.
     pub(crate) fn is_misread(&self) -> bool {
         !self.suits(&self.columns) || self.files().any(DataFile::has_shared_vector)
+    }
+
+    /// Whether it was written with no regard to that earlier state, which may have had wrong rows.
+    pub fn disowns(&self, earlier: &Table) -> bool {
+        self.snapshot.table_uuid != earlier.snapshot.table_uuid
     }
 
     /// Whether Iceberg's files have been written for it as it is.

@@ -190,6 +190,12 @@ impl Lake {
         }
     }
 
+    /// The last one before that stamp.
+    pub async fn cut_before(&self, stamp: Stamp) -> Result<Arc<Cut>> {
+        let entry = self.find(|entry| entry.stamp < stamp).await?;
+        self.cut(&entry.context("no earlier cut is retained")?.extent).await
+    }
+
     /// One that the head lists. Only its age says whether its files are still there.
     pub(crate) async fn cut_stamped(&self, stamp: Stamp) -> Result<Arc<Cut>> {
         let entry = self.find(|entry| entry.stamp <= stamp).await?.filter(|it| it.stamp == stamp);
@@ -275,7 +281,11 @@ impl Lake {
 
     pub(crate) async fn vector(&self, file: &DataFile) -> Result<Arc<RoaringBitmap>> {
         let Some(vector) = &file.deleted else { return Ok(Arc::default()) };
-        self.parse(&vector.blob, |blob| Ok((puffin::read_vector(&blob)?, blob.len()))).await
+        let parse = |blob: Bytes| Ok((puffin::read_vector(&blob)?, blob.len()));
+        match (self.parse(&vector.blob, parse).await, &vector.apart) {
+            (Err(error), Some(copy)) if error.is::<crate::Lost>() => self.parse(copy, parse).await,
+            (outcome, _) => outcome,
+        }
     }
 
     /// Those of the ascending `addresses` at which the cut has a live row of the table. It hardly waits

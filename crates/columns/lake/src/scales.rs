@@ -5,7 +5,8 @@
 //! written anew. If they fit none, the scale is kept, and some values overflow.
 //!
 //! Other engines size a result by the whole digits that its operands' types claim, and round its fraction
-//! to stay within 38 digits. So a decimal claims few more whole digits than its values have.
+//! to stay within 38 digits. So a decimal claims at most 18 unless its values need them, and the
+//! catalog fits that to each engine.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,24 +28,27 @@ const SCALE_STEP: u8 = 4;
 /// That of most quotients. Only digits other than zero get more.
 const ORDINARY_SCALE_MAX: u8 = 20;
 
-/// Whole digits come in steps of this too, so that a growing column is seldom written anew.
-const WHOLE_STEP: u8 = 4;
+/// The most whole digits that fit beside a quotient's places.
+pub const ORDINARY_WHOLE_MAX: u8 = DECIMAL_DIGITS - ORDINARY_SCALE_MAX;
 
-/// The whole digits for numbers that have so many, with room to grow a hundredfold.
-fn with_room(whole: u8) -> u8 {
-    let beside_a_quotient = DECIMAL_DIGITS - ORDINARY_SCALE_MAX;
-    match whole <= beside_a_quotient {
-        true => (whole + 2).next_multiple_of(WHOLE_STEP).min(beside_a_quotient),
-        false => whole + 2,
-    }
+/// A file holds a decimal of so many digits as a `long`.
+pub const LONG_DIGITS: u8 = 18;
+
+/// Those of any `int`. pyiceberg refuses a filter whose bound a file's decimal cannot hold.
+pub const WHOLE_MIN: u8 = 10;
+
+/// The whole digits of a decimal for numbers that have so many.
+fn with_room(whole: u8, scale: u8) -> u8 {
+    let choices = [LONG_DIGITS.saturating_sub(scale), ORDINARY_WHOLE_MAX];
+    choices.into_iter().find(|it| *it >= whole.max(WHOLE_MIN)).unwrap_or(whole + 2)
 }
 
 /// The most that some numbers have. Those that no decimal holds, such as NaN, do not count.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digits {
-    whole: u8,
+    pub(crate) whole: u8,
     /// Without zeros at the end.
-    fraction: u8,
+    pub(crate) fraction: u8,
     /// With them.
     shown: u8,
 }
@@ -116,10 +120,13 @@ impl Evidence {
         let scale = self.scale();
         let whole_max = DECIMAL_DIGITS.saturating_sub(scale);
         let needed = self.digits.map(|digits| digits.whole.min(whole_max));
-        let is_close =
-            |whole| needed.is_none_or(|it| (it..=with_room(it + WHOLE_STEP)).contains(&whole));
+        let roomy = |more| with_room(needed.unwrap_or(0) + more, scale).min(whole_max);
+        let is_close = |whole: u8| {
+            whole >= WHOLE_MIN.min(whole_max)
+                && needed.is_none_or(|it| (it..=roomy(4)).contains(&whole))
+        };
         let kept = self.decimals.iter().rfind(|it| it.scale == scale && is_close(it.whole));
-        let whole = with_room(needed.unwrap_or(WHOLE_STEP)).min(whole_max);
+        let whole = roomy(0);
         kept.copied().unwrap_or(DecimalType { scale, whole })
     }
 
@@ -218,7 +225,7 @@ mod tests {
 
     fn evidence(scales: &[u8], numbers: &[Numeric]) -> Evidence {
         let digits = numbers.iter().map(Digits::of_one).fold(None, Digits::of_both);
-        let decimal = |&scale| DecimalType { scale, whole: WHOLE_STEP.min(DECIMAL_DIGITS - scale) };
+        let decimal = |&scale| DecimalType { scale, whole: WHOLE_MIN.min(DECIMAL_DIGITS - scale) };
         Evidence { decimals: scales.iter().map(decimal).collect(), digits }
     }
 
@@ -241,14 +248,15 @@ mod tests {
     #[test]
     fn whole_digits_follow_the_values_up_and_down_and_seldom_change() {
         for (in_use, number, expected) in [
-            (None, "9.99", 4),
-            (None, "100", 8),
-            (None, "1e16", 18),
+            (None, "9.99", 16),
+            (None, "100", 18),
+            (None, "0.000000001", 18),
             (None, "1e37", 38),
-            (Some(4), "9999", 4),
-            (Some(4), "10000", 8),
-            (Some(8), "0.5", 8),
-            (Some(38), "10", 4),
+            (Some(4), "9999", 18),
+            (Some(17), "100000000000000000.5", 18),
+            (Some(12), "0.5", 12),
+            (Some(24), "1e19", 24),
+            (Some(38), "10", 18),
         ] {
             let found = evidence(&[], &[number.parse().unwrap()]);
             let in_use = in_use.map(|whole| DecimalType { scale: found.scale(), whole });

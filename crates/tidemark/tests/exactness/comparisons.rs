@@ -84,6 +84,44 @@ async fn a_numeric_is_not_rounded_beside_one_of_another_scale() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_numeric_has_room_for_products_and_its_whole_numbers_round_no_sum() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    let setup = "
+        CREATE TABLE sale (price numeric, pieces numeric, tax numeric, fx numeric, sizes numeric[]);
+        INSERT INTO sale VALUES (19.99, 10, 0.0825, 1.084512, '{3}'), (24999.25, -11, 0.0825, 151.372001, '{}')";
+    cluster.psql(setup).await;
+    cluster.checkpoint().await;
+    let queries = [
+        "SELECT sum(price * pieces * (1 + tax) * fx), sum(price * price * price) FROM sale",
+        "SELECT count(*) FROM sale WHERE price < '999999999999' AND pieces < '999999999999'",
+        "SELECT lead(price, 1, 9999999999) OVER (ORDER BY price) FROM sale ORDER BY 1",
+        "SELECT sum(price) FROM sale UNION ALL SELECT sum(pieces) FROM sale ORDER BY 1",
+        "SELECT greatest(sum(price), sum(pieces), sum(sizes[1])) FROM sale",
+        "SELECT count(*) FROM sale WHERE pieces >= 10.4",
+        "SELECT pieces::text FROM sale WHERE pieces < 10.4 ORDER BY pieces",
+    ];
+    ask(&cluster, &queries).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn all_columns_are_read_at_once_if_no_other_has_a_name_that_they_gave_up() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    let setup = "
+        CREATE EXTENSION citext; CREATE TYPE level AS ENUM ('low', 'high');
+        CREATE TABLE ticket (id int, level level, email citext, doc jsonb) PARTITION BY LIST (id);
+        CREATE TABLE first PARTITION OF ticket DEFAULT; INSERT INTO ticket VALUES (1, 'low', 'A@b');
+        CREATE TABLE closed AS TABLE ticket; CREATE VIEW named AS SELECT level::text FROM ticket";
+    cluster.psql(setup).await;
+    cluster.checkpoint().await;
+    let queries = [
+        "SELECT * FROM ticket",
+        "SELECT * FROM first JOIN closed USING (id)",
+        "SELECT id FROM ticket WHERE level IN (SELECT level FROM closed) -- level__text",
+    ];
+    ask(&cluster, &queries).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_name_that_a_column_has_given_up_cannot_be_read() {
     let cluster = Cluster::start_with(&OFTEN).await;
     let setup = r#"

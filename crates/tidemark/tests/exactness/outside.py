@@ -210,13 +210,13 @@ def misleading(table):
                 yield f"{footer.schema.column(at).path} has bounds, whose order engines disagree on"
 
 
-def differences(postgres, iceberg, duck, schema, name, oid):
+def differences(postgres, iceberg, duck, in_use, schema, name, oid):
     columns = postgres.execute(COLUMNS, [oid]).fetchall()
     table, loaded = Identifier(schema, name), iceberg.load_table((schema, name))
     fields = [field.name for field in loaded.schema().fields]
     every_field = SQL("SELECT {} FROM {}").format(SQL(", ").join(map(Identifier, fields)), Identifier("lake", schema, name))
     in_duckdb = duck.sql(SQL("FROM {}").format(Identifier("lake", schema, name)).as_string()).columns
-    assert in_duckdb == fields + [column for column, _ in columns if column not in fields], in_duckdb
+    assert in_duckdb == fields + [column for column, _ in columns if column not in fields and column.lower() in in_use], in_duckdb
     if name == "withheld":
         for found in [loaded.scan().to_arrow(), duck.sql(every_field.as_string()).to_arrow_table()]:
             for column, _ in columns:
@@ -269,12 +269,14 @@ def main():
 
     iceberg, duck = open_pyiceberg(), open_duckdb()
     listed = [table for namespace in iceberg.list_namespaces() for table in iceberg.list_tables(namespace)]
-    (position,) = {iceberg.load_table(table).current_snapshot().summary["tidemark.lsn"] for table in listed}
+    loaded = [iceberg.load_table(table) for table in listed]
+    (position,) = {table.current_snapshot().summary["tidemark.lsn"] for table in loaded}
+    in_use = {field.removesuffix("__partial").lower() for table in loaded for field in table.schema().column_names}
     with rows_at(position) as postgres:
         misfits = {oid for (oid,) in postgres.execute(MISFITS)}
         tables = [table for table in postgres.execute(TABLES) if table[:2] in listed or table[2] not in misfits]
         assert sorted(listed) == sorted(table[:2] for table in tables), listed
-        problems = [problem for table in tables for problem in differences(postgres, iceberg, duck, *table)]
+        problems = [problem for table in tables for problem in differences(postgres, iceberg, duck, in_use, *table)]
     sys.exit("\n".join(problems) or None)
 
 

@@ -4,6 +4,8 @@
 //! for every row once `closed.day` is renamed. A field that no file has would be no better, since it reads
 //! as null. So a *stand-in* is a struct with the id of a hidden field that is no struct. Reading it fails,
 //! and the error shows its member's name, which says what to do.
+//!
+//! `SELECT *` reads every field, so a name gets a stand-in only if some column of the database can go by it.
 
 use std::collections::HashSet;
 
@@ -13,14 +15,16 @@ use super::Schema;
 use super::schema::{ADDRESS_ID, ADVICE_IDS, OVERFLOW_IDS, PENDING_IDS};
 use crate::cut::Group;
 
-/// The schema as JSON, with a stand-in for each of the table's columns that no field is named after.
+/// The schema as JSON, with a stand-in for each of the table's columns that no field is named after,
+/// if its name is among those `in_use`.
 ///
 /// DuckDB can cast a text to a struct, and a number never, so all its stand-ins take the address's id.
 /// Java's client needs an id for each. This fails with a column's name if the files have too few.
-pub fn with_stand_ins<'a>(
+pub fn with_stand_ins<'a, 'b>(
     schema: &Schema,
     table: &'a rows::Table,
     groups: &[&Group],
+    in_use: impl Iterator<Item = &'b str>,
     is_for_duckdb: bool,
 ) -> Result<Value, &'a str> {
     let mut json = schema.to_json();
@@ -28,7 +32,12 @@ pub fn with_stand_ins<'a>(
     let folded = if is_for_duckdb { str::to_ascii_lowercase } else { str::to_lowercase };
     let names = fields.iter().filter_map(|field| field["name"].as_str());
     let mut taken: HashSet<_> = names.map(folded).collect();
-    let absent = Vec::from_iter(table.all_columns().filter(|it| taken.insert(folded(&it.name))));
+    let mut absent =
+        Vec::from_iter(table.all_columns().filter(|it| taken.insert(folded(&it.name))));
+    if !absent.is_empty() {
+        let in_use: HashSet<_> = in_use.map(folded).collect();
+        absent.retain(|column| in_use.contains(&folded(&column.name)));
+    }
 
     let hides_overflow = |number: i16| {
         let own = schema.fields.iter().find(|field| field.id == i32::from(number));

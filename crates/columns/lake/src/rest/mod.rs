@@ -3,6 +3,7 @@
 //! A warehouse is a database and a namespace is a schema. The catalog hands out no credentials for
 //! the bucket: whoever holds its token has only names and locations.
 
+mod decimals;
 mod served;
 mod table;
 

@@ -12,9 +12,11 @@ use serde_json::{Value, json};
 use types::named::Money;
 
 use super::served::Served;
-use super::{Answer, Catalog, Refusal, Shared, database, not_found, unavailable};
+use super::{Answer, Catalog, Refusal, Shared, database, decimals, not_found, unavailable};
 use crate::cut::{Cut, Stamp};
+use crate::data_file::Form;
 use crate::iceberg::{History, with_stand_ins};
+use crate::scales::Digits;
 
 /// Marks a table that is older than the newest cut, with that cut's position.
 const HELD_BACK: &str = "tidemark.held-back-from";
@@ -38,7 +40,7 @@ const NO_STAND_IN: &str = "is not served under its name, and this engine could t
 const MISFIT: &str = "its partitions or heirs cannot be one Iceberg table; read each of them";
 
 #[derive(Clone, Copy, PartialEq)]
-enum Client {
+pub(super) enum Client {
     DuckDb,
     PyIceberg,
     /// Iceberg's own library, which Spark uses.
@@ -177,8 +179,19 @@ async fn load(
         }
     }
     let mut snapshot = snapshot.clone();
-    if !counts_in_dollars(cut, database) {
+    let in_dollars = counts_in_dollars(cut, database);
+    if !in_dollars {
         snapshot.schema.rename_money(&found.columns);
+    }
+    let scales = snapshot.schema.fields.iter().map(|it| decimals::scale_of(&it.kind));
+    let scale_max = scales.max().unwrap_or(0);
+    for (column, field) in found.columns.iter().zip(&mut snapshot.schema.fields) {
+        if Form::of(column, Default::default).decimal().is_some() {
+            let written = members.iter().filter_map(|it| source.tables.get(&it.id));
+            let digits = written.map(|it| it.digits.get(&column.number).copied());
+            let digits = digits.fold(None, Digits::of_both).unwrap_or_default();
+            field.kind = decimals::for_client(&field.kind, digits, scale_max, client);
+        }
     }
     let mut metadata =
         snapshot.metadata(&files.manifest_list, &groups, &catalog.warehouse, position);
@@ -188,8 +201,16 @@ async fn load(
             let why = format!("{schema}.{name}: column {column} {NO_STAND_IN}");
             Refusal(StatusCode::BAD_REQUEST, "BadRequestException", why)
         };
+        let keeps_name = |column: &rows::Column| match Form::of(column, Default::default) {
+            Form::Spelled | Form::Bytes => false,
+            Form::Cents => in_dollars,
+            _ => true,
+        };
+        let published = database.tables.values().filter(|it| cut.is_published(it.id));
+        let names = published.flat_map(|it| it.columns.iter()).filter(|it| keeps_name(it));
+        let names = names.map(|column| column.name.as_str());
         metadata["schemas"][0] =
-            with_stand_ins(&snapshot.schema, found, &groups, client == Client::DuckDb)
+            with_stand_ins(&snapshot.schema, found, &groups, names, client == Client::DuckDb)
                 .map_err(refuse)?;
     }
     let mut mark = |name: &str, value: String| {
