@@ -10,6 +10,17 @@ The transaction that made the table would not do as a sign, since a table can ge
 
 **Cost.** Each difference makes one pass over the ledger's files, in memory. It was not measured.
 
-**What remains.** A lake that already has such rows keeps them until the table is rewritten. By reading, `identity` in the lake's REST catalog still goes by oid, file number and columns.
+**What remains.** A lake that already has such rows keeps them until the table is rewritten.
 
 **Tests.** `empty_table_inherits_a_dropped_tables_rows.sh` and `dropped_tables_rows_come_back_under_its_oid.sh` in `tests/bugs/history`, which fail at 2422e60.
+
+## Other engines
+
+While the new table was held back, the Iceberg catalog served the dropped one's rows for it, if it had the same name and columns too. Rows that one transaction had moved out of it were then in two tables.
+
+The publisher now notes that a cut shows what a reset table lacks, so the catalog answers 503 until that is written (`publisher/src/ties.rs`).
+A first attempt left out the tables that the catalog counts as altered, and failed: this one is among them, though it is equal.
+
+By reading, a table that is replaced so while it is already held back is still missed, since the cut's difference passes it over.
+
+**Test.** `tests/bugs/history/held_back_table_is_served_with_a_dropped_ones_rows.sh`, which fails without this.

@@ -233,6 +233,8 @@ impl Cuts {
         }
         let ties = self.ties.among(&target.catalog);
         let altered = target.catalog.changed_tables(&newest.catalog);
+        let replaced = reset.iter().filter(|table| newest.tables.contains_key(table));
+        self.ties.note_replaced(replaced, target.position);
         let tied = self.ties.waiting(&ties, &start, &altered).into_iter();
         self.jobs.rounds.note_families(&target.catalog, tied.clone());
         self.jobs.retain(|table, _| self.cursor.behind().contains_key(&table));
@@ -272,7 +274,11 @@ impl Cuts {
                 let lane = if rank < TABLES_FIRST { lane } else { Lane::Many };
                 let base = bases.get(&table).or(newest.tables.get(&table)).cloned();
                 let is_spoiled = base.iter().any(|it| spoiled.contains(&as_spoiled(table, it)));
-                let source = if is_spoiled { Source::Stream(Cursor::default()) } else { source };
+                // With no base it is a new table to Iceberg, and so the earlier cuts' is disowned.
+                let (base, source) = match is_spoiled {
+                    true => (None, Source::Stream(Cursor::default())),
+                    false => (base, source),
+                };
                 let writer =
                     draft.writer(table, base, images.remove(&table).unwrap_or_default(), lane)?;
                 self.jobs.start(table, writer, source, lane, &target);

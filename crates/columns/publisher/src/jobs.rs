@@ -12,12 +12,12 @@ use lake::{Lane, Lost, Mismatch, TableWriter, Unavailable, Unfinished, Written};
 use node::memory::{Holder, Work};
 use rows::{Changes, Cursor, TableId};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use tokio::task::JoinError;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::rounds::{Progress, Rounds};
+use crate::streams::Streams;
 use crate::{Hold, Step, blame};
 
 /// How long a cut waits for its tables. One that took longer the last time is not waited for.
@@ -26,8 +26,6 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// After a failure a table rests four times as long as that took, and twice as long as the last time.
 const REST_MIN: Duration = Duration::from_millis(500);
 const REST_MAX: Duration = Duration::from_secs(30);
-
-const STREAMS_OF_MANY: usize = 2;
 
 /// Where a table's changes come from.
 pub enum Source {
@@ -41,8 +39,7 @@ pub struct Jobs {
     feed: FeedClient,
     threads: Handle,
     hold: Hold,
-    streams: Arc<Semaphore>,
-    streams_of_many: Arc<Semaphore>,
+    streams: Streams,
     /// Is charged with the memory of jobs beyond the number that can be told apart.
     overflow: Arc<Holder>,
     running: BTreeMap<TableId, Job>,
@@ -116,15 +113,13 @@ impl Jobs {
         let resting = |(table, rest): (&TableId, &Duration)| {
             (*table, Trouble { until: Some(Instant::now() + *rest), ..Trouble::default() })
         };
-        let (streams, troubles) =
-            (Semaphore::new(streams).into(), suspects.iter().map(resting).collect());
+        let (streams, troubles) = (Streams::new(streams), suspects.iter().map(resting).collect());
         let overflow = Holder::new().expect("it is the first");
         Jobs {
             feed,
             threads,
             hold,
             streams,
-            streams_of_many: Semaphore::new(STREAMS_OF_MANY).into(),
             overflow,
             running: BTreeMap::new(),
             troubles,
@@ -134,6 +129,7 @@ impl Jobs {
 
     /// Finds out which jobs have ended, and which rounds are still worth waiting for.
     pub fn review(&mut self) {
+        self.streams.forget_idle_families();
         for job in self.running.values_mut() {
             if job.outcome.is_none() && job.work.is_finished() {
                 job.outcome = tokio::task::unconstrained(&mut job.work).now_or_never();
@@ -211,13 +207,12 @@ impl Jobs {
             _ if own_failures >= 2 || writer.is_outdated() => Source::Stream(Cursor::default()),
             _ => source,
         };
-        let streams =
-            if matches!(lane, Lane::Many) { &self.streams_of_many } else { &self.streams };
-        let (feed, streams, target) = (self.feed.clone(), streams.clone(), to.clone());
+        let turn = self.streams.turn(self.rounds.family(table), lane);
+        let (feed, target) = (self.feed.clone(), to.clone());
         let (unfinished, hold) = (writer.unfinished(), self.hold.clone());
         let work = async move {
             hold.at(Step::Table(table.oid)).await;
-            let done = write(writer, table, source, &target, &feed, &streams).await;
+            let done = write(writer, table, source, &target, &feed, turn).await;
             (done, Instant::now())
         };
         let holder = Holder::new().unwrap_or_else(|| self.overflow.clone());
@@ -304,9 +299,9 @@ async fn write(
     source: Source,
     to: &Target,
     feed: &FeedClient,
-    streams: &Semaphore,
+    turn: impl Future,
 ) -> Result<Done> {
-    let (mut source, mut turn) = (source, None);
+    let (mut source, mut turn) = (source, std::pin::pin!(futures::future::maybe_done(turn)));
     loop {
         let cursor = match source {
             Source::AtHand { is_reset, changes, cursor } => {
@@ -317,9 +312,7 @@ async fn write(
                 cursor
             }
             Source::Stream(from) => {
-                if turn.is_none() {
-                    turn = Some(streams.acquire().await);
-                }
+                turn.as_mut().await;
                 stream(&mut writer, table, Request::only([table].into(), from, to), feed).await?
             }
         };

@@ -15,6 +15,7 @@ mod pace;
 mod parent;
 mod rounds;
 mod spoiled;
+mod streams;
 mod ties;
 
 use std::time::Duration;

@@ -45,7 +45,7 @@ impl Rounds {
         tied.for_each(|tables| self.families.join_all(tables));
     }
 
-    fn family(&self, table: TableId) -> TableId {
+    pub fn family(&self, table: TableId) -> TableId {
         self.families.least(table)
     }
 

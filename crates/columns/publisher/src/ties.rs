@@ -96,6 +96,11 @@ impl Ties {
         self.redefined_at = self.redefined_at.max(position);
     }
 
+    /// By that position each has begun anew. No catalog shows that if an equal table took a dropped one's oid.
+    pub fn note_replaced<'a>(&mut self, tables: impl Iterator<Item = &'a TableId>, position: Lsn) {
+        self.shown.last.extend(tables.map(|table| (*table, position)));
+    }
+
     /// Takes in the commits up to a cut's position. `published` is the cursor of the cut before it.
     pub async fn advance(&mut self, published: &Cursor, position: Lsn) {
         let positions = published.behind().values().map(|lag| lag.position);

@@ -14,6 +14,9 @@ use crate::diff::{Outline, Progress, Stop};
 use crate::unsettled::{Foreseen, Unsettled, Xids};
 use crate::{Catalog, TableId};
 
+/// Of all tables together, beyond one for each. Every difference copies and sends them all.
+const ENTRIES_MAX: usize = 4096;
+
 /// The default lies before everything: the difference from it is every row of every table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cursor {
@@ -119,6 +122,9 @@ impl Cursor {
             }
             exists(table) && !outline.reset.contains(table) && !unsettled.is_empty()
         });
+        if self.unsettled_count() > ENTRIES_MAX + self.unsettled.len() {
+            self.unsettled.values_mut().for_each(Unsettled::merge_neighbours);
+        }
     }
 
     /// `start` is the cursor that the difference began at.

@@ -2,6 +2,7 @@
 //!
 //! A value's chunks are written before the row that points to them and deleted with it, so wherever
 //! the row is visible they are too. An update that leaves the value alone copies only the pointer.
+//! Only `pg_surgery` brings a row back without them, and PostgreSQL then reads the dead ones.
 
 use base::Lsn;
 use pgformat::PAGE_BYTES;
@@ -55,18 +56,23 @@ impl<'a> ToastReader<'a> {
         let state = self.state;
         let start = joined.len();
         joined.reserve(pointer.stored_bytes);
-        let mut next_number = 0;
-        for HeapAddress { block, slot } in self.find(files.index, pointer, pages)? {
-            let page = HeapPage::new(self.page(files.chunks, block, pages)?)?;
-            if let Some(tuple) = page.tuple(slot)?
-                && tuple.visibility(state)?.is_visible
-            {
-                let chunk = Chunk::of(tuple)?;
-                if (chunk.value, chunk.number) != (pointer.value, next_number) {
-                    return Err(Malformed("a value's chunks are not as its index says").into());
+        let (addresses, mut next_number) = (self.find(files.index, pointer, pages)?, 0);
+        for takes_dead_ones in [false, true] {
+            if next_number > 0 {
+                break;
+            }
+            for &HeapAddress { block, slot } in &addresses {
+                let page = HeapPage::new(self.page(files.chunks, block, pages)?)?;
+                if let Some(tuple) = page.tuple(slot)?
+                    && (takes_dead_ones || tuple.visibility(state)?.is_visible)
+                {
+                    let chunk = Chunk::of(tuple)?;
+                    if (chunk.value, chunk.number) != (pointer.value, next_number) {
+                        return Err(Malformed("a value's chunks are not as its index says").into());
+                    }
+                    joined.extend_from_slice(chunk.bytes);
+                    next_number += 1;
                 }
-                joined.extend_from_slice(chunk.bytes);
-                next_number += 1;
             }
         }
         Ok(pointer.datum(&joined[start..]).map(drop)?)

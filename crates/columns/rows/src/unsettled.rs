@@ -118,7 +118,7 @@ impl Unsettled {
         self.blocks.values_mut().chain(foreseen).for_each(|blocks| _ = blocks.optimize());
     }
 
-    fn merge_neighbours(&mut self) {
+    pub(crate) fn merge_neighbours(&mut self) {
         let total: u64 = self.blocks.values().map(RoaringBitmap::len).sum();
         let blocks_max = MERGED_BLOCKS.max(total / MERGED_SHARE);
         let mut merged: Vec<(Xids, RoaringBitmap)> = Vec::new();

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use base::Lsn;
 use parking_lot::Mutex;
 use pgformat::relation::Oid;
-use pgformat::state::CatalogVersion;
+use pgformat::state::{CatalogVersion, ClusterState};
 
 use super::Catalog;
-use super::database::Reading;
+use super::database::{Reading, is_forgotten};
 use super::panics::{MET_A_BUG, Uncontained, contain};
 use super::roles::Shared;
 use super::scan::Scanner;
@@ -31,8 +31,7 @@ pub struct CatalogCache {
 #[derive(Default)]
 struct Entry {
     at: Lsn,
-    /// Of the shared catalogs, which changes whenever any other does.
-    version: CatalogVersion,
+    version: (CatalogVersion, u64),
     shared: Shared,
     databases: BTreeMap<Oid, (CatalogVersion, Reading)>,
     catalog: Arc<Catalog>,
@@ -46,7 +45,7 @@ impl CatalogCache {
         ledger: &dyn Ledger,
         pages: &mut dyn Pages,
     ) -> Result<Arc<Catalog>, Error> {
-        let version = ledger.state().catalog_version(SHARED);
+        let version = version_of_all(ledger.state());
         let nearest = || {
             let entries = self.entries.lock();
             entries.iter().rfind(|entry| entry.version == version || entry.at <= at).cloned()
@@ -78,6 +77,12 @@ impl CatalogCache {
     }
 }
 
+/// That of the shared catalogs, which changes whenever any other does, and the oldest transaction. No commit
+/// marks a database as half dropped, and that must be seen before its rows' transactions are forgotten.
+fn version_of_all(state: &ClusterState) -> (CatalogVersion, u64) {
+    (state.catalog_version(SHARED), state.next_xid().0 - state.xid_age())
+}
+
 /// The gaps between entries grow with their age. So a reader who is some way behind, as the publisher
 /// is, finds one from which it has a small share of that way to go.
 fn least_missed(entries: &[Arc<Entry>], newcomer: usize) -> Option<usize> {
@@ -102,7 +107,9 @@ impl Entry {
             let version = state.catalog_version(row.oid);
             let older = self.databases.get(&row.oid).filter(|it| it.0.created == version.created);
             let reading = match older.cloned() {
-                Some((old, reading)) if old == version => reading.described_by(row),
+                Some((old, reading)) if old == version && !is_forgotten(row, state) => {
+                    reading.described_by(row)
+                }
                 older => {
                     let reading = older.map(|it| it.1).unwrap_or_default();
                     let last = reading.visit.as_ref();
@@ -122,6 +129,6 @@ impl Entry {
             roles: shared.roles.clone(),
         };
         let catalog = if catalog == *self.catalog { self.catalog.clone() } else { catalog.into() };
-        Ok(Entry { at, version: state.catalog_version(SHARED), shared, databases, catalog })
+        Ok(Entry { at, version: version_of_all(state), shared, databases, catalog })
     }
 }

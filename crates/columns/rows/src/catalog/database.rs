@@ -9,6 +9,7 @@ use pgformat::catalog::{
     PgRewrite, PgType, Privilege,
 };
 use pgformat::relation::Oid;
+use pgformat::state::ClusterState;
 
 use super::builder::Builder;
 use super::definitions::{collation, predefined_icu};
@@ -23,6 +24,7 @@ const TEMPORARY: u8 = b't';
 
 /// Cuts have these words, and they tell such a database from one that is damaged.
 pub const NOT_UTF8: &str = "its encoding is not UTF8";
+pub const HALF_DROPPED: &str = "its DROP DATABASE was interrupted; drop it again";
 
 /// A database, with all that is needed to move it on. A copy shares all with its original.
 #[derive(Clone, Default)]
@@ -64,6 +66,7 @@ impl Reading {
     /// A database whose catalogs cannot be read comes back empty, with the reason.
     pub fn advance(mut self, row: &PgDatabase, scanner: &mut Scanner) -> Result<Reading, Error> {
         let outcome = match row.is_utf8 {
+            _ if is_forgotten(row, scanner.state()) => Err(Error::Unreadable(HALF_DROPPED.into())),
             true => self.read_despite_bugs(scanner),
             false => Err(Error::Unreadable(NOT_UTF8.into())),
         };
@@ -213,6 +216,12 @@ impl Rows {
     pub fn schema(&self, oid: Oid) -> Option<&PgNamespace> {
         self.namespaces.first(oid).filter(|row| !is_temporary(row))
     }
+}
+
+/// PostgreSQL freezes the others without one that is half dropped, whose rows then lose their transactions.
+pub fn is_forgotten(row: &PgDatabase, state: &ClusterState) -> bool {
+    let age = |xid| u64::from((state.next_xid().0 as u32).wrapping_sub(xid));
+    row.abandoned_at.is_some_and(|xid| age(xid) > state.xid_age())
 }
 
 /// PostgreSQL too tells by the name.

@@ -272,7 +272,9 @@ impl Catalog {
 impl Database {
     /// Its failure, unless it is of a kind that is never meant to reach the columnar view.
     pub fn defect(&self) -> Option<&str> {
-        self.failure.as_deref().filter(|why| *why != database::NOT_UTF8)
+        self.failure
+            .as_deref()
+            .filter(|why| ![database::NOT_UTF8, database::HALF_DROPPED].contains(why))
     }
 
     pub fn schema(&self, name: &str) -> Option<&Arc<Schema>> {

@@ -12,6 +12,8 @@ pub struct PgDatabase {
     pub oid: Oid,
     pub name: String,
     pub owner: Oid,
+    /// If it is half dropped: the oldest transaction that its rows may name.
+    pub abandoned_at: Option<u32>,
     pub is_utf8: bool,
     pub allows_connections: bool,
     pub connection_limit: Option<u32>,
@@ -34,6 +36,7 @@ impl CatalogRow for PgDatabase {
         Ok(PgDatabase {
             oid,
             name,
+            abandoned_at: (limit == HALF_DROPPED).then_some(row.oid("datfrozenxid")?),
             owner,
             is_utf8: encoding == UTF8,
             allows_connections: is_open && limit != HALF_DROPPED,
