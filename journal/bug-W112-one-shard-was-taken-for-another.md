@@ -27,8 +27,18 @@ And a node preferred its file's addresses to those that a split announced, even 
 **Cost.** Three protocols have new versions, so nodes of the last release cannot read from upgraded pageservers. The handshake has one more frame, and no more round trips.
 The chaos tests' nodes would have got round their proxies by the split's addresses, so those now lead through a proxy that has the troubles of all links to that node.
 
-**Not covered.** Earlier positions keep the wrong rows until they expire.
-
 **Tests.** `tests/bugs/storage/moved_pageservers_spoil_the_lake.sh` and the three `second_split_*.sh`, which fail without the fix.
 `splits::a_file_with_other_pageservers_at_its_addresses_gives_the_same_rows_and_pages`, `compaction::a_table_whose_rows_the_lake_lacks_is_written_anew`,
 and `both_ends_refuse_a_connection_that_is_meant_for_another_node_or_shard` in `wire`. `scatter::the_one_address_leads_to_no_query_node_of_another_cluster` was seen to fail without the fix.
+
+## Earlier positions
+
+Their cuts keep the wrong rows, and analysts got those until they expired.
+
+A spoiled table is now written anew as a new Iceberg table, with another UUID. At a past position a query node reads a table from its pages if the newest cut has it under another UUID. No format changes.
+
+**Cost.** Such a read takes all the table's pages. Each statement at a past position goes once through the newest cut's tables, in memory. An engine that has the table open must load it again.
+
+**Not covered.** A table that was dropped or rewritten before any image showed it to be spoiled.
+
+**Test.** `images compaction::an_image_that_differs_from_the_lake_is_not_published` reads the forged cut's position. It also requires again that every cut has the forged files until the table is written anew.

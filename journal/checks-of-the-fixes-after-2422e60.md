@@ -8,8 +8,8 @@ Those marked so were checked independently, by reading.
 |---|---|
 | The cutover's tests, `stock_source`, the fallback's two, `bits_that_flip…`, `outside.rs`, `outside.py`, the script on yen | Checked: as strict, or stricter |
 | Chaos's route for a split's addresses | Checked: as strict, but one-sided partitions are not tried on that route |
-| `an_image_that_differs_from_the_lake_is_not_published` | Checked: **weaker in one point, and still to mend.** Nothing asserts that the earlier cut keeps the wrong rows |
-| `other_engines_compare_json_as_text.sh` | Checked: **weaker, and still to mend.** Any `ConversionException` counts as a refusal; it should require "is served as" |
+| `an_image_that_differs_from_the_lake_is_not_published` | Checked: weaker in one point, since nothing asserted that the earlier cut keeps the wrong rows. It does again |
+| `other_engines_compare_json_as_text.sh` | Checked: weaker, since any `ConversionException` counted as a refusal. It is again as it was at 2422e60 |
 | `Cluster::down_unsaved` in ten places, `is_listed`, `interrupted_command` | Not checked yet |
 | `paused_cutover_sets_sequences_back.sh` | Not checked yet. A cutover now ends just after it lets writers in, so the second pause can come too late. That no longer counts as a failed set-up |
 | The older bugs' scripts now have the fallback on | Not run again as a whole |

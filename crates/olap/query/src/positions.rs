@@ -470,13 +470,14 @@ impl Positions {
                 let deadline = deadline.max(Instant::now() + PAST_WAIT_MIN);
                 let silent =
                     |_| not_now(format!("the store or the pageservers do not give {position}"));
-                let past =
-                    timeout_at(deadline, self.open_past(position, newest)).await.map_err(silent)?;
+                let past = timeout_at(deadline, self.open_past(position, newest.clone()))
+                    .await
+                    .map_err(silent)?;
                 past.map_err(|error| self.explain(position, error))?.into()
             }
         };
         // A later cut mends the present, but the cuts of the past stay as they are.
-        let past = match view.around(&self.lake.lost_of_tables(), &self.holder) {
+        let past = match view.around(&self.lake.lost_of_tables(), &newest.start.cut, &self.holder) {
             Some(detour) => detour.into(),
             None if known.is_some() => return Ok(view),
             None => view,

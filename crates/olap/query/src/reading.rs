@@ -77,22 +77,33 @@ impl View {
         Ok(View::at(target, is_safe, start.clone(), self.laggards.clone(), &positions.holder))
     }
 
-    /// The same, but that tables whose files are lost are read from their pages. `None` if there is none.
-    pub fn around(&self, lost: &[(TableId, String)], holder: &Holder) -> Option<View> {
-        let is_needed = |(table, key): &&(TableId, String)| {
+    /// The same, but that tables whose files are lost, or disowned by the `newest` cut, are read from their
+    /// pages. `None` if there is none.
+    pub fn around(
+        &self,
+        lost: &[(TableId, String)],
+        newest: &lake::Cut,
+        holder: &Holder,
+    ) -> Option<View> {
+        let in_cut = |table: &TableId| {
             let nearest = self.laggards.get(table).map_or(&self.start, |laggard| &laggard.rows);
-            let mut files =
-                nearest.cut_of(*table).tables.get(table).into_iter().flat_map(|it| it.files());
+            nearest.cut_of(*table).tables.get(table)
+        };
+        let is_needed = |(table, key): &&(TableId, String)| {
+            let mut files = in_cut(table).into_iter().flat_map(|it| it.files());
             files.any(|file| {
                 let vector = file.deleted.as_ref().map(|it| &it.blob.extent);
                 vector.into_iter().chain([&file.contents]).any(|it| *it.key == **key)
             })
         };
-        let mut hit = lost.iter().filter(is_needed).peekable();
+        let disowned =
+            newest.tables.iter().filter(|(id, now)| in_cut(id).is_some_and(|it| now.disowns(it)));
+        let lost = lost.iter().filter(is_needed).map(|(table, _)| table);
+        let mut hit = lost.chain(disowned.map(|(table, _)| table)).peekable();
         hit.peek()?;
         let from_nothing = |table| (table, Laggard::new(Snapshot::of_one(Arc::default(), table)));
         let mut laggards = self.laggards.clone();
-        laggards.extend(hit.map(|(table, _)| from_nothing(*table)));
+        laggards.extend(hit.copied().map(from_nothing));
         let target = Target { position: self.position, catalog: self.catalog.clone() };
         Some(View::at(target, self.is_known_safe, self.start.clone(), laggards, holder))
     }

@@ -1,6 +1,6 @@
 //! Images enter cuts and small files are merged, and no row is lost, doubled or changed by it.
 
-use lake::DataFile;
+use lake::{Cut, DataFile};
 use rows::{Batch, Changes, Table};
 use testkit::{Cluster, wait_until};
 
@@ -149,6 +149,8 @@ async fn spoil_and_mend(rows_in_lake: u32, falsify: impl Fn(&Table, Changes) -> 
     cluster.psql("SELECT txid_current()").await;
     let publisher = cluster.held_transcoder().await;
     publish_wrong_rows(&cluster, &publisher, falsify).await;
+    let forged = newest_cut(&cluster).await;
+    cluster.psql("SELECT txid_current()").await;
     cluster.release_transcoder();
 
     let complaint = cluster.try_tidemark(&["checkpoint", "--compact"]).await.unwrap_err();
@@ -167,6 +169,30 @@ async fn spoil_and_mend(rows_in_lake: u32, falsify: impl Fn(&Table, Changes) -> 
     assert_is_tidy(&cluster, "t").await;
     cluster.verify().await;
     assert_eq!(cluster.olap("SELECT count(DISTINCT n) FROM t").await, "100");
+
+    // No image has taken the place of the wrong rows: every cut had them until the table was written anew.
+    let id = forged.catalog.database("postgres").unwrap().table("public", "t").unwrap().id;
+    let rows_in = |cut: &Cut| {
+        Vec::from_iter(cut.tables[&id].files().map(|it| (it.contents.clone(), it.live_rows())))
+    };
+    assert_eq!(rows_in(&forged).iter().map(|it| it.1).sum::<u64>(), u64::from(rows_in_lake));
+    let ((lake, _cache), mut cut) = (open_lake(&cluster), newest_cut(&cluster).await);
+    assert!(cut.tables[&id].rewritten > forged.stamp);
+    while cut.stamp > forged.stamp {
+        cut = lake.cut_before(cut.stamp).await.unwrap();
+        if cut.tables[&id].rewritten == forged.tables[&id].rewritten {
+            assert_eq!(rows_in(&cut), rows_in(&forged));
+        }
+    }
+    assert_eq!(cut.stamp, forged.stamp);
+
+    // Yet analysts get the right ones at that position.
+    cluster.kill("query-1").await;
+    cluster.start_node("query-1").await;
+    cluster.wait_until_whole().await;
+    let analyst = cluster.connect_olap_at(forged.position).await;
+    let found = analyst.query_one("SELECT count(DISTINCT n) FROM t", &[]).await.unwrap();
+    assert_eq!(found.get::<_, i64>(0), 100);
 }
 
 /// Publishes, in the name of `publisher`, a cut with what `falsify` makes of the rows.

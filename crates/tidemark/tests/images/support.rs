@@ -51,7 +51,7 @@ pub async fn forget(cluster: &Cluster, names: &[String]) {
     cluster.wait_until_whole().await;
 }
 
-pub async fn newest_cut(cluster: &Cluster) -> Arc<Cut> {
+pub fn open_lake(cluster: &Cluster) -> (Arc<Lake>, tempfile::TempDir) {
     let (config, cache) = (cluster.config(), tempfile::tempdir().unwrap());
     let limits = CacheLimits { disk_bytes: 1 << 26, memory_bytes: 1 << 26 };
     let lake = Lake::open(
@@ -60,7 +60,12 @@ pub async fn newest_cut(cluster: &Cluster) -> Arc<Cut> {
         cache.path(),
         limits,
     );
-    lake.unwrap().cut_at_or_before(Lsn::MAX).await.unwrap()
+    (lake.unwrap(), cache)
+}
+
+pub async fn newest_cut(cluster: &Cluster) -> Arc<Cut> {
+    let (lake, _cache) = open_lake(cluster);
+    lake.cut_at_or_before(Lsn::MAX).await.unwrap()
 }
 
 pub async fn files(cluster: &Cluster, table: &str) -> Vec<DataFile> {
