@@ -14,4 +14,6 @@ The deed itself would have served as the object, but a store that ignores condit
 
 **Tests.** `bucket/outside`: `a_cluster_is_made_only_where_it_would_be_safe`, for each header, and `a_store_that_has_begun_to_ignore_conditions_is_not_written_to`.
 
-**Left.** A store that changes its ways under a running uploader is noticed only at the next claim.
+**A store that changes its ways under a running uploader** was noticed only at the next claim. Each round that publishes now tries the conditions beside its uploads, and ends the uploader's turn if they are ignored.
+That is three more requests in a round, on a store outside the cluster. A cut can still be published between two rounds. No second uploader can begin meanwhile, since its claim tries the conditions too.
+Test: `a_running_uploader_stops_once_the_store_ignores_conditions`.

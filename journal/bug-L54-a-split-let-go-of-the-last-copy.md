@@ -21,8 +21,15 @@ of a replica that was down. A table that nobody can mend would also stop the spl
 **Cost.** After a split each replica of a parent reads, once, the objects of all the moved stripes that it had on its disk. Their room comes free only after that.
 `reshard` does not wait for it.
 
-**Not covered.** An image that two shards share is not made again if both their objects, and all their replicas' files, are lost.
-
 **Tests.** `tests/bugs/admitted/split_gives_up_the_last_copy_of_an_image.sh` and `lost_image_is_not_remade_after_a_split.sh`, which fail without the fix.
 `splits::a_split_keeps_the_last_copy_of_a_table_and_compaction_fails_once_there_is_none`. Its first form proved nothing: with the default retention the images were made again from the layers beneath them.
 `splits::a_shard_gets_the_layers_that_it_has_lost_from_the_one_that_it_was_split_from_or_into`.
+
+## An image that two shards share
+
+With both objects and all files of it lost, it was still not made again, since neither shard has the layers beneath all its stripes.
+
+Each shard now makes a [makeshift](bug-L66-lost-changes-are-made-from-the-log.md) of its own stripes, and publishes those as a new layer. A file under the layer's name would not do: the other shard could borrow it, and would read the stripes that it lacks as zeros.
+Asking the other shard for its pages would not either, since each would wait for the other.
+
+**Test.** `tests/bugs/admitted/shared_image_that_both_shards_lost_is_not_remade.sh`, which fails without this.

@@ -15,7 +15,20 @@ Numbered layouts do nothing for files that were written by hand.
 
 **Cost.** A shorter retention takes effect only once every node has been restarted with it.
 
-**Not covered.** The two processes still depose each other until one is stopped, and the old one hears of no holds, so a reader of a position beyond the retention can fail.
-A replica that reaches no node with a newer file goes by its own.
-
 **Test.** `tests/bugs/layout/moved_pageservers_old_process_expires_the_past.sh`, which fails without the fix.
+
+## What that fix left
+
+The two processes still deposed each other, 55 times in a minute. And a replica that reached no node with a newer file went by its own.
+
+A primary's file must say where the pageservers are now, so both go by the primaries' word (`layout.rs`):
+
+- Nothing expires until a primary in the replica's file has answered it.
+- A primary's status has its addresses for the pageservers. A replica claims nothing while those lead to another process with its name, and none to itself.
+  Each process has a random number for that. The address alone would not do, since it may be a proxy's.
+
+**Cost.** A pageserver that starts with a file in which all primaries have moved lets nothing expire, until it is restarted with the new one.
+
+**Not covered.** A retention that no running node has been restarted with. The old process can still take the uploads once, before its first answer from a primary.
+
+**Tests.** `moved_pageservers_old_process_keeps_the_uploads.sh` and `pageserver_that_missed_a_move_expires_the_past.sh` in `tests/bugs/layout`, which fail without this.

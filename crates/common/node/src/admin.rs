@@ -3,6 +3,7 @@
 //! Every request must carry the cluster's [`token`], but for one from this machine for `/metrics`.
 //! A node's request also says whom it is meant for, and any other node refuses it.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Mutex;
 use std::time::{Duration, SystemTime};
@@ -87,6 +88,9 @@ pub struct Status {
     /// From a pageserver: so many of its layers wait for the bucket that bulk writers should wait too.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_backlog: bool,
+    /// From a pageserver: the store has lately answered none of its requests.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_store_away: bool,
     /// From a pageserver: by how much the layers of its newest pages exceed its room on disk.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub overflow_bytes: Option<u64>,
@@ -132,6 +136,12 @@ pub struct Status {
     /// As its own file has it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub retention_ms: Option<u64>,
+    /// From a primary: the pageservers' addresses for status, by name, as its file has them.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub pageservers: BTreeMap<String, String>,
+    /// From a pageserver: a random number that tells its process from another with its name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub process: Option<u32>,
     pub disk: Option<Disk>,
     /// A safekeeper's, by which a lag in bytes can be told in seconds.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -205,7 +215,13 @@ pub async fn serve_with_outsiders(
     let (cluster, epoch, name) = (config.cluster.id, config.cluster.epoch, config.name.clone());
     let vitals = Vitals::start(config, status.clone());
     let retention_ms = Some(config.cluster.retention.as_millis().try_into().unwrap_or(u64::MAX));
-    let status = move || vitals.added_to(Status { retention_ms, ..status() });
+    let is_primary = config.me()?.role == config::Role::Primary;
+    let pageservers = config.cluster.with_role(config::Role::Pageserver).filter(|_| is_primary);
+    let pageservers =
+        BTreeMap::from_iter(pageservers.map(|it| (it.name.clone(), it.admin_address.clone())));
+    let status = move || {
+        vitals.added_to(Status { retention_ms, pageservers: pageservers.clone(), ..status() })
+    };
     let (measured, checked) = (status.clone(), status.clone());
     let shard = Some(config.me()?.shard);
     let answer =

@@ -2,9 +2,10 @@
 //!
 //! A question goes to the replica that last served a page. If that refuses, or is silent for a
 //! moment, the others are asked as well and the first answer counts. Nothing decides that a replica
-//! is dead, so nothing can decide it wrongly.
+//! is dead, so nothing can decide it wrongly. One that is slow for many pages in a row gets a
+//! shorter head start once, and so loses to one that is twice as fast.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use base::Lsn;
@@ -17,6 +18,8 @@ use crate::connection::Connection;
 use crate::protocol::{Answer, Error, Question, Refusal};
 
 const HEAD_START: Duration = Duration::from_millis(100);
+const SLOW_ANSWER: Duration = Duration::from_millis(5);
+const SLOW_ANSWERS_MAX: u32 = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -24,6 +27,10 @@ pub struct Replicas {
     shard: u32,
     replicas: Vec<Replica>,
     preferred: AtomicUsize,
+    /// How many pages in a row it has been slow for.
+    slow_answers: AtomicU32,
+    /// How long the last of them took.
+    slow_micros: AtomicU64,
 }
 
 struct Replica {
@@ -41,15 +48,17 @@ impl Replicas {
             pages: Connection::new(member, cluster),
             others: Connection::new(member, cluster),
         });
-        Replicas { shard, replicas: replicas.collect(), preferred: AtomicUsize::new(0) }
+        let (preferred, slow_answers, slow_micros) = Default::default();
+        Replicas { shard, replicas: replicas.collect(), preferred, slow_answers, slow_micros }
     }
 
     pub async fn ask(&self, question: &Question) -> Result<Answer, Error> {
         let preferred = self.preferred.load(Ordering::Relaxed);
-        let refused = &Notify::new();
+        let (refused, began) = (&Notify::new(), Instant::now());
+        let head_start = self.head_start(question);
         let attempts = self.replicas.iter().enumerate().map(|(index, replica)| async move {
             if index != preferred {
-                let _ = tokio::time::timeout(HEAD_START, refused.notified()).await;
+                let _ = tokio::time::timeout(head_start, refused.notified()).await;
             }
             (index, replica.insist(question, refused).await)
         });
@@ -68,12 +77,30 @@ impl Replicas {
                 outcome => {
                     if let Ok(Answer::Pages(_) | Answer::BootState(_)) = outcome {
                         self.preferred.store(index, Ordering::Relaxed);
+                        self.note_time(began.elapsed());
                     }
                     return outcome;
                 }
             }
         }
         Err(Error::Failed(failure))
+    }
+
+    fn head_start(&self, question: &Question) -> Duration {
+        let is_slow = self.slow_answers.load(Ordering::Relaxed) >= SLOW_ANSWERS_MAX;
+        if !is_slow || !matches!(question, Question::Pages { .. }) {
+            return HEAD_START;
+        }
+        self.slow_answers.store(0, Ordering::Relaxed);
+        HEAD_START.min(Duration::from_micros(self.slow_micros.load(Ordering::Relaxed) / 2))
+    }
+
+    fn note_time(&self, took: Duration) {
+        if took < SLOW_ANSWER {
+            return self.slow_answers.store(0, Ordering::Relaxed);
+        }
+        self.slow_micros.store(took.as_micros() as u64, Ordering::Relaxed);
+        self.slow_answers.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Each is asked for itself, since the one that answers first may be cut off from the log.

@@ -43,18 +43,20 @@ pub struct Fetches {
     /// Rebuilding leaves most cores to other work.
     cores: Semaphore,
     read_ahead: ReadAhead,
+    /// One lost layer at a time has its log in memory.
+    pub replays: tokio::sync::Mutex<()>,
     /// Reads that miss the same layer take turns, so that only the first fetches it.
     turns: Mutex<HashMap<LayerId, Weak<tokio::sync::Mutex<()>>>>,
 }
 
 impl Fetches {
     pub fn new(shares: &Shares) -> Fetches {
-        let (room, (read_ahead, turns)) =
+        let (room, (read_ahead, replays, turns)) =
             (Semaphore::new(shares.transfers as usize), Default::default());
         let checks = Semaphore::new(checking_bytes(shares) as usize);
         let (ahead, cores) =
             (Semaphore::new(warming_bytes(shares) as usize), Semaphore::new(shares.large_tasks));
-        Fetches { room, ahead, checks, cores, read_ahead, turns }
+        Fetches { room, ahead, checks, cores, read_ahead, replays, turns }
     }
 
     fn turn(&self, id: LayerId) -> Arc<tokio::sync::Mutex<()>> {

@@ -48,6 +48,15 @@ struct LocalFile {
     used: Instant,
     was_fetched: bool,
     was_read: bool,
+    /// See [`Disk::store_makeshift`].
+    makeshift: Option<Arc<LayerReader>>,
+}
+
+impl LocalFile {
+    fn new(layer: &Arc<Layer>, was_fetched: bool) -> LocalFile {
+        let (layer, used) = (layer.clone(), Instant::now());
+        LocalFile { layer, used, was_fetched, was_read: false, makeshift: None }
+    }
 }
 
 struct Files {
@@ -57,7 +66,7 @@ struct Files {
 }
 
 impl Files {
-    /// Gives whether there was one before.
+    /// Gives whether there was one with a name before.
     fn replace(&mut self, id: LayerId, file: Option<LocalFile>) -> bool {
         self.bytes += file.as_ref().map_or(0, |file| file.layer.bytes);
         let old = match file {
@@ -67,7 +76,7 @@ impl Files {
         self.bytes -= old.as_ref().map_or(0, |old| old.layer.bytes);
         self.open.close(id);
         self.measure();
-        old.is_some()
+        old.is_some_and(|old| old.makeshift.is_none())
     }
 
     fn measure(&self) {
@@ -142,9 +151,22 @@ impl Disk {
     }
 
     fn insert(&self, layer: &Arc<Layer>, was_fetched: bool) {
-        let file =
-            LocalFile { layer: layer.clone(), used: Instant::now(), was_fetched, was_read: false };
-        self.files.lock().replace(layer.id, Some(file));
+        self.files.lock().replace(layer.id, Some(LocalFile::new(layer, was_fetched)));
+    }
+
+    /// A *makeshift* answers this replica's reads of a lost layer, but has other bytes, and may lack other
+    /// shards' stripes. It has no name in the directory, so that nobody can take it for the layer's file.
+    pub fn store_makeshift(&self, layer: &Arc<Layer>, writer: LayerWriter) -> Result<()> {
+        let makeshift = Some(writer.finish_unnamed(layer)?);
+        let mut files = self.files.lock();
+        if !files.all.contains_key(&layer.id) {
+            files.replace(layer.id, Some(LocalFile { makeshift, ..LocalFile::new(layer, true) }));
+        }
+        Ok(())
+    }
+
+    pub fn has_makeshift(&self, layer: &Layer) -> bool {
+        self.files.lock().all.get(&layer.id).is_some_and(|file| file.makeshift.is_some())
     }
 
     pub fn store_fetched(&self, layer: &Arc<Layer>, bytes: &[u8]) -> io::Result<()> {
@@ -185,7 +207,7 @@ impl Disk {
         Ok(is_same)
     }
 
-    fn write_pages<'a>(
+    pub fn write_pages<'a>(
         &self,
         layer: &Layer,
         pages: impl IntoIterator<Item = &'a [Page]>,
@@ -243,7 +265,7 @@ impl Disk {
             let mut files = self.files.lock();
             let Some(file) = files.all.get_mut(&layer.id) else { return Ok(None) };
             (file.used, file.was_read) = (Instant::now(), true);
-            if let Some(reader) = files.open.get(layer.id) {
+            if let Some(reader) = file.makeshift.clone().or_else(|| files.open.get(layer.id)) {
                 return Ok(Some(reader));
             }
         }
@@ -266,6 +288,7 @@ impl Disk {
             return Ok(self.read_whole(layer)?);
         }
         let reader = self.reader(layer)?.ok_or_else(|| Damage::new(layer, "it is missing"))?;
+        anyhow::ensure!(!self.has_makeshift(layer), "only a makeshift is here");
         packed::pack(layer, Scan::new(reader))
     }
 

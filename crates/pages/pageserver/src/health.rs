@@ -24,6 +24,7 @@ const QUICK_ANSWER: Duration = Duration::from_millis(500);
 pub enum Concern {
     Ingest,
     History,
+    Moved,
     RefusedImage,
     Rebuild,
     LastCopy,
@@ -60,7 +61,8 @@ pub struct Request {
 
 impl Health {
     pub fn new() -> Health {
-        let status = Status { state: State::CatchingUp, ..Status::default() };
+        let process = Some(rand::random());
+        let status = Status { state: State::CatchingUp, process, ..Status::default() };
         let (losses, problems, unprotected, lake, requests) = Default::default();
         let [answered, answered_quickly] = [Instant::now(); 2].map(Mutex::new);
         Health {
@@ -76,12 +78,18 @@ impl Health {
     }
 
     pub fn status(&self) -> Status {
-        let problem = self.problems.lock().values().next().cloned();
+        let first = self.problems.lock().first_key_value().map(|(it, why)| (*it, why.clone()));
+        let problem = first.map(|(concern, problem)| match (concern, self.losses.problem()) {
+            // That may be why the layer cannot be made again.
+            (Concern::LostLog, Some(loss)) => format!("{loss}; {problem}"),
+            _ => problem,
+        });
         let problem = problem.or_else(|| self.silence_of_store(Instant::now()));
         let problem = problem.or_else(lake::stuck_request);
         let problem = problem.or_else(|| self.losses.problem());
         let problem = problem.or_else(|| self.unprotected.lock().clone());
         let mut status = Status { problem, ..self.status.lock().clone() };
+        status.is_store_away = self.is_store_away();
         status.lost_objects.extend(self.lake.lock().upgrade().iter().flat_map(|lake| lake.lost()));
         status.lost_objects.extend(self.losses.keys());
         status.lost_objects.sort();

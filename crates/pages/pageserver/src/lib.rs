@@ -21,6 +21,7 @@ mod imaging;
 mod ingest;
 mod layer;
 mod layer_map;
+mod layout;
 mod ledger;
 mod manifest;
 mod memory;

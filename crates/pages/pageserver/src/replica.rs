@@ -378,7 +378,7 @@ async fn work(
         () = chores::run(replica.remote.run()) => {}
         () = replica.transcoder.run() => {}
         () = eviction::run(shard) => {}
-        () = crate::retention::follow_longest(shard) => {}
+        () = crate::layout::follow(shard) => {}
         () = capacity::watch(shard) => {}
         () = split::run(&replica) => {}
         () = chores::run(split::handover::run(shard)) => {}

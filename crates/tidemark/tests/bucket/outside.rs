@@ -80,6 +80,21 @@ async fn a_store_that_has_begun_to_ignore_conditions_is_not_written_to() {
 }
 
 #[tokio::test]
+async fn a_running_uploader_stops_once_the_store_ignores_conditions() {
+    let (store, cluster) = Seaweed::with_cluster(&["--query-nodes=0"]).await;
+    cluster.checkpoint().await;
+    store.meddle(|it| writes(it, "conditions").then(|| done("")));
+    cluster.psql("CREATE TABLE t (n int)").await;
+    let position = cluster.position().await;
+    let problem = async || cluster.status_of("pageserver-1").await.problem.unwrap_or_default();
+    tokio::select! {
+        () = wait_until("a refusal", async || problem().await.contains("conditional writes")) => {}
+        Ok(_) = cluster.try_tidemark(&["checkpoint"]) => panic!("it has published"),
+    }
+    assert!(cluster.status_of("pageserver-1").await.archived < Some(position));
+}
+
+#[tokio::test]
 async fn log_is_trimmed_only_once_it_has_been_read_from_the_bucket() {
     let (store, cluster) = Seaweed::with_cluster(&["--query-nodes=0"]).await;
     cluster.psql("CREATE TABLE t (n int)").await;

@@ -93,17 +93,40 @@ async fn a_loss_that_nobody_can_mend_is_named_and_fails_verify() {
     cluster.checkpoint().await;
     let old = layers_in_bucket(&cluster).await;
     let old = old.iter().find(|path| path.to_string_lossy().contains("/changes-")).unwrap();
+    trim_log(&cluster).await;
     cluster.compact().await;
 
     // Only old positions need it.
     cluster.wipe(REPLICAS[0]).await;
     fs::remove_file(old).unwrap();
+    lose_archived_log(&cluster).await;
     cluster.start_node(REPLICAS[0]).await;
     let name = old.file_name().unwrap().to_str().unwrap();
     let error = cluster.try_tidemark(&["verify"]).await.expect_err("a layer is lost");
     assert!(error.contains(name), "{error}");
     let is_named = async || cluster.tidemark(&["status"]).await.contains(name);
     wait_until("the status to name the layer", is_named).await;
+}
+
+/// The largest takes several tables in memory, and each needs the journal of the one before.
+#[tokio::test]
+async fn changes_that_no_replica_has_are_made_again_from_the_archived_log() {
+    let cluster = Cluster::start_with(&["--cut-interval", "1h"]).await;
+    fill_without_follower(&cluster, 3).await;
+    write_megabytes(&cluster, 70).await;
+    cluster.checkpoint().await;
+    for name in REPLICAS {
+        cluster.wipe(name).await;
+    }
+    let lost = files(&bucket_dir(&cluster).await.join("pages"), "changes-");
+    for (number, path) in lost.keys().enumerate() {
+        if number % 2 == 0 { fs::remove_file(path).unwrap() } else { flip_a_bit(path) }
+    }
+    assert_bucket_has_table(&cluster).await;
+    cluster.compact().await;
+    let survey = async || cluster.try_tidemark(&["verify"]).await.is_ok();
+    wait_until("every layer to be in the bucket", survey).await;
+    assert_bucket_has_table(&cluster).await;
 }
 
 /// The runbook lets the pageservers' directories be emptied once `verify` has passed.
@@ -456,6 +479,8 @@ async fn a_replica_from_before_a_restore_makes_the_last_copy_again() {
     cluster.tidemark(&["restore"]).await;
     lost.iter().for_each(|path| fs::remove_file(path).unwrap());
     cluster.up(&[]).await;
+    // The other would make them again from the archived log.
+    cluster.wipe(REPLICAS.into_iter().find(|it| *it != follower).unwrap()).await;
     assert_follower_mends(&cluster, follower).await;
 }
 
@@ -725,9 +750,13 @@ async fn a_replica_stands_in_for_many_layers_beside_a_busy_uploader() {
             tokio::time::sleep(Duration::from_secs(3)).await;
         }
     };
-    let has_taken_over = async || metric(&cluster, follower, "generation").await > 0;
+    // Either may stand in: the follower with its own layers, or the uploader from the archived log.
+    let are_replaced = async || {
+        let survey = pageserver::restore::Survey::take(&cluster.config()).await;
+        async { survey?.missing(|_| false).await }.await.is_ok_and(|it| it.is_empty())
+    };
     tokio::select! {
-        () = wait_until("a takeover", has_taken_over) => {}
+        () = wait_until("a manifest with stand-ins", are_replaced) => {}
         () = keep_publishing => {}
     }
     cluster.tidemark(&["store-faults", "--clear"]).await;

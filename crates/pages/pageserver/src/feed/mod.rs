@@ -20,7 +20,7 @@ use pageclient::Stripe;
 use pageclient::protocol::Refusal;
 use rows::Snapshot;
 use rows::catalog::{CatalogCache, CatalogUpdate};
-use rows::diff::Plan;
+use rows::diff::{Plan, TablePlan};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -199,14 +199,23 @@ async fn stream(
     let deadline = scope.patience.map(|patience| Instant::now() + patience.time);
     let wanted = plan.tables.iter().filter(|it| !too_large.contains(&it.table));
     let is_large = wanted.map(|it| it.cost).sum::<u64>() > SMALL_BLOCKS_MAX;
-    let jobs = plan.tables.into_iter().flat_map(|table| match too_large.contains(&table.table) {
+    let is_first = work::to_begin_with(&plan.tables, &too_large);
+    let jobs_of = |table: TablePlan| match too_large.contains(&table.table) {
         true => Either::Left(std::iter::once(Job::Leave(table.table))),
         false => {
             let tasks =
                 table.into_tasks(first, move |page| Stripe::of(page).shard(shards) == shard.number);
             Either::Right(tasks.map(Job::Compare))
         }
-    });
+    };
+    let work = Work { replica, is_large, is_shared: scope.foresees.is_some(), deadline };
+    let begin = |table: TablePlan| {
+        let is_early = deadline.is_some() && is_first.contains(&table.table);
+        let mut jobs = jobs_of(table);
+        let early = jobs.by_ref().take(is_early.into()).next().map(|job| work.start(job));
+        early.into_iter().chain(jobs.map(|job| (job, None)))
+    };
+    let jobs = Vec::from_iter(plan.tables.into_iter().map(begin)).into_iter().flatten();
     let opening = catalog.map(|(catalog, fingerprint, is_known_safe)| Reply::Opening {
         outline: plan.outline,
         catalog,
@@ -214,6 +223,5 @@ async fn stream(
         is_known_safe,
         age,
     });
-    let work = Work { replica, is_large, is_shared: scope.foresees.is_some(), deadline };
     work.send(opening, jobs, first, replies).await
 }

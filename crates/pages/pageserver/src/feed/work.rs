@@ -1,13 +1,14 @@
 //! Runs one difference's tasks side by side, and sends their pieces in order and in time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use feed::protocol::{EncodedPiece, Reply};
+use itertools::Itertools;
 use pageclient::Error;
 use pageclient::protocol::Refusal;
 use rows::TableId;
-use rows::diff::{Place, Progress, Stop, Task};
+use rows::diff::{Place, Progress, Stop, TablePlan, Task};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
@@ -33,14 +34,22 @@ pub struct Work<'a> {
     pub deadline: Option<Instant>,
 }
 
+/// Tables are sent in the order of their ids. The cheapest are begun at once, so that they are done in
+/// time even if the others use it all up.
+pub fn to_begin_with(tables: &[TablePlan], too_large: &BTreeSet<TableId>) -> Vec<TableId> {
+    let wanted = tables.iter().filter(|it| !too_large.contains(&it.table));
+    let cheapest = wanted.map(|it| (it.cost, it.table)).k_smallest(TASKS_AHEAD_MAX);
+    cheapest.map(|(_, table)| table).collect()
+}
+
 type Running = AbortOnDropHandle<Result<EncodedPiece, Refusal>>;
 
 impl Work<'_> {
-    /// `reply` goes first. `sent` is how far the reader has got.
+    /// `reply` goes first. Some jobs have been started. `sent` is how far the reader has got.
     pub async fn send(
         &self,
         mut reply: Option<Reply>,
-        mut jobs: impl Iterator<Item = Job>,
+        mut jobs: impl Iterator<Item = (Job, Option<Running>)>,
         mut sent: Place,
         replies: &mpsc::Sender<Reply>,
     ) -> Result<(), Refusal> {
@@ -53,7 +62,9 @@ impl Work<'_> {
             };
             running.retain(|(job, _)| is_wanted(job));
             let room = TASKS_AHEAD_MAX.saturating_sub(running.len());
-            running.extend(jobs.by_ref().filter(is_wanted).take(room).map(|job| self.start(job)));
+            for (job, begun) in jobs.by_ref().filter(|(job, _)| is_wanted(job)).take(room) {
+                running.push_back(if begun.is_some() { (job, begun) } else { self.start(job) });
+            }
             if let Some(reply) = reply {
                 let _ = replies.send(reply).await;
             }
@@ -77,7 +88,7 @@ impl Work<'_> {
         }
     }
 
-    fn start(&self, job: Job) -> (Job, Option<Running>) {
+    pub fn start(&self, job: Job) -> (Job, Option<Running>) {
         let is_in_time = self.deadline.is_none_or(|deadline| Instant::now() < deadline);
         let (Job::Compare(task), true) = (&job, is_in_time) else { return (job, None) };
         let (replica, key) = (self.replica.clone(), self.is_shared.then(|| task.key()));

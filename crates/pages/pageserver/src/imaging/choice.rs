@@ -3,7 +3,7 @@
 //! An image costs the whole stripe. So images that only make reads faster are paid for from a credit
 //! that changes earn, best gain first, and a stripe that does not change is never imaged again.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, SystemTime};
 
 use base::Lsn;
@@ -11,7 +11,7 @@ use itertools::Itertools;
 use pageclient::{PAGE_BYTES, STRIPE_BLOCKS, Stripe};
 use pgformat::relation::BlockNumber;
 
-use crate::layer::LayerId;
+use crate::layer::{LayerId, StripeShare};
 use crate::layer_map::{LayerMap, StripeLayers};
 use crate::relations::Lifetimes;
 use crate::shard::Shard;
@@ -238,6 +238,32 @@ pub fn candidates(
         }
     }
     found.into_values().collect()
+}
+
+/// The other stripes that share an image's layer with pages that are outdated, or about to be. The layer
+/// would stay for their sake, and with it the values of rows that were deleted.
+pub fn neighbours(
+    candidates: &[Candidate],
+    layers: &LayerMap,
+    lifetimes: &Lifetimes,
+) -> Vec<Candidate> {
+    let (at, mut found) = (layers.position(), Vec::new());
+    let mut chosen = HashSet::<_>::from_iter(candidates.iter().map(|it| it.stripe));
+    for layer in layers.images.iter().filter(|it| it.stripes.len() > 1 && it.span.end < at) {
+        let untouched = |&StripeShare { stripe, .. }: &StripeShare| {
+            let since = lifetimes.stripe_origin(stripe, at)?.since;
+            let image = layers.stripe(stripe)?.image(since, at)?;
+            let stays = image.layers().any(|it| it.id == layer.id) && !chosen.contains(&stripe);
+            let blocks_end = image.last_part().1.blocks_end;
+            stays.then(|| Candidate::untouched(stripe, blocks_end, layer.span.ended_by))
+        };
+        let staying = Vec::from_iter(layer.stripes.iter().filter_map(untouched));
+        if staying.len() < layer.stripes.len() {
+            chosen.extend(staying.iter().map(|it| it.stripe));
+            found.extend(staying);
+        }
+    }
+    found
 }
 
 fn tally(stripe: Stripe, layers: &StripeLayers, since: Lsn, at: Lsn) -> Option<Candidate> {

@@ -19,6 +19,7 @@ use base::Lsn;
 use pageclient::protocol::Refusal;
 
 pub use jobs::all as jobs;
+pub use pages::read_stripe;
 #[cfg(test)]
 pub use {choice::candidates, pages::batches, pages::write_images};
 
@@ -106,9 +107,12 @@ impl Imager {
         let Some(span) = view.layers.tip() else { return Ok(()) };
         let layers = view.layers.clone();
         let find = move |shard: &Shard| {
-            choice::candidates(&view.layers, &view.lifetimes, |it| shard.holds(it))
+            let found = choice::candidates(&view.layers, &view.lifetimes, |it| shard.holds(it));
+            let neighbours = || choice::neighbours(&found, &view.layers, &view.lifetimes);
+            let neighbours = if urgency == Urgency::All { neighbours() } else { Vec::new() };
+            (found, neighbours)
         };
-        let mut candidates = self.shard.blocking(find).await;
+        let (mut candidates, mut neighbours) = self.shard.blocking(find).await;
         choice::forgive_small_debts(&mut candidates);
 
         let tables = cut.as_deref().map(tables_by_file);
@@ -132,8 +136,11 @@ impl Imager {
         credit.earn(&layers, |stripe| is_stuck(stripe) || !is_table(stripe));
         let stopgaps = choice::choose(stopgaps, Urgency::None, &mut credit, usize::MAX);
         let others = choice::choose(others, urgency, &mut credit, usize::MAX);
+        // They get layers of their own, which the next compaction is likely to leave alone.
+        neighbours.retain(|it| !is_table(it.stripe));
         self.write(others, span, false)
             .await
+            .and(self.write(neighbours, span, false).await)
             .and(self.write(stopgaps, span, is_store_stalled).await)
     }
 

@@ -13,8 +13,8 @@ use pgformat::state::relation_events;
 use pgformat::wal::{RawRecord, Scanner};
 use tokio::sync::mpsc;
 
-use super::Input;
 use super::fold::Job;
+use super::{Input, Writers};
 use crate::health::Concern;
 use crate::layer::{Entry, EntryKind, Key};
 use crate::ledger::{JournalEntry, Ledger, Mark};
@@ -37,8 +37,8 @@ pub struct Applier {
 }
 
 /// The records since the position that readers see.
-struct Batch {
-    table: Arc<MemTable>,
+pub(super) struct Batch {
+    pub table: Arc<MemTable>,
     splitter: Splitter,
     journal: Vec<u8>,
     to_fold: Vec<Key>,
@@ -55,13 +55,7 @@ impl Applier {
         take_room: SyncSender<()>,
     ) -> Applier {
         let scanner = Scanner::new(shard.config.cluster.id, ledger.lock().log_end);
-        let table = shard.view().tables[0].clone();
-        let batch = Batch {
-            table,
-            splitter: Splitter::default(),
-            journal: Vec::new(),
-            to_fold: Vec::new(),
-        };
+        let batch = Batch::new(shard.view().tables[0].clone());
         Applier { shard, ledger, scanner, batch, fold_jobs, take_room }
     }
 
@@ -108,16 +102,16 @@ impl Applier {
     /// Even after an error, every record before the bad one is shown to readers.
     fn apply_batch(&mut self, mut bytes: &[u8]) -> Result<()> {
         let mut ledger = self.ledger.lock();
+        let shard = &self.shard;
+        let writers = (shard.number == 0).then_some(&shard.writers);
         let mut apply_records = || {
             while let Some(record) = self.scanner.next(&mut bytes)? {
-                self.batch.add(&self.shard, &mut ledger, &record)?;
+                self.batch.add(|it| shard.holds(it), writers, &mut ledger, &record)?;
             }
             Ok(())
         };
         let outcome = apply_records();
-        if !self.batch.journal.is_empty() {
-            self.batch.table.write().advance(ledger.position(), &self.batch.journal);
-            self.batch.journal.clear();
+        if self.batch.end(&ledger) {
             self.shard.advance(ledger.position(), &ledger.relations.lifetimes);
         }
         outcome
@@ -150,8 +144,28 @@ impl Applier {
 }
 
 impl Batch {
+    pub fn new(table: Arc<MemTable>) -> Batch {
+        Batch { table, splitter: Splitter::default(), journal: Vec::new(), to_fold: Vec::new() }
+    }
+
+    /// Moves the table on to the ledger's position. False if no record was added.
+    pub fn end(&mut self, ledger: &Ledger) -> bool {
+        let has_records = !self.journal.is_empty();
+        if has_records {
+            self.table.write().advance(ledger.position(), &self.journal);
+            self.journal.clear();
+        }
+        has_records
+    }
+
     /// All that can fail comes first, so that a record is applied wholly or not at all.
-    fn add(&mut self, shard: &Shard, ledger: &mut Ledger, raw: &RawRecord) -> Result<()> {
+    pub fn add(
+        &mut self,
+        holds: impl Fn(Stripe) -> bool,
+        writers: Option<&Mutex<Writers>>,
+        ledger: &mut Ledger,
+        raw: &RawRecord,
+    ) -> Result<()> {
         let record = Record::parse(raw)?;
         let changes = self.splitter.split(&record)?;
         let events = relation_events(&record)?;
@@ -169,7 +183,7 @@ impl Batch {
                 ledger.relations.apply(&extension, raw.end);
                 relations.push(extension);
             }
-            if shard.holds(Stripe::of(change.page)) {
+            if holds(Stripe::of(change.page)) {
                 let key = Key { page: change.page, lsn: raw.end };
                 let replaces = change.effect == Effect::Replace;
                 let kind = if replaces { EntryKind::Replace } else { EntryKind::Modify };
@@ -178,11 +192,11 @@ impl Batch {
                 }
             }
         }
-        if shard.number == 0 {
+        if let Some(writers) = writers {
             if let Some((xid, file)) = ledger.state.widen(record.xid).zip(written_heap(&record)) {
-                shard.writers.lock().note_write(xid, file, ledger.state.next_xid());
+                writers.lock().note_write(xid, file, ledger.state.next_xid());
             } else if let Some(effect) = state.as_ref().and_then(|it| it.effect.as_ref()) {
-                shard.writers.lock().note_effect(effect, raw.end);
+                writers.lock().note_effect(effect, raw.end);
             }
         }
         let log_bytes = raw.end.bytes_since(ledger.position());

@@ -11,6 +11,7 @@
 mod apply;
 mod flush;
 mod fold;
+mod replay;
 mod writers;
 
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use crate::ledger::Ledger;
 use crate::metrics::METRICS;
 use crate::shard::Shard;
 use crate::{archive, remote};
+pub use replay::Replay;
 pub use writers::Writers;
 
 const FREEZING_INTERVAL: Duration = Duration::from_secs(1);

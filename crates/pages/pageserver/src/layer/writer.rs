@@ -2,6 +2,7 @@
 
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use base::Lsn;
 use pageclient::{PAGE_BYTES, Stripe};
@@ -106,6 +107,17 @@ impl LayerWriter {
             crate::disk::persist(self.file.into_inner()?, &self.dir.join(layer.file_name()))?;
         }
         Ok(is_same)
+    }
+
+    /// Reads as that layer, from a file that is gone once the reader is.
+    pub fn finish_unnamed(mut self, layer: &Arc<Layer>) -> anyhow::Result<Arc<LayerReader>> {
+        self.end_file(layer.id)?;
+        let file = self.file.into_inner().map_err(io::Error::from)?.into_file();
+        Ok(LayerReader::open(layer, file)?.into())
+    }
+
+    pub fn stripes(&self) -> &[StripeShare] {
+        &self.stripes
     }
 
     fn finish_with(mut self, id: LayerId, kind: LayerKind, span: Span) -> io::Result<Layer> {

@@ -4,6 +4,7 @@
 //! only chooses the moment to try, so a wrong guess costs time and nothing else.
 
 mod bucket;
+mod isolation;
 pub mod lineage;
 mod lists;
 pub mod own;
@@ -33,6 +34,7 @@ pub use lists::tests::layer as test_layer;
 pub use lists::{List, ListId, Root};
 pub use swept::Swept;
 
+use self::isolation::Isolation;
 use crate::health::Concern;
 use crate::ingest::Ingest;
 use crate::layer::{Layer, LayerKind};
@@ -192,6 +194,7 @@ impl Remote {
             ended = trim::run(shard) => ended,
             never = report_twin(shard, is_from_twin) => match never {},
             never = keep_records(shard) => match never {},
+            ended = self.replace_makeshifts() => Err(ended),
             other = until_another_bucket(shard) => Err(other),
         }
     }
@@ -203,6 +206,7 @@ impl Remote {
         let mut silent_since: Option<Instant> = None;
         let mut progressed = Instant::now();
         let mut lacking_since: Option<Instant> = None;
+        let mut isolation = Isolation::default();
         loop {
             let found = self.read_or_put_back().await?;
             check_fit(&found.manifest, &shard.config.cluster)?;
@@ -216,8 +220,10 @@ impl Remote {
             let uploader = self.uploader(&latest.manifest);
             let is_ours = uploader.is_none_or(|member| member.name == shard.config.name);
             if let Some(member) = uploader.filter(|_| !is_ours)
-                && status_of(shard, member).await.is_some_and(|status| status.state == State::Up)
+                && let Some(status) = status_of(shard, member).await
+                && status.state == State::Up
             {
+                isolation.see(&status, shard.applied());
                 (silent_since, *patience) = (None, PATIENCE_MIN);
                 shard.health.clear(Concern::Upload);
             } else {
@@ -229,7 +235,9 @@ impl Remote {
             let takes_over = is_ours
                 || silent_since.is_some_and(|since| since.elapsed() > *patience)
                 || lacking_since.is_some_and(|since| since.elapsed() > LOSS_PATIENCE)
+                || isolation.has_lasted()
                 || progressed.elapsed() > PATIENCE_MAX;
+            let takes_over = takes_over && !shard.health.has(Concern::Moved);
             match self.adopt(&latest.manifest, !takes_over).await? {
                 Adoption::Done if takes_over => return Ok(latest),
                 Adoption::Done => lacking_since = None,
@@ -241,13 +249,7 @@ impl Remote {
                     } else if takes_over {
                         check_not_swept(shard, &latest).await?;
                         if timeout(LOSS_PATIENCE, self.ingest.flush(position)).await.is_ok() {
-                            let mut stand_ins = StandIns::after(&latest);
-                            *self.stood_in.lock() = Generation(latest.manifest.generation.0 + 1);
-                            for lost in layers {
-                                let layer = repair::stand_in(shard, &lost.layer).await?;
-                                stand_ins.upload(shard, lost, layer).await?;
-                            }
-                            stand_ins.publish(shard).await?;
+                            self.stand_in_for(layers, &latest).await?;
                         }
                     } else {
                         lacking_since.get_or_insert_with(Instant::now);
@@ -255,6 +257,38 @@ impl Remote {
                 }
             }
             sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn stand_in_for(&self, lost: Vec<Published>, latest: &Stored) -> Result<()> {
+        let (shard, mut stand_ins) = (&self.shard, StandIns::after(latest));
+        *self.stood_in.lock() = Generation(latest.manifest.generation.0 + 1);
+        for lost in lost {
+            let layer = repair::stand_in(shard, &lost.layer).await?;
+            stand_ins.upload(shard, lost, layer).await?;
+        }
+        stand_ins.publish(shard).await
+    }
+
+    /// Stand-ins begin a new generation, so this ends the uploader's turn. It takes the next one itself.
+    async fn replace_makeshifts(&self) -> anyhow::Error {
+        let shard = &self.shard;
+        loop {
+            let lost = repair::unconfirmed(shard, repair::until_makeshifts(shard).await).await;
+            if lost.is_empty() {
+                continue;
+            }
+            let replace = async {
+                let latest = shard.bucket.manifest(shard.number).await?;
+                own_manifest(shard).await?;
+                self.stand_in_for(lost, &latest).await
+            };
+            match replace.await {
+                Err(error) if !error.is::<Deposed>() => {
+                    tracing::warn!("cannot stand in for lost layers: {error:#}")
+                }
+                _ => return Deposed.into(),
+            }
         }
     }
 

@@ -126,7 +126,11 @@ async fn round(
         true => segment_start(layers.oldest()),
         false => previous.manifest.position,
     };
-    tokio::try_join!(upload_layers(shard, new_layers), upload_log(shard, log_start..tip.end))?;
+    tokio::try_join!(
+        upload_layers(shard, new_layers),
+        upload_log(shard, log_start..tip.end),
+        shard.bucket.check_conditions()
+    )?;
     manifest.origin.fingerprint = Some(lineage::fingerprint(shard, tip.end).await?);
     let stored = shard.bucket.publish(&previous, manifest).await?;
 

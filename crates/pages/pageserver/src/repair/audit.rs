@@ -21,6 +21,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// For another replica to hear of a loss and put the object back, and for this one to see that.
 const POLLS_TO_MEND: usize = 3;
 
+const STAND_INS_WAIT_MAX: Duration = Duration::from_secs(120);
+
 /// Each may have the pages of a layer in memory.
 const MENDED_AT_ONCE: usize = 8;
 
@@ -71,11 +73,36 @@ pub async fn vital_loss(shard: &Arc<Shard>) -> Option<String> {
             losses.iter().find(|(id, it)| current.contains(id) && !is_spare(&it.published.layer));
         vital.map(|(_, loss)| loss.fault.problem.clone())
     };
+    let stood_in = async {
+        while !makeshifts(shard, Duration::ZERO).is_empty() {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    let _ = timeout(STAND_INS_WAIT_MAX, stood_in).await;
     for _ in 0..POLLS_TO_MEND {
         shard.blocking(find).await?;
         sleep(POLL_INTERVAL).await;
     }
     shard.blocking(find).await
+}
+
+/// Waits for lost layers that have makeshifts here, and that no other replica has put back.
+pub async fn until_makeshifts(shard: &Shard) -> Vec<Published> {
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let lost = makeshifts(shard, POLL_INTERVAL * POLLS_TO_MEND as u32);
+        if !lost.is_empty() {
+            return lost;
+        }
+    }
+}
+
+fn makeshifts(shard: &Shard, age: Duration) -> Vec<Published> {
+    let (layers, losses) = (shard.layers(), shard.health.losses.own.lock());
+    let lost = losses.values().filter(|it| it.found.elapsed() >= age).map(|it| &it.published);
+    let has_one =
+        |it: &&Published| layers.contains(it.layer.id) && shard.disk.has_makeshift(&it.layer);
+    lost.filter(has_one).cloned().collect()
 }
 
 async fn keep_listing<F: Future<Output = usize>>(
@@ -192,9 +219,11 @@ async fn mend_all(shard: &Arc<Shard>, suspects: Vec<Published>) {
 }
 
 /// A table's image cannot have its name again. With its pages here, the stripe is imaged anew.
+/// Nor can a makeshift, for which the uploader publishes a stand-in.
 async fn mend(shard: &Arc<Shard>, published: &Published) -> Result<()> {
     let layer = &published.layer;
-    if !shard.disk.has(layer) && !remake(shard, layer).await? || layer.table_part().is_some() {
+    let is_here = shard.disk.has(layer) || remake(shard, layer).await?;
+    if !is_here || layer.table_part().is_some() || shard.disk.has_makeshift(layer) {
         return Ok(());
     }
     {

@@ -20,7 +20,7 @@ use futures::future::try_join_all;
 use object_store::path::Path;
 use parking_lot::Mutex;
 
-pub use audit::{look_for_losses, run, vital_loss};
+pub use audit::{look_for_losses, run, until_makeshifts, vital_loss};
 pub use log::confirm_log;
 pub use remake::{remake, remake_unchanged, stand_in};
 pub use survey::{BucketLoss, Headway, lost_heirs, lost_object, read_all_of};

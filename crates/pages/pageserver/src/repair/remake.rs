@@ -3,21 +3,22 @@
 use std::sync::Arc;
 
 use base::Lsn;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use pageclient::protocol::Refusal;
 use pageclient::{Error, PAGE_BYTES};
 
+use crate::ingest::Replay;
 use crate::layer::{self, Layer, LayerKind, Merge, Span, StripeShare};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::ledger::journal_up_to;
 use crate::manifest::Manifest;
 use crate::read::{self, Page, ReadError, Reader, View};
 use crate::shard::Shard;
-use crate::{cache, eviction, merging};
+use crate::{archive, cache, eviction, imaging, merging};
 
-/// Writes the local file of a layer from another shard's copy, or from those that it was made of. False if they are
-/// gone, as for a round's they always are. It is boxed since it may fetch those layers, and a fetch may lead here.
+/// Gives the disk a layer's file, or a makeshift, from another shard's copy, or from the layers or the log that it was
+/// made of. False if they are gone. It is boxed since it may fetch those layers, and a fetch may lead here.
 pub fn remake<'a>(
     shard: &'a Arc<Shard>,
     layer: &'a Arc<Layer>,
@@ -32,15 +33,20 @@ pub fn remake<'a>(
             ledger.relations.lifetimes.forget_before(view.layers.oldest());
             return Ok(Some(shard.disk.store_snapshot(&image, &ledger.encode()?)));
         }
+        let mut held = Layer::clone(&image);
+        held.stripes.retain(|share| shard.holds(share.stripe));
         let read = |share| read_share(&mut reader, &image, share, image.span.end);
-        let pages: Vec<_> = image.stripes.iter().map(read).collect::<Result<_, _>>()?;
-        Ok(Some(shard.disk.store_rebuilt(&image, pages.iter().map(Vec::as_slice))))
+        let pages: Vec<_> = held.stripes.iter().map(read).collect::<Result<_, _>>()?;
+        let pages = pages.iter().map(Vec::as_slice);
+        if held == *image {
+            return Ok(Some(shard.disk.store_rebuilt(&image, pages)));
+        }
+        shard.disk.store_makeshift(&image, shard.disk.write_pages(&held, pages)?)?;
+        Ok(Some(Ok(())))
     };
     async move {
         if super::relatives::borrow(shard, layer).await {
             return Ok(true);
-        } else if layer.kind == LayerKind::Changes || !is_all_held(shard, layer) {
-            return Ok(false);
         }
         let again = layer.clone();
         let merge_again = move |shard: &Shard, reader: &mut Reader| {
@@ -48,6 +54,7 @@ pub fn remake<'a>(
             Ok(merging::write_again(&shard.disk, reader.view, &again, bytes_max)?.then_some(Ok(())))
         };
         let made = match layer.kind {
+            LayerKind::Changes => replay(shard, layer).await.map(|()| Some(Ok(()))),
             LayerKind::Merged(_) => shard.read(merge_again).await,
             _ => shard.read(write).await,
         };
@@ -62,6 +69,30 @@ pub fn remake<'a>(
         }
     }
     .boxed()
+}
+
+async fn replay(shard: &Arc<Shard>, layer: &Arc<Layer>) -> Result<(), Refusal> {
+    let Span { start, end, .. } = layer.span;
+    let ledger = shard.read(move |_, reader| reader.ledger(start)).await?;
+    let _turn = shard.fetches.replays.lock().await;
+    if shard.disk.has(layer) {
+        return Ok(());
+    }
+    let run = async {
+        let mut replay = Replay::new(shard.config.cluster.id, layer.clone(), ledger)?;
+        let mut log = archive::read(shard.bucket.store(), start..end).await?.boxed();
+        while let Some(bytes) = log.try_next().await? {
+            let feed = move |shard: &Shard| {
+                replay.feed(&shard.disk, |it| shard.holds(it), &bytes).map(|()| replay)
+            };
+            replay = shard.blocking(feed).await?;
+        }
+        shard.blocking(move |shard| replay.finish(&shard.disk)).await
+    };
+    run.await.map_err(|error| match error.downcast_ref() {
+        None | Some(object_store::Error::NotFound { .. }) => cache::unstored(error),
+        Some(_) => Refusal::Unavailable(format!("{error:#}")),
+    })
 }
 
 /// Writes the local file of an image from beyond this replica's reach, if the pages here are still the
@@ -137,10 +168,10 @@ fn read_share(
     Ok(pages)
 }
 
-/// A new layer to take the place of a change layer or a snapshot that this replica has not adopted.
-/// It cannot be the same one, since no two replicas cut the log alike. Own layers must reach its end.
-pub async fn stand_in(shard: &Arc<Shard>, lost: &Layer) -> Result<Arc<Layer>, Refusal> {
-    let (kind, span) = (lost.kind, lost.span);
+/// A new layer to take the place of one of which this replica has a makeshift, or of a change layer or a
+/// snapshot that it has not adopted. No two replicas cut the log alike, and own layers must reach that one's end.
+pub async fn stand_in(shard: &Arc<Shard>, lost: &Arc<Layer>) -> Result<Arc<Layer>, Refusal> {
+    let (kind, span, lost) = (lost.kind, lost.span, lost.clone());
     let stripes = Vec::from_iter(lost.stripes.iter().map(|share| share.stripe));
     let write = move |shard: &Shard, reader: &mut Reader| {
         let layer = match kind {
@@ -154,12 +185,32 @@ pub async fn stand_in(shard: &Arc<Shard>, lost: &Layer) -> Result<Arc<Layer>, Re
                 };
                 merging::write(&shard.disk, reader.view, &step, &Default::default())?.into()
             }
-            _ => own_changes(shard, &reader.view.layers, span)?,
+            LayerKind::Images => own_images(shard, reader, &lost)?,
+            LayerKind::Changes if shard.disk.has_makeshift(&lost) => {
+                let makeshift = read::open(&shard.disk, &lost, std::iter::once(&lost))?;
+                let mut writer = shard.disk.create_layer()?;
+                layer::merge::<ReadError>(&[makeshift], &mut writer)?;
+                writer.finish(kind, span)?.into()
+            }
+            LayerKind::Changes => own_changes(shard, &reader.view.layers, span)?,
         };
         shard.disk.admit_copy(&layer);
         Ok(layer)
     };
     shard.read(write).await
+}
+
+/// Each stripe is whole in it, since it will follow the image's other parts in the manifest.
+fn own_images(shard: &Shard, reader: &mut Reader, lost: &Layer) -> Result<Arc<Layer>, ReadError> {
+    let mut writer = shard.disk.create_layer()?;
+    for &StripeShare { stripe, .. } in lost.stripes.iter().filter(|it| shard.holds(it.stripe)) {
+        let parts = reader.view.layers.stripe(stripe).into_iter().flat_map(|it| &it.images);
+        let parts = parts.filter(|(layer, _)| layer.span.end == lost.span.end);
+        let blocks_end = parts.fold(stripe.first_block(), |end, (_, it)| end.max(it.blocks_end));
+        let pages = imaging::read_stripe(reader, stripe, blocks_end, lost.span)?;
+        writer.add_images(stripe.relation.page(stripe.first_block()), lost.span.end, &pages)?;
+    }
+    Ok(writer.finish(LayerKind::Images, lost.span)?.into())
 }
 
 /// It may begin earlier than the span, as layers may overlap, or later where adopted ones reach in.

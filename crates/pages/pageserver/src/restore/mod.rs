@@ -34,7 +34,8 @@ use pgformat::genesis::Genesis;
 
 use crate::disk::{Disk, Owner};
 use crate::health::Health;
-use crate::layer::Layer;
+use crate::ingest::Replay;
+use crate::layer::{Layer, LayerKind};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Generation, Manifest};
 use crate::read::{ReadError, Reader, View};
@@ -317,17 +318,42 @@ impl Survey {
             let path =
                 bucket.layer_path(&view.layers.published(&layer).context("it is published")?);
             let bytes = bucket.get(&path).await.filter(|bytes| layer.is_intact(bytes));
-            let bytes = bytes.ok_or(contents::Lost(path))?;
-            anyhow::Ok(disk.store_fetched(&layer, &bytes)?)
-        };
-        loop {
-            match read(&Reader::new(&view, &disk)) {
-                Err(ReadError::Absent(layers)) => {
-                    stream::iter(layers).map(Ok).try_for_each_concurrent(COPIES_MAX, &fetch).await?
-                }
-                outcome => return Ok(outcome?),
+            match bytes {
+                Some(bytes) => Ok(disk.store_fetched(&layer, &bytes).map(|()| Vec::new())?),
+                None if layer.kind == LayerKind::Changes => Ok(vec![(layer, path)]),
+                None => Err(anyhow::Error::from(contents::Lost(path))),
             }
+        };
+        let mut lost: Vec<(Arc<Layer>, _)> = Vec::new();
+        loop {
+            let first = lost.iter().min_by_key(|(layer, _)| layer.span.start).cloned();
+            let absent = match first {
+                None => match read(&Reader::new(&view, &disk)) {
+                    Err(ReadError::Absent(layers)) => layers,
+                    outcome => return Ok(outcome?),
+                },
+                Some((layer, path)) => match self.replay(&view, &disk, layer).await {
+                    Ok(()) => Vec::new(),
+                    Err(ReadError::Absent(layers)) => layers,
+                    Err(_) => return Err(contents::Lost(path).into()),
+                },
+            };
+            lost.retain(|(layer, _)| !disk.has(layer));
+            let fetches = stream::iter(absent).map(&fetch).buffer_unordered(COPIES_MAX);
+            lost.extend(fetches.try_concat().await?);
         }
+    }
+
+    /// Makes lost changes again from the archived log, as a pageserver will after the restore.
+    async fn replay(&self, view: &View, disk: &Disk, layer: Arc<Layer>) -> Result<(), ReadError> {
+        let range = layer.span.start..layer.span.end;
+        let ledger = Reader::new(view, disk).ledger(range.start)?;
+        let mut replay = Replay::new(self.cluster.id, layer, ledger)?;
+        let mut log = archive::read(&*self.store, range).await?.boxed();
+        while let Some(bytes) = log.try_next().await? {
+            replay.feed(disk, |_| true, &bytes)?;
+        }
+        Ok(replay.finish(disk)?)
     }
 }
 

@@ -8,7 +8,6 @@
 
 mod ages;
 mod layers;
-mod length;
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -20,7 +19,6 @@ use parking_lot::Mutex;
 use crate::metrics::METRICS;
 pub use ages::Ages;
 pub use layers::{needed_layers, oldest_position};
-pub use length::follow_longest;
 
 /// A longer time between two ticks was spent frozen.
 const TICK_MAX: Duration = Duration::from_secs(1);
@@ -36,6 +34,8 @@ pub struct Retention {
 
 struct State {
     length: Duration,
+    /// Until then the length is only that of this replica's file.
+    is_length_set: bool,
     ticked: Instant,
     ages: Ages,
     /// With what is left of each one's lease.
@@ -62,13 +62,20 @@ impl Limits {
 impl Retention {
     pub fn new(length: Duration, oldest: Lsn) -> Retention {
         let holders = HashMap::from([(UNKNOWN_HOLDERS.holder, (UNKNOWN_HOLDERS, HOLD_LEASE))]);
-        let state =
-            State { length, ticked: Instant::now(), ages: Ages::default(), holders, oldest };
+        let state = State {
+            length,
+            is_length_set: false,
+            ticked: Instant::now(),
+            ages: Ages::default(),
+            holders,
+            oldest,
+        };
         Retention { state: Mutex::new(state) }
     }
 
     pub fn set_length(&self, length: Duration) {
-        self.state.lock().length = length;
+        let mut state = self.state.lock();
+        (state.length, state.is_length_set) = (length, true);
     }
 
     /// Time passes only by this, which is called only while holders can reach the replica.
@@ -129,7 +136,8 @@ impl State {
             self.holders.values().map(|(claims, _)| of(claims)).fold(Lsn::MAX, Lsn::min)
         };
         let (lasting, passing) = (least(|it| it.lasting), least(|it| it.passing));
-        Limits { expired: self.ages.older_than(self.length), lasting, passing }
+        let length = if self.is_length_set { self.length } else { Duration::MAX };
+        Limits { expired: self.ages.older_than(length), lasting, passing }
     }
 }
 

@@ -1,0 +1,66 @@
+//! What the other nodes' files say. This replica's own may be an old one: it may have missed an installation,
+//! or have come back to life on a machine that it was moved or removed from.
+//!
+//! The retention is the longest that any has. A primary's file must say where the pageservers are now, so
+//! nothing expires until a primary has answered, and their word decides between two processes with one name.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use node::{Member, Role, Status};
+use tokio::time::sleep;
+
+use crate::health::Concern;
+use crate::shard::Shard;
+
+/// Well within the lease for which a new replica lets nothing go.
+const INTERVAL: Duration = Duration::from_secs(5);
+
+/// A node that falls silent counts with its last retention.
+pub async fn follow(shard: &Shard) {
+    let (cluster, mut heard) = (&shard.config.cluster, HashMap::new());
+    loop {
+        let nodes = Vec::from_iter(cluster.members.iter().filter(|it| it.role != Role::Store));
+        let statuses = join_all(nodes.iter().map(|member| status_of(shard, member))).await;
+        let mut addresses = Vec::new();
+        for (member, status) in nodes.into_iter().zip(statuses) {
+            let Some(mut status) = status else { continue };
+            heard.insert(&member.name, Duration::from_millis(status.retention_ms.unwrap_or(0)));
+            addresses.extend(status.pageservers.remove(&shard.config.name));
+        }
+        if cluster.with_role(Role::Primary).any(|it| heard.contains_key(&it.name)) {
+            let longest = heard.values().copied().fold(cluster.retention, Duration::max);
+            shard.retention.set_length(longest);
+        }
+        match moved_to(shard, addresses).await {
+            Some(address) => shard.health.report(
+                Concern::Moved,
+                format!("it has been moved to {address}, and uploads no more; stop this process"),
+            ),
+            None => shard.health.clear(Concern::Moved),
+        }
+        sleep(INTERVAL).await;
+    }
+}
+
+/// One of the primaries' addresses for this replica, if they lead to another process and none to this one.
+async fn moved_to(shard: &Shard, addresses: Vec<String>) -> Option<String> {
+    let (me, mut found) = (shard.config.me().ok()?, None);
+    if addresses.contains(&me.admin_address) {
+        return None;
+    }
+    for admin_address in addresses {
+        let namesake = Member { admin_address, ..me.clone() };
+        match status_of(shard, &namesake).await {
+            Some(status) if status.process == shard.health.status().process => return None,
+            Some(_) => found = Some(namesake.admin_address),
+            None => {}
+        }
+    }
+    found
+}
+
+async fn status_of(shard: &Shard, member: &Member) -> Option<Status> {
+    node::admin::status_of(&shard.config.cluster, member, INTERVAL).await.ok()
+}

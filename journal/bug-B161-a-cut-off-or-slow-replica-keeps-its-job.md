@@ -1,0 +1,20 @@
+# B161: a replica that was cut off, or slightly slow, kept its job
+
+**Found by** the promise check.
+
+**How it showed.** An uploader that had lost the safekeepers, or the store, kept the uploads for five minutes. A replica that took 40 ms for each page was never left for its idle peer.
+
+**Cause.** A follower took any uploader that answered to be well. A client asked the other replica only after 100 ms.
+
+**Fix.**
+
+- A follower takes over after 16 answers in a row in which the uploader says that the store is away, or has neither moved nor heard of log that the follower has applied (`remote/isolation.rs`).
+  It counts answers and not time, so a store that was away for both does not count. An uploader that is only behind keeps its job, or a long upload could be thrown away again and again.
+- After 16 pages in a row of over 5 ms, one question goes to the others after half the last one's time. The first answer decides, as before.
+  A race on even terms was not built: it would send reads to and fro between sound replicas.
+
+**Cost.** While all reads are slow, one in 16 may be sent twice. Each page read has two more reads of the clock. Not measured.
+
+**Not covered.** By reading, the log's reader likewise stays with a safekeeper that is slightly slow.
+
+**Tests.** `cut_off_uploader_keeps_its_job.sh` and `slightly_slow_replica_is_never_left.sh` in `tests/bugs/record`, which fail without the fix.
