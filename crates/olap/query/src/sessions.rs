@@ -349,6 +349,7 @@ mod tests {
                 user_name,
                 database_name,
                 unconfirmed: None,
+                has_secret: false,
                 doubtful_settings: None,
             };
             let limits = Limits { is_superuser, ..Limits::default() };

@@ -144,7 +144,7 @@ impl Session {
                 match read(ty.clone()) {
                     // The row store gets it as it came.
                     Err(error) if error.code == SqlState::FEATURE_NOT_SUPPORTED => {
-                        read(PgType::Opaque(types::NamedType::other(ty.oid(), &ty.to_string())))
+                        read(PgType::Opaque(types::NamedType::other(ty.oid(), ty.to_string())))
                     }
                     outcome => outcome,
                 }
