@@ -80,3 +80,9 @@ An older leader lacks the route and discards as before. An older command cannot 
 pages that later truncations, which are not logged, never reach. That takes new formats, and refusing is safe.
 
 **Checked independently, a seventh time.** It held. A handover was refused for rows in a database copied from a template, in an unlogged partition after `VACUUM FULL`, after an undone `TRUNCATE`, and under a prepared one. `safekeepers replace` kept the rows.
+
+## What was left
+
+A silent leader was taken for down: that was mended as [L60](bug-L60-an-upgrade-dropped-unlogged-rows.md) and [B196](bug-B196-a-short-placeholder.md).
+A kill or a failover empties unlogged tables, as a crash of PostgreSQL does. Writers still wait for a suspended command, and SIGTERM for the rows to go.
+Ending either wait would lose rows, so that takes keeping them over a stop, which is not built.

@@ -11,7 +11,7 @@ Rows `a b` became `a c`. When those nodes answered again, writes went on, and th
 
 **Fix.**
 
-1. A machine that goes back loses its connections. A candidate whose connections to a majority have not seen a leader waits up to 30 s for every voter, unless every gateway answers with the commits that it has passed on.
+1. A machine that goes back loses its connections. A candidate whose connections to a majority have not seen a leader waits up to 30 s for every voter, and one question's time for each other witness, unless every gateway answers with the commits that it has passed on.
 2. If it gives up, it skips a million terms.
 3. The leader holds each voter's committed position against its history, and refuses writes while one lies outside it. Both say so in their status. A member that was written off does not count.
 

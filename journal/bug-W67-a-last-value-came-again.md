@@ -9,6 +9,7 @@
 **Fix.** Reading a sequence as a relation counts as drawing from it, and so do `pg_sequence_last_value`, which `pg_sequences` calls, and 18's `pg_get_sequence_data`.
 Writing the buffers before every reply would end the kind, but would make each read wait for other sessions' uncommitted log.
 
-**Left.** A superuser's own alias of `nextval` in `LANGUAGE internal`, and `pageinspect`, still pass unseen. docs/limits.md says so.
+**The rest.** `pageinspect` was mended as W133. A superuser's alias of `nextval` in `LANGUAGE internal` was thought to pass unseen, and does not:
+the shim goes by PostgreSQL's own record of the sequences that were used. `tests/bugs/admitted/alias_of_nextval_repeats_a_value.sh` shows that.
 
 **Test.** `failover_state`: `a_last_value_that_a_client_saw_is_not_drawn_again`.

@@ -42,6 +42,11 @@ impl Contact {
         self.connections.lock().remove(&member);
     }
 
+    /// When the newest connection was first answered.
+    pub fn renewed_at(&self) -> Option<Instant> {
+        self.connections.lock().values().map(|it| it.first_heard).max()
+    }
+
     pub fn has_seen_leader(&self, roster: &Roster) -> bool {
         self.majority_has(roster, |it| it.has_seen_leader)
     }

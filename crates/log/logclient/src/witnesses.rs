@@ -69,8 +69,9 @@ pub(crate) struct Hearing<'a> {
     cluster: &'a ClusterConfig,
     witnesses: &'a Witnesses,
     proposer: &'a Proposer,
-    /// The witnesses that have answered with a past: the bucket's, or a leader's commits.
-    informed: Mutex<BTreeMap<String, Instant>>,
+    /// Of each witness's last question that is over: when it was put, and whether the answer had a past,
+    /// the bucket's or a leader's commits.
+    asked: Mutex<BTreeMap<String, (Instant, bool)>>,
     /// The strangers that have answered, and know of no later roster.
     met: Mutex<BTreeSet<MemberId>>,
     /// When a pageserver of each shard last told its position.
@@ -87,8 +88,8 @@ impl<'a> Hearing<'a> {
         witnesses: &'a Witnesses,
         proposer: &'a Proposer,
     ) -> Hearing<'a> {
-        let (informed, met, shards, later_roster, announced) = Default::default();
-        Hearing { cluster, witnesses, proposer, informed, met, shards, later_roster, announced }
+        let (asked, met, shards, later_roster, announced) = Default::default();
+        Hearing { cluster, witnesses, proposer, asked, met, shards, later_roster, announced }
     }
 
     /// Never completes.
@@ -160,10 +161,7 @@ impl<'a> Hearing<'a> {
             _ => it.seen > Lsn::ZERO,
         });
         self.hear(answer).ok();
-        match is_informed {
-            true => self.informed.lock().insert(witness.name.clone(), asked),
-            false => self.informed.lock().remove(&witness.name),
-        };
+        self.asked.lock().insert(witness.name.clone(), (asked, is_informed));
     }
 
     /// The safekeepers of this node's file that the voters have never heard of, and that have yet to answer.
@@ -194,8 +192,10 @@ impl<'a> Hearing<'a> {
     fn missed(&self) -> Vec<String> {
         let heard = self.with_candidate(|it| (it.known().roster.clone(), it.heard(now())));
         let Some((roster, heard)) = heard else { return Vec::new() };
+        let asked = |witness: &Member| self.asked.lock().get(&witness.name).copied();
         let is_informed = |witness: &Member| {
-            self.informed.lock().get(&witness.name).is_some_and(|at| at.elapsed() < INTERVAL * 2)
+            asked(witness)
+                .is_some_and(|(at, is_informed)| is_informed && at.elapsed() < INTERVAL * 2)
         };
         // Between them they have passed on every acknowledgement.
         let mut gateways = self.cluster.with_role(node::Role::Gateway).peekable();
@@ -209,6 +209,11 @@ impl<'a> Hearing<'a> {
         }
         let mut missed = Vec::from_iter(self.strangers().into_iter().map(|it| it.name));
         missed.extend(roster.names_of(heard.unheard()).into_iter().map(str::to_owned));
+        // These get only the time for one question, since no majority needs them.
+        let renewed_at = self.proposer.contact.renewed_at();
+        let is_slow =
+            |it: &&Member| it.role.is_witness() && asked(it).map(|(at, _)| at) < renewed_at;
+        missed.extend(self.cluster.members.iter().filter(is_slow).map(|it| it.name.clone()));
         if !self.cluster.in_service().with_role(node::Role::Pageserver).any(is_informed) {
             missed.push("a pageserver that has read the bucket".to_owned());
         }

@@ -92,7 +92,7 @@ impl Janitor {
             if good.end >= goal {
                 break;
             }
-            match self.skim(good, good.end + BATCH_BYTES, goal).await? {
+            match self.skim(&view, good, good.end + BATCH_BYTES, goal).await? {
                 Ok(end) => {
                     good = end;
                     self.store.publish(|view| view.checked = view.checked.max(end.end));
@@ -176,7 +176,7 @@ impl Janitor {
         let goal = segment_start(Lsn(limit.0.saturating_sub(SLACK_BYTES)));
         let mut start = view.start;
         while start.end < goal {
-            match self.skim(start, goal.min(start.end + BATCH_BYTES), view.commit).await? {
+            match self.skim(&view, start, goal.min(start.end + BATCH_BYTES), view.commit).await? {
                 Ok(end) if end.end <= limit => start = end,
                 Ok(_) => break,
                 Err(_) => {
@@ -190,12 +190,13 @@ impl Janitor {
 
     async fn skim(
         &self,
+        view: &View,
         from: LogEnd,
         enough: Lsn,
         until: Lsn,
     ) -> Result<Result<LogEnd, Unreadable>> {
-        let store = self.store.clone();
-        Ok(spawn_blocking(move || store.read(from, enough, until).map(|read| read.end)).await?)
+        let (store, generation) = (self.store.clone(), view.generation);
+        Ok(spawn_blocking(move || store.scrub(generation, from, enough, until)).await?)
     }
 
     async fn blocking(

@@ -61,6 +61,9 @@ impl Search {
                     let entry: JournalEntry;
                     (entry, journal) = postcard::take_from_bytes(journal)?;
                     end = end + entry.log_bytes;
+                    if end > reader.view.applied {
+                        return Ok(ControlFlow::Break(()));
+                    }
                     if end > self.read_up_to {
                         is_at_boot = is_boot(entry.state.as_ref());
                         self.see(end, entry);

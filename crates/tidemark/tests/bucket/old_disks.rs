@@ -356,15 +356,26 @@ async fn a_bucket_of_another_history_is_never_adopted() {
 
 #[tokio::test]
 async fn a_query_node_is_a_witness_when_all_else_has_gone_back() {
-    is_the_only_witness("query-1").await;
+    is_the_only_witness("query-1", false).await;
 }
 
 #[tokio::test]
 async fn a_gateway_is_a_witness_when_all_else_has_gone_back() {
-    is_the_only_witness("gateway-1").await;
+    is_the_only_witness("gateway-1", false).await;
 }
 
-async fn is_the_only_witness(witness: &str) {
+#[tokio::test]
+async fn a_query_node_is_a_witness_against_two_safekeepers_that_are_sure() {
+    is_the_only_witness("query-1", true).await;
+}
+
+#[tokio::test]
+async fn a_gateway_is_a_witness_against_two_safekeepers_that_are_sure() {
+    is_the_only_witness("gateway-1", true).await;
+}
+
+/// If the machines go back `with_memory`, only two safekeepers are started.
+async fn is_the_only_witness(witness: &str, with_memory: bool) {
     let cluster = Cluster::start().await;
     let others = cluster.config().members.into_iter().filter(|it| it.name != witness);
     let others = Vec::from_iter(others.map(|it| it.name));
@@ -374,6 +385,8 @@ async fn is_the_only_witness(witness: &str) {
     for (copy, home) in &homes {
         copy_dir(home, copy).await;
     }
+    let memory =
+        SAFEKEEPERS.map(|it| imprint_of(&cluster, it)).map(|it| (fs::read(&it).unwrap(), it));
     cluster.up(&[]).await;
     cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n").await;
     assert_eq!(cluster.olap(ROWS).await, "1000");
@@ -386,18 +399,30 @@ async fn is_the_only_witness(witness: &str) {
         copy_dir(copy, home).await;
     }
 
-    start_nodes(&cluster, &SAFEKEEPERS).await;
+    for (imprint, path) in memory.iter().filter(|_| with_memory) {
+        fs::write(path, imprint).unwrap();
+    }
+    start_nodes(&cluster, &SAFEKEEPERS[..if with_memory { 2 } else { 3 }]).await;
     start_nodes(&cluster, &["store-1", "pageserver-1", "primary-1"]).await;
     wait_for_refusal(&cluster, "a disk has been rolled back").await;
 }
 
 #[tokio::test]
 async fn a_slow_witness_is_waited_for_after_most_safekeepers_have_rebooted() {
+    slow_witness_is_waited_for(&SAFEKEEPERS[..2]).await;
+}
+
+#[tokio::test]
+async fn a_slow_witness_is_waited_for_after_most_safekeepers_have_restarted() {
+    slow_witness_is_waited_for(&[]).await;
+}
+
+async fn slow_witness_is_waited_for(rebooted: &[&str]) {
     let cluster = Cluster::start_with(&["--primaries", "1"]).await;
     for name in ["primary-1", "safekeeper-1", "safekeeper-2"] {
         cluster.stop_node(name).await;
     }
-    reboot(&cluster, &SAFEKEEPERS[..2]);
+    reboot(&cluster, rebooted);
     cluster.pause("gateway-1").await;
     let terms = || cluster.log("primary-1").matches("won term").count();
     let before = terms();

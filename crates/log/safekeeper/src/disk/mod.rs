@@ -5,7 +5,7 @@
 //! | `control` | the promise, the term history, the roster, the incarnations | before each vote, new leader or new roster |
 //! | `start` | where the log begins | when it is trimmed |
 //! | `wal/` | the log, as PostgreSQL's segment files | and synced before each acknowledgement |
-//! | `progress` | how far the log was synced and committed, and the peers' marks, twice | after each sync of the log, and synced before the acknowledgement |
+//! | `progress` | how far the log was synced and committed, under which term, and the peers' marks, twice | after each sync of the log, and synced before the acknowledgement |
 //! | `lock` | which imprint is about this directory | at a start that finds none |
 //! | `epoch-N/` | all of those, from before a restore | never again, and not read |
 //!
@@ -16,6 +16,7 @@ pub mod fuzz;
 mod imprint;
 mod segments;
 mod store;
+mod sums;
 mod syncer;
 mod writer;
 
@@ -25,7 +26,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use base::{ClusterId, Epoch, LogEnd, Lsn};
+use base::{ClusterId, Epoch, LogEnd, Lsn, Term};
 use node::NodeConfig;
 use pgformat::wal::{LOG_PAGE_BYTES, ScanError, page_header, segment_start};
 use quorum::{Imprint, Marks, Recovered, Roster, Saved, Seat};
@@ -60,15 +61,30 @@ struct Progress {
 }
 
 impl Progress {
-    /// None if the file is missing, or no copy is whole.
-    fn load(dir: &Path) -> Result<Option<Progress>> {
+    /// None if the file is missing, no copy is whole, or the disk has lost writes to it or to `control`.
+    fn load(dir: &Path, saved: &Saved) -> Result<Option<Progress>> {
         let bytes = match fs::read(dir.join("progress")) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             read => read.context("cannot read the file \"progress\"")?,
         };
         let copies = PROGRESS_OFFSETS.iter().filter_map(|offset| bytes.get(*offset..));
-        copies.map(files::unseal).find_map(Result::transpose).transpose()
+        let noted = copies.map(Progress::unseal).find_map(Result::transpose).transpose()?;
+        // A term is saved before any of its log, and after the cut that makes room for it.
+        let fits = |(progress, term): &(Progress, Option<Term>)| {
+            let terms = saved.history.tip(progress.flushed.end).term..=saved.history.leader_term();
+            is_only_voter(saved) || term.is_none_or(|term| terms.contains(&term))
+        };
+        Ok(noted.filter(fits).map(|(progress, _)| progress))
     }
+
+    /// With the term that was followed when it was written. Earlier versions wrote none, and pass over it.
+    fn unseal(bytes: &[u8]) -> Result<Option<(Progress, Option<Term>)>> {
+        files::unseal(bytes).or_else(|_| Ok(files::unseal(bytes)?.map(|progress| (progress, None))))
+    }
+}
+
+fn is_only_voter(saved: &Saved) -> bool {
+    saved.known.roster.voters().count() == 1
 }
 
 /// The writing side of the directory. After any error, the process must end.
@@ -121,7 +137,7 @@ impl Disk {
         disk.store.publish(|view| {
             view.flushed = disk.progress.flushed;
             // No other has cut its log, or could serve what follows some damage.
-            if disk.is_only_voter() {
+            if view.was_alone {
                 view.checked = Lsn::MAX;
             }
         });
@@ -169,7 +185,7 @@ impl Disk {
         );
         let mut disk = Disk::new(config, lock, control)?;
         let view = disk.store.view();
-        if let Some(noted) = Progress::load(&config.dir)? {
+        if let Some(noted) = Progress::load(&config.dir, &disk.control.saved)? {
             let flushed =
                 if noted.flushed.end > view.start.end { noted.flushed } else { view.start };
             disk.progress = Progress { flushed, commit: noted.commit.max(view.commit), ..noted };
@@ -177,7 +193,7 @@ impl Disk {
             // It was synced before the first control file. Without it a torn tail cannot be told
             // from damage, so the cut below may take what was acknowledged.
             tracing::warn!(
-                "the file \"progress\" is missing or damaged, so acknowledged log may be too; \
+                "the file \"progress\" is missing or damaged, or does not fit \"control\", so acknowledged log may be lost; \
                  this safekeeper will not vote or count until it has caught up"
             );
             disk.save(Saved { rejoining: true, ..disk.control.saved.clone() })?;
@@ -203,7 +219,10 @@ impl Disk {
 
     fn new(config: &NodeConfig, lock: DirectoryLock, control: Control) -> Result<Disk> {
         let store = Arc::new(Store::open(config)?);
-        store.publish(|view| view.history = control.saved.history.clone());
+        store.publish(|view| {
+            view.history = control.saved.history.clone();
+            view.was_alone = is_only_voter(&control.saved);
+        });
         let start = store.view().start;
         Ok(Disk {
             progress: Progress {
@@ -282,12 +301,8 @@ impl Disk {
         Ok(())
     }
 
-    fn is_only_voter(&self) -> bool {
-        self.control.saved.known.roster.voters().count() == 1
-    }
-
     fn write_progress(&self) -> Result<()> {
-        let sealed = files::seal(&self.progress);
+        let sealed = files::seal(&(&self.progress, Some(self.control.saved.history.leader_term())));
         PROGRESS_OFFSETS.iter().try_for_each(|at| self.progress_file.write_at(*at as u64, &sealed))
     }
 
@@ -317,7 +332,9 @@ pub fn memory(config: &NodeConfig) -> Result<Memory> {
     Ok(match files::load::<Control>(&config.dir.join("control"))? {
         Some(control) if control.epoch < config.cluster.epoch => Memory::None,
         Some(control) if control.saved.rejoining => Memory::Rejoining,
-        Some(_) if Progress::load(&config.dir)?.is_none() => Memory::Rejoining,
+        Some(control) if Progress::load(&config.dir, &control.saved)?.is_none() => {
+            Memory::Rejoining
+        }
         Some(_) => Memory::Whole,
         None => Memory::None,
     })
@@ -341,7 +358,7 @@ pub fn last_known(config: &NodeConfig) -> Result<Option<(Roster, Lsn)>> {
         |it: &Control| (it.cluster, it.epoch) == (config.cluster.id, config.cluster.epoch);
     let control = files::load::<Control>(&config.dir.join("control"))?;
     let Some(Control { saved, .. }) = control.filter(is_ours) else { return Ok(None) };
-    let flushed = Progress::load(&config.dir)?.map_or(Lsn::ZERO, |noted| noted.flushed.end);
+    let flushed = Progress::load(&config.dir, &saved)?.map_or(Lsn::ZERO, |noted| noted.flushed.end);
     Ok(Some((saved.known.roster, flushed)))
 }
 

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use super::files::{self, NamedFile};
 use super::segments::Segments;
+use super::sums::Sums;
 
 /// How much log is handled at a time by all that reads it.
 pub const BATCH_BYTES: u64 = 1 << 20;
@@ -38,6 +39,8 @@ pub struct View {
     pub refusal: Option<String>,
     pub roster: Roster,
     pub is_behind: bool,
+    /// At its start it was the only voter, so no other has cut its log.
+    pub was_alone: bool,
     /// Raised before any log is cut or trimmed. A read is good only if it is the same afterwards.
     pub generation: u64,
 }
@@ -54,7 +57,7 @@ pub enum Unreadable {
     #[error("{0}")]
     Invalid(&'static str),
     /// The record is whole, and the disk has lost the cut that removed it.
-    #[error("a record of another history lies where term {0} begins")]
+    #[error("a record of another history lies in term {0}")]
     Foreign(Term),
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -69,6 +72,7 @@ pub struct Records {
 pub struct Store {
     pub(super) cluster: ClusterId,
     pub(super) segments: Segments,
+    pub(super) sums: Mutex<Sums>,
     start_path: PathBuf,
     view: watch::Sender<View>,
     /// Held while segments are created, cut, patched or retired.
@@ -86,6 +90,7 @@ impl Store {
         Ok(Store {
             cluster: config.cluster.id,
             segments: Segments::open(config.cluster.id, &config.dir)?,
+            sums: Mutex::default(),
             start_path,
             view: watch::Sender::new(View {
                 start,
@@ -100,6 +105,7 @@ impl Store {
                 refusal: None,
                 roster: Roster::default(),
                 is_behind: false,
+                was_alone: false,
                 generation: 0,
             }),
             layout: Mutex::new(()),
@@ -147,29 +153,71 @@ impl Store {
     ) -> Result<(), Unreadable> {
         const STEP_BYTES: u64 = 128 << 10;
         let mut scanner = Scanner::new(self.cluster, *good);
-        let history = self.view.borrow().history.clone();
+        let View { history, was_alone, .. } = self.view();
         let mut terms = history.terms_from(good.end).peekable();
+        let mut term = history.tip(good.end).term;
         while scanner.fed() < until {
             let (at, known) = (scanner.fed(), bytes.len());
             let step_end = (at + STEP_BYTES).min(segment_start(at) + SEGMENT_BYTES).min(until);
-            bytes.resize(known + step_end.bytes_since(at) as usize, 0);
-            self.segments.read(at, &mut bytes[known..])?;
+            let is_as_written = self.read_as_written(at, step_end, bytes)?;
             let mut input = &bytes[known..];
             while let Some(record) =
                 scanner.next(&mut input).map_err(|error| Unreadable::Invalid(error.problem))?
             {
-                if let Some((term, from)) = terms.next_if(|(_, from)| from.end < record.end)
-                    && !(from.end == good.end && record.begins_term(term))
-                {
-                    return Err(Unreadable::Foreign(term));
+                match terms.next_if(|(_, from)| from.end < record.end) {
+                    Some((next, from)) if from.end == good.end && record.begins_term(next) => {
+                        term = next
+                    }
+                    Some((next, _)) => return Err(Unreadable::Foreign(next)),
+                    // The disk has lost the history that had this term.
+                    None if record.begins_some_term()
+                        && !record.begins_term(term)
+                        && term > Term(0)
+                        && !was_alone =>
+                    {
+                        return Err(Unreadable::Foreign(term));
+                    }
+                    None => {}
                 }
                 *good = record.log_end();
                 if record.end >= enough {
                     return Ok(());
                 }
             }
+            if !is_as_written {
+                return Err(Unreadable::Invalid("the disk gives other bytes than were written"));
+            }
         }
         Err(Unreadable::Invalid("a record runs past the end of the log"))
+    }
+
+    /// Adds this part of one segment to `bytes`. If some of it has changed, it stops before that and gives false.
+    fn read_as_written(&self, from: Lsn, until: Lsn, bytes: &mut Vec<u8>) -> io::Result<bool> {
+        let extents = Vec::from_iter(self.sums.lock().overlapping(from, until));
+        let start = extents.first().map_or(from, |it| it.start.min(from));
+        let end = extents.last().map_or(until, |it| it.end.max(until));
+        let mut wider = vec![0; end.bytes_since(start) as usize];
+        self.segments.read(start, &mut wider)?;
+        let changed = extents.iter().find(|it| !it.is_right_in(start, &wider));
+        let good = changed.map_or(until, |it| it.start.max(from));
+        bytes.extend(&wider[from.bytes_since(start) as usize..good.bytes_since(start) as usize]);
+        Ok(changed.is_none())
+    }
+
+    /// As [`Store::read`], for one who has come from the log's start in `generation`. Later reads must give the same.
+    pub fn scrub(
+        &self,
+        generation: u64,
+        from: LogEnd,
+        enough: Lsn,
+        until: Lsn,
+    ) -> Result<LogEnd, Unreadable> {
+        let records = self.read(from, enough, until)?;
+        let mut sums = self.sums.lock();
+        if self.view.borrow().generation == generation {
+            sums.note(from.end, &records.bytes);
+        }
+        Ok(records.end)
     }
 
     /// Reads each term's first record and the log's last, where the segments would disagree with the other files.
@@ -197,6 +245,7 @@ impl Store {
                 file.write_at(at.0 % SEGMENT_BYTES, piece)?;
                 file.sync()?;
             }
+            self.sums.lock().replace(start, bytes);
         }
         Ok(())
     }
@@ -211,6 +260,7 @@ impl Store {
                 view.flushed = max_by_key(view.flushed, start, |it| it.end);
                 view.generation += 1;
             });
+            self.sums.lock().trim(start.end);
             self.segments.retire_before(start.end)?;
         }
         Ok(())
@@ -224,6 +274,15 @@ impl Store {
             view.generation += 1;
         });
         self.prepared.lock().take();
+        let split =
+            self.sums.lock().overlapping(end.end, end.end).next().map_or(end.end, |it| it.start);
+        let mut kept = Vec::new();
+        self.read_as_written(split, end.end, &mut kept)?;
+        {
+            let mut sums = self.sums.lock();
+            sums.cut(end.end);
+            sums.replace(split, &kept);
+        }
         self.segments.erase(end.end, written)
     }
 

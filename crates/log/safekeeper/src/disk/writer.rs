@@ -76,6 +76,10 @@ impl Writer {
             file.sync()?;
             self.segment = Some((segment_start(at), file));
         }
+        self.store
+            .sums
+            .lock()
+            .note(self.written, &self.pending[..end.bytes_since(self.written) as usize]);
         self.pending.clear();
         self.written = end;
         METRICS.sync_seconds.observe(began.elapsed().as_secs_f64());

@@ -129,7 +129,15 @@ impl Group {
         let mut copy = Command::new("cp");
         copy.args(["-a", "data", "backup"]).current_dir(self.home(member));
         assert!(copy.status().unwrap().success());
+        let imprint = safekeeper::imprint_path(&self.config_of(member)).unwrap();
+        fs::copy(imprint, self.home(member).join("memory")).unwrap();
         self.run(member);
+    }
+
+    pub fn roll_back_with_memory(&mut self, member: usize) {
+        self.roll_back(member);
+        let imprint = safekeeper::imprint_path(&self.config_of(member)).unwrap();
+        fs::copy(self.home(member).join("memory"), imprint).unwrap();
     }
 
     pub fn roll_back(&mut self, member: usize) {

@@ -70,6 +70,19 @@ async fn an_old_disk_on_a_machine_that_kept_running_makes_no_majority_with_one_t
     assert_member_2_is_waited_for(&mut group, &written).await;
 }
 
+/// Its machine has gone back with its memory, so it is sure of the old disk.
+#[tokio::test]
+async fn a_pageserver_witnesses_what_a_rolled_back_member_has_lost() {
+    let mut group = Group::start(3).await;
+    let written = commit_without_member_1(&mut group).await;
+    group.roll_back_with_memory(0);
+    let pageserver = NodeConfig { name: group.member(3).name.clone(), ..group.config.clone() };
+    let seen = written.end();
+    let testimony = node::testimony::routes(pageserver.cluster.epoch, move || seen);
+    node::admin::serve_with(&pageserver, node::Status::default, testimony).await.unwrap();
+    assert_member_2_is_waited_for(&mut group, &written).await;
+}
+
 #[tokio::test]
 async fn nor_does_an_old_disk_after_a_reboot() {
     let mut group = Group::start(3).await;

@@ -54,8 +54,15 @@ impl RawRecord<'_> {
 
     /// Whether it is what [`Encoder::begin_term`] makes for this term.
     pub fn begins_term(&self, term: base::Term) -> bool {
+        self.begins_some_term() && self.bytes.ends_with(term_note("", term).as_bytes())
+    }
+
+    /// The one no-op with users' text ends in a newline.
+    pub fn begins_some_term(&self) -> bool {
+        let number_at =
+            || self.bytes.iter().rposition(|it| !it.is_ascii_digit()).map_or(0, |at| at + 1);
         self.bytes.get(16..18) == Some(&[XLOG_NOOP, RM_XLOG])
-            && self.bytes.ends_with(term_note("", term).as_bytes())
+            && self.bytes[..number_at()].ends_with(LEADS_TERM.as_bytes())
     }
 
     /// As its header has it.
@@ -70,8 +77,10 @@ impl RawRecord<'_> {
 }
 
 /// Safekeepers hold their stored logs against this text, so it cannot change.
+const LEADS_TERM: &str = " leads term ";
+
 fn term_note(leader: &str, term: base::Term) -> String {
-    format!("{leader} leads term {term}")
+    format!("{leader}{LEADS_TERM}{term}")
 }
 
 /// The start of the segment that holds the byte at `lsn`.
