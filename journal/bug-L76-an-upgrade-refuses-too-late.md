@@ -10,6 +10,6 @@
 
 **Not taken.** New pageservers that also speak the old protocol. That would end the outage too, but the old handshake does not say which node it wants, which is what W112 mended.
 
-**Remains.** Rows that are first written after `deploy prepare` still stop `handover`, and may be unreadable by then. So it is if `prepare` cannot reach the leader. The old leader has nothing that could hold writers for that long.
+**Remains,** where no old pageserver is [kept until the handover](bug-B205-an-upgrade-was-a-failover.md). Rows that are first written after `deploy prepare` still stop `handover`, and may be unreadable by then. So it is if `prepare` cannot reach the leader. The old leader has nothing that could hold writers for that long.
 
 **Test.** `tests/bugs/again/upgrade_refuses_too_late_to_keep_unlogged_rows.sh`. Two other scripts made their table before `prepare`, which now refuses. They make it just after.

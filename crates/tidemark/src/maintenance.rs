@@ -108,6 +108,12 @@ pub async fn ask_primaries(cluster: &ClusterConfig) -> Vec<(&Member, Status)> {
     futures::future::join_all(cluster.with_role(Role::Primary).map(ask)).await
 }
 
+/// Whether this is a leader that cannot read from this release's pageservers.
+pub fn leads_with_other_pages(status: &Status) -> bool {
+    let ours = pageclient::protocol::PROTOCOL.version.into();
+    status.state == State::Leading && status.page_protocol != Some(ours)
+}
+
 fn leader_among<'a>(primaries: &[(&'a Member, Status)]) -> Option<(&'a Member, Term)> {
     let leading = primaries.iter().filter(|(_, status)| status.state == State::Leading);
     leading.filter_map(|(member, status)| Some((*member, status.term?))).max_by_key(|it| it.1)
@@ -130,7 +136,16 @@ pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
         await_caught_up(&cluster, member).await?;
     }
     // The leader is the last of the primaries, so one handover is enough.
-    nodes.sort_by_key(|(member, status)| (member.role, status.state == State::Leading));
+    // If it cannot read from new pageservers, it keeps an old replica of each shard until then.
+    let is_upgrade = nodes.iter().any(|(_, status)| leads_with_other_pages(status));
+    let is_kept = |member: &Member| {
+        let replicas = cluster.with_role(Role::Pageserver).filter(|it| it.shard == member.shard);
+        is_upgrade && replicas.skip(1).last() == Some(member)
+    };
+    nodes.sort_by_key(|(member, status)| match is_kept(member) {
+        true => (Role::Primary, true, true),
+        false => (member.role, status.state == State::Leading, false),
+    });
     for (member, before) in nodes {
         if before.state == State::Leading {
             await_warm_successors(&cluster).await;

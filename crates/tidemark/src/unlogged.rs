@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use nix::sys::signal::Signal;
 use node::processes::{Process, Processes};
-use node::{ClusterConfig, Member, Role, State};
+use node::{ClusterConfig, Member, Role};
+use reqwest::StatusCode;
 use tokio::time::timeout;
 
 use crate::cluster_dir::ClusterDir;
-use crate::maintenance::{ask_primaries, leader};
+use crate::maintenance::{ask_primaries, leader, leads_with_other_pages};
 
 const STATUS_WITHIN: Duration = Duration::from_secs(5);
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
@@ -73,9 +74,8 @@ impl Unlogged {
     /// For the first step of an upgrade by hand. A leader that cannot read from this release's
     /// pageservers can save its rows only while the old ones run.
     pub async fn check_upgrade(self, dir: &ClusterDir, cluster: &ClusterConfig) -> Result<()> {
-        let ours = Some(pageclient::protocol::PROTOCOL.version.into());
         for (member, status) in ask_primaries(cluster).await {
-            if status.state == State::Leading && status.page_protocol != ours {
+            if leads_with_other_pages(&status) {
                 self.check(dir, cluster, Some(&member.name)).await.context(
                     "this release is an upgrade, and the leader cannot read from its pageservers",
                 )?;
@@ -113,6 +113,15 @@ impl Bars {
             // Its rows have ended with its term.
             None if is_here && leader(cluster).await.is_ok_and(|it| it.name != *name) => Ok(false),
             _ if is_here => self.look_from_outside(dir, name),
+            Some(Err(error))
+                if error.downcast_ref().and_then(reqwest::Error::status)
+                    == Some(StatusCode::NOT_FOUND) =>
+            {
+                bail!(
+                    "{name} is of a release that cannot say whether unlogged tables have rows; keep any that \
+                 you need with ALTER TABLE ... SET LOGGED, and pass --discard-unlogged"
+                )
+            }
             Some(unknown) => unknown,
             // No signal reaches it from here, and it checks for itself before it hands over.
             None => Ok(false),

@@ -84,7 +84,8 @@ impl Succession {
             pages.clone(),
             throttle.clone(),
         );
-        let (drain, upgrade, gateway_called) = Default::default();
+        let (drain, gateway_called) = Default::default();
+        let upgrade = Upgrade::new(&config.cluster);
         Succession { safekeepers, pages, throttle, fitness, drain, upgrade, gateway_called }
     }
 
@@ -107,16 +108,18 @@ impl Succession {
     /// For a primary that waits.
     pub async fn keep_offering(&self) -> Infallible {
         let messenger = Messenger::start(&self.safekeepers);
-        loop {
+        let offer = |kind: fn(Reach) -> Message| {
             if self.safekeepers.census().is_confirmed() && self.fitness.is_proven() {
-                let offer = match self.upgrade.is_invited() {
-                    true => Message::Offer(self.reach()),
-                    false => Message::OfferToAlike(self.reach(), PAGE_PROTOCOL),
-                };
-                messenger.send(offer.note());
+                messenger.send(kind(self.reach()).note());
             }
-            sleep(REPEAT_INTERVAL).await;
-        }
+        };
+        let to_alike = async {
+            loop {
+                offer(|reach| Message::OfferToAlike(reach, PAGE_PROTOCOL));
+                sleep(REPEAT_INTERVAL).await;
+            }
+        };
+        tokio::join!(self.upgrade.offer_when_invited(|| offer(Message::Offer)), to_alike).0
     }
 
     /// For a primary that has been told to stop. Drains and fences its incarnation, if it has one.
