@@ -6,7 +6,7 @@
 
 **Cause.** `is_lost_here` takes a directory that never was here for a lost disk.
 
-**Fix.** `up` and `restore` write the file `home`, with the epoch and the directory's inode and time of birth. An empty directory counts as a lost disk only where that fits. A blank safekeeper at 127.0.0.1
+**Fix.** `restore`, and `up` once the cluster answers, write the file `home`, with the epoch and the directory's inode and time of birth. An empty directory counts as a lost disk only where that fits. A blank safekeeper at 127.0.0.1
 is not taken for the old one either, since every machine has that address. Otherwise `restore` asks for `--destroyed`, and waits for the primaries to notice.
 
 The same mistake had a second form: the *old* directory took its own disks for lost once the cluster had been restored elsewhere, and restored over it. So a later epoch that has a founder is not at home there.

@@ -109,6 +109,8 @@ async fn bring_up(
     drop(lock);
 
     let url = await_endpoints(&cluster, started).await?;
+    // A full disk must not stop the cluster. Without the note, a restore only asks more.
+    drop(restore::home::note(dir, cluster.epoch));
     if dir.new_password_file().exists() {
         match crate::password::set(&cluster).await {
             // Ending that transaction takes a cluster that runs.

@@ -8,7 +8,7 @@ pub mod clean_stop;
 mod copy;
 pub mod epoch;
 mod fence;
-mod home;
+pub mod home;
 mod members;
 mod replicas;
 mod silent;
@@ -289,8 +289,6 @@ pub async fn restore_if_lost(
     started: &mut Vec<Started>,
 ) -> Result<()> {
     if Disks::correct(dir, cluster)?.may_have_majority(dir, cluster) {
-        // A full disk must not keep the cluster down. Without the note, a restore only asks more.
-        drop(home::note(dir, cluster.epoch));
         return Ok(());
     }
     let disks = find_voters(dir, cluster, started).await?;

@@ -58,9 +58,7 @@ impl<'a> Silent<'a> {
                 "there is no safekeeper named {name}; they are {roster}"
             );
         }
-        self.require_majority(cluster, census, |seat| {
-            self.here(seat).is_some() && (self.is_home || !self.is_empty_here(seat))
-        })
+        self.require_majority(cluster, census, |seat| self.here(seat).is_some())
     }
 
     /// Starts those that have a disk here, so that they give their log and are written off.
@@ -86,7 +84,7 @@ impl<'a> Silent<'a> {
 
     /// After [`Silent::wake`], and once those in `census` have been written off.
     pub fn confirm(&self, cluster: &ClusterConfig, census: &Census) -> Result<()> {
-        self.require_majority(cluster, census, |seat| self.is_home && self.is_empty_here(seat))
+        self.require_majority(cluster, census, |seat| self.is_empty_here(seat))
     }
 
     fn require_majority(
@@ -96,8 +94,9 @@ impl<'a> Silent<'a> {
         is_in_hand: impl Fn(&Seat) -> bool,
     ) -> Result<()> {
         let is_at_large = |seat: &Seat| {
-            !census.reports.contains_key(&seat.id)
-                && !is_in_hand(seat)
+            // What is in another directory than the home may be a copy of its disk.
+            let may_be_copy = !self.is_home && self.here(seat).is_some();
+            (may_be_copy || !census.reports.contains_key(&seat.id) && !is_in_hand(seat))
                 && !self.destroyed.contains(&seat.name)
         };
         let (roster, configured) = (roster_of(cluster, census), configured_seats(cluster));
@@ -124,7 +123,7 @@ impl<'a> Silent<'a> {
         let is_stranger = |seat: &&Seat| {
             census.reports.get(&seat.id).is_some_and(voters::is_blank)
                 && self.listed.seat(seat.id).is_none_or(is_any_machines)
-                && !(self.is_home && self.here(seat).is_some())
+                && self.here(seat).is_none()
                 && !self.destroyed.contains(&seat.name)
         };
         at_large.extend(roster.seats().iter().map(|(seat, _)| seat).filter(is_stranger).cloned());
