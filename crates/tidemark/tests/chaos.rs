@@ -29,6 +29,11 @@ async fn faults_at_random() {
     replay(1).await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_that_is_overtaken_in_a_failover() {
+    replay(13).await
+}
+
 /// The layers outgrow the pageservers' disks while the store is slow. Scans once never finished.
 #[tokio::test(flavor = "multi_thread")]
 async fn seed_311() {

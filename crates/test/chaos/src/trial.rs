@@ -120,10 +120,12 @@ async fn endure(
                 faults::await_bystander(machines, &clients.shared).await?;
             }
             let began = recorder.now();
-            let kinds = faults::inject(machines, &clients.shared, &faults).await?;
+            let (kinds, mut outcome) = faults::inject(machines, &clients.shared, &faults).await;
             let healed = recorder.now();
-            // One that the cluster does not outlive is judged too.
-            let outcome = recover(machines, clients).await.context("after healing");
+            if outcome.is_ok() {
+                outcome = recover(machines, clients).await.context("after healing");
+            }
+            // One that fails, or that the cluster does not outlive, is judged too.
             let recovered = recorder.now();
             let episode = Episode { number, kinds, is_contained, began, healed, recovered };
             recorder.record(Event::Episode(episode));

@@ -1,6 +1,7 @@
 //! The load. Clients need only URLs, so the cluster may be anywhere and the faults anybody's.
 
 pub(crate) mod bystander;
+pub(crate) mod overtaking;
 mod parcels;
 mod probes;
 mod reader;

@@ -78,6 +78,9 @@ pub enum Kind {
     FailoverInFailover,
     /// The leader is replaced while it has no unsent log, so that only its lease holds its replies.
     QuietDeposal,
+    /// The leader is cut off with a transaction under way, and its successor commits a later one to the
+    /// same list. Only written plans have it.
+    OvertakenCommit,
     KillEverything,
     /// After a compaction, every cache is lost at once: all pages must be rebuilt from the bucket.
     ColdStart,
@@ -261,7 +264,7 @@ impl Fault {
         match self.kind {
             // These claim that commits resume, or that a pageserver is heard.
             QuietDeposal | StrandedLeader | MajorityCrash | HiddenRollback | LoneWitness
-            | MajorityCannotSync => false,
+            | MajorityCannotSync | OvertakenCommit => false,
             _ if other.is_job() => true,
             // An operator makes one change at a time, and each of these may restart a newcomer.
             Resize => !matches!(other.kind, Resize | Replacement | KillEverything),

@@ -37,12 +37,12 @@ const CLOCK_JUMPS_SECONDS: [i64; 4] = [5, 20 * 60, 2 * 86_400, 3650 * 86_400];
 /// Long enough to meet an upload, or a layer that is written.
 const BETWEEN_WRITES: Duration = Duration::from_secs(2);
 
-/// Injects these faults, and gives the names of those that found a victim.
+/// Injects these faults, and gives the names of those that found a victim, even if one fails.
 pub async fn inject(
     machines: &Machines,
     clients: &Arc<Shared>,
     faults: &[Fault],
-) -> Result<Vec<String>> {
+) -> (Vec<String>, Result<()>) {
     let leader = machines.leader().await;
     let mut taken: Vec<&str> = Vec::new();
     let mut strikes = Vec::new();
@@ -63,16 +63,16 @@ pub async fn inject(
             is_contained: are_contained(faults),
         });
     }
-    let names = join_all(strikes.into_iter().map(async |mut strike| {
+    let names = strikes.iter().map(|strike| strike.fault.to_string()).collect();
+    let outcomes = join_all(strikes.into_iter().map(async |mut strike| {
         let Strike { fault, victim, .. } = strike;
         sleep(fault.after).await;
         eprintln!("  {}: {fault}, {}, {:?}", clients.recorder.now(), victim.name, fault.lasts);
-        strike.perform().await.with_context(|| fault.to_string())?;
-        Ok(fault.to_string())
+        strike.perform().await.with_context(|| fault.to_string())
     }));
-    let names = names.await;
+    let outcomes = outcomes.await;
     machines.scrap_retired().await;
-    names.into_iter().collect()
+    (names, outcomes.into_iter().collect())
 }
 
 /// Whether these are only jobs, so that every node is up and all others must be served.
@@ -195,6 +195,7 @@ impl Strike<'_> {
             Kind::StrandedLeader => self.stranded_leader().await?,
             Kind::FailoverInFailover => self.failover_in_failover().await?,
             Kind::QuietDeposal => self.quiet_deposal().await?,
+            Kind::OvertakenCommit => self.overtaken_commit().await?,
             Kind::KillEverything => self.kill_everything().await?,
             Kind::ColdStart => self.cold_start().await?,
             Kind::MajorityCrash => self.majority_crash().await?,

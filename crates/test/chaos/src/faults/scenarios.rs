@@ -1,5 +1,6 @@
 //! Faults with a story, which random overlaps would seldom tell.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -11,7 +12,7 @@ use tokio::time::sleep;
 use super::Strike;
 use super::hardware::Dial;
 use super::network::{Link, Trouble};
-use crate::clients::persist;
+use crate::clients::{overtaking, persist};
 use crate::history::{Source, Time};
 
 pub(super) const SETTLE: Duration = Duration::from_millis(600);
@@ -54,12 +55,17 @@ impl<'a> Strike<'a> {
         Ok(())
     }
 
+    /// Without them the victim is deposed, and still has its pages and its own clients.
+    fn links_of_leadership(&mut self) -> BTreeSet<Link> {
+        let cut_off = self.shuffled(|it| matches!(it.role, Role::Safekeeper | Role::Gateway));
+        let links = cut_off.iter().map(|peer| Link::new(&self.victim.name, &peer.name));
+        links.flat_map(|link| [link.reversed(), link]).collect()
+    }
+
     /// A busy primary that is cut off soon has a commit that it cannot save, and then answers
     /// nobody whatever its lease says. This one has only readers.
     pub(super) async fn quiet_deposal(&mut self) -> Result<()> {
-        let cut_off = self.shuffled(|it| matches!(it.role, Role::Safekeeper | Role::Gateway));
-        let links = cut_off.iter().map(|peer| Link::new(&self.victim.name, &peer.name));
-        let links = links.flat_map(|link| [link.reversed(), link]).collect();
+        let links = self.links_of_leadership();
         self.clients.hush_writers(&[Source::Gateway, Source::Primary]);
         sleep(SETTLE).await;
         let successor_commits = async {
@@ -70,6 +76,30 @@ impl<'a> Strike<'a> {
         };
         let outcome = self.machines.network.trouble(links, Trouble::Cut, successor_commits).await;
         self.clients.hush_writers(&[]);
+        outcome
+    }
+
+    pub(super) async fn overtaken_commit(&mut self) -> Result<()> {
+        let Strike { machines, clients, victim, .. } = *self;
+        let links = self.links_of_leadership();
+        clients.hush_writers(&[Source::Gateway, Source::Primary]);
+        sleep(SETTLE).await;
+        let leader = machines.config.postgres.url(&victim.address);
+        let [delayed, mut witness, overtaker] =
+            overtaking::appends(clients, &machines.endpoints().oltp, &leader, &mut self.rng);
+        let others = async {
+            witness.await_one_behind(&overtaker).await?;
+            let succession = async {
+                witness.commit().await;
+                // The gateway cannot reach the victim, so whoever answers is the successor.
+                persist(async || self.oltp().run("SELECT").await.map(drop)).await?;
+                overtaker.commit().await;
+                Ok(())
+            };
+            machines.network.trouble(links, Trouble::Cut, succession).await
+        };
+        let ((), outcome) = tokio::join!(delayed.commit(), others);
+        clients.hush_writers(&[]);
         outcome
     }
 
