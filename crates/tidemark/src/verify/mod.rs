@@ -350,8 +350,9 @@ impl Verification<'_> {
     async fn analytic(&self, database: &str, worker: usize) -> Result<Client> {
         // A serializable session could not read at every position. A fallback would compare rows with rows.
         let level = r"-c default_transaction_isolation=read\ committed -c tidemark.fallback=off";
+        let times = "-c transaction_timeout=0 -c idle_session_timeout=0";
         let options = format!(
-            "{SESSION} {level} -c tidemark.read_at={} -c tidemark.max_wait=5min",
+            "{SESSION} {level} {times} -c tidemark.read_at={} -c tidemark.max_wait=5min",
             self.position
         );
         let mut failure = anyhow!("the cluster has no query node");
