@@ -3,12 +3,14 @@
 //! A grant is on a table or a column, not on its name, so each is first followed to the present. One
 //! that no longer exists has no grants. Its owner at the position may read it, and superusers.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use rows::catalog::{CAST, Schema};
 use rows::{Catalog, Column, Database, Table};
 use types::definitions::Routine;
-use types::{Error, Result, SqlState};
+use types::named::Kind;
+use types::{Error, PgType, Result, SqlState};
 
 const TABLE_OID_COLUMN: i16 = -6;
 
@@ -31,10 +33,14 @@ impl Rights {
         now.filter(|now| now.access.created_by == then.access.created_by)
     }
 
-    /// Whether the table's name, and those of its columns, mean today what they meant then.
+    /// Whether the table's name, and those of its columns, fields and labels, mean today what they meant then.
     pub fn has_kept_its_names(&self, then: &Table) -> bool {
         self.present(then).is_some_and(|now| {
-            let is_kept = |it: &Column| now.column(&it.name).is_none_or(|c| c.number == it.number);
+            let is_kept = |it: &Column| {
+                now.column(&it.name).is_none_or(|c| {
+                    c.number == it.number && has_kept_fields(it, c) && has_kept_labels(it, c)
+                })
+            };
             (&now.schema, &now.name) == (&then.schema, &then.name)
                 && then.all_columns().all(is_kept)
                 && then.virtual_columns.iter().all(|old| {
@@ -69,7 +75,7 @@ impl Rights {
     /// For reading these columns, or if none is named, for counting the rows.
     pub fn check(&self, then: &Table, columns: &[i16]) -> Result<()> {
         let (roles, now) = (&self.catalog.roles, self.present(then));
-        let exists = |number: &i16| now.is_some_and(|now| column(now, *number).is_some());
+        let exists = |number: &i16| now.is_some_and(|now| is_whole(then, now, *number));
         let (kept, gone): (Vec<_>, Vec<_>) = columns.iter().copied().partition(exists);
         let is_granted = |now: &Arc<Table>| roles.may_select(self.role, &self.database, now, &kept);
         let was_owner = || roles.has_privileges_of(self.role, then.access.owner, &self.database);
@@ -200,6 +206,39 @@ impl Rights {
             Err(denied("function", &then.name))
         }
     }
+}
+
+/// Whether a column still exists, with all the fields that it had.
+pub fn is_whole(then: &Table, now: &Table, number: i16) -> bool {
+    column(now, number)
+        .is_some_and(|now| column(then, number).is_none_or(|it| has_kept_fields(it, now)))
+}
+
+/// Fields have no numbers here, so one that was renamed counts as dropped.
+fn has_kept_fields(then: &Column, now: &Column) -> bool {
+    !has_altered_part(then, now, |old, new| match (old.kind(), new.kind()) {
+        (Kind::Composite { fields: old, .. }, Kind::Composite { fields: new, .. }) => {
+            old.iter().map(|it| &it.0).ne(new.iter().take(old.len()).map(|it| &it.0))
+        }
+        _ => false,
+    })
+}
+
+/// Whether none has passed to another value.
+fn has_kept_labels(then: &Column, now: &Column) -> bool {
+    !has_altered_part(then, now, |old, new| {
+        let (PgType::Enum(old), PgType::Enum(new)) = (old, new) else { return false };
+        let values = HashMap::<_, _>::from_iter(new.labels.iter().map(|(oid, label)| (label, oid)));
+        old.labels.iter().any(|(oid, label)| values.get(label).is_some_and(|now| *now != oid))
+    })
+}
+
+/// `test` gets each type that is in both, as it was and as it is.
+fn has_altered_part(then: &Column, now: &Column, test: fn(&PgType, &PgType) -> bool) -> bool {
+    then.pg_type != now.pg_type
+        && then
+            .pg_type
+            .has_part(&|old| now.pg_type.has_part(&|new| old.oid() == new.oid() && test(old, new)))
 }
 
 fn column(table: &Table, number: i16) -> Option<&Column> {

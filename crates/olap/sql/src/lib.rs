@@ -35,6 +35,7 @@ pub use encode::{Format, decode, encode};
 pub use error::from_datafusion;
 pub use functions::signature::{Signature, signatures};
 pub use introspection::Introspection;
+pub use parser::constants;
 pub use physical::{EXACT_CONSUMER, Sieve, explained, passing, planner, with_nulls};
 pub use query::{Description, Field, Plan, Query, Resolved};
 pub use scatter::{Errand, Helpers, Scatter, Share};

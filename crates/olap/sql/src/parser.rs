@@ -57,6 +57,14 @@ pub fn after(statement: &str, keyword: Token) -> Option<&str> {
     statement.get(found.end as usize..)
 }
 
+/// The same for its numbers and strings, as they are written.
+pub fn constants(statement: &str) -> std::collections::BTreeSet<&str> {
+    let tokens = tokens_of(statement).into_iter();
+    let all =
+        tokens.filter(|it| matches!(it.token(), Token::Iconst | Token::Fconst | Token::Sconst));
+    all.filter_map(|it| statement.get(it.start as usize..it.end as usize)).collect()
+}
+
 /// The same for what is inside its first brackets.
 pub fn bracketed(statement: &str) -> Option<&str> {
     let (inside, mut depth) = (after(statement, Token::Ascii40)?, 1);

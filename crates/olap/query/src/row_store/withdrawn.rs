@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use rows::{Database, Table, TableKind};
 use types::{Result, SqlState};
 
-use crate::rights::Rights;
+use crate::rights::{Rights, is_whole};
 use crate::tables::Tables;
 
 /// The oids of relations and of functions.
@@ -77,12 +77,11 @@ pub fn objects(tables: &Tables) -> Result<BTreeSet<u32>> {
 }
 
 fn is_as_open(then: &Table, present: &Table, now: &Rights, database_then: &Database) -> bool {
-    let numbers = BTreeSet::from_iter(present.all_columns().map(|column| column.number));
     let is_view = matches!(then.kind, TableKind::View(_));
     let is_granted_alike = then.access == present.access
         && now.has_kept_its_names(then)
         && now.has_same_schema(database_then, &then.schema);
-    then.all_columns().all(|column| numbers.contains(&column.number))
+    then.all_columns().all(|column| is_whole(then, present, column.number))
         && (!is_view || then.kind == present.kind && then.access.owner == present.access.owner)
         && (is_granted_alike || then.access.policies.is_none() && now.may_read_all(then))
 }

@@ -125,6 +125,8 @@ pub struct Tables {
     pub reading: Reading,
     /// The session has named the position.
     pub is_in_the_past: bool,
+    /// The query is the node's own, so it need not run as a role that is newer than the position.
+    pub is_for_node: bool,
     /// At the position.
     database: Arc<Database>,
     /// The session's current role.
@@ -200,6 +202,7 @@ impl Tables {
             database,
             rights,
             is_in_the_past: matches!(settings.read_at(), Choice::Exactly(_) | Choice::AtTime(_)),
+            is_for_node: false,
             reader: neighbours.role,
             view_role: None,
             is_in_present_view: false,
@@ -247,6 +250,13 @@ impl Tables {
             None => Err(SqlState::INVALID_AUTHORIZATION
                 .error(format!("this role does not exist at {}", self.reading.position()))),
         };
+        if self.is_for_node && (name(self.login()).is_err() || name(self.reader).is_err()) {
+            return Ok([
+                ("user", name(BOOTSTRAP_ROLE)?),
+                ("database", &self.database.name),
+                ("role", "none"),
+            ]);
+        }
         let role = if self.reader == self.login() { "none" } else { name(self.reader)? };
         Ok([("user", name(self.login())?), ("database", &self.database.name), ("role", role)])
     }
@@ -324,6 +334,18 @@ impl Tables {
         let refusal =
             |construct| Error::unsupported(format!("{construct}, in the view \"{}\",", table.name));
         let now = rights.present(table).map(|now| &now.kind);
+        // What a view no longer says has gone, like a dropped column.
+        if let (Ok(old), Some(TableKind::View(View { sql: new, .. }))) = (&view.sql, now)
+            && view.sql != *new
+            && !rights.catalog.roles.has_privileges_of(
+                self.reader,
+                table.access.owner,
+                &rights.database,
+            )
+            && !sql::constants(old).is_subset(&sql::constants(new.as_deref().unwrap_or_default()))
+        {
+            return Err(denied("the earlier definition of view", &table.name));
+        }
         let is_barrier = view.is_security_barrier
             || matches!(now, Some(TableKind::View(it)) if it.is_security_barrier);
         self.hides_rows.fetch_or(is_barrier, Ordering::Relaxed);

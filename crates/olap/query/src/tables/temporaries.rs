@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use types::{Error, PgType, Result};
+use types::{Error, PgType, Result, Value};
 
 use super::Tables;
 use crate::rights::{Rights, denied};
@@ -33,23 +33,48 @@ impl Tables {
         if !catalog.roles.has_privileges_of(self.reader, table.owner, database) {
             return Err(denied("table", name));
         }
-        let (mut table, known) = (table.clone(), &self.database.definitions);
-        let has_changed = |ty: &PgType| known.types.get(&ty.oid()).is_some_and(|now| now.ty != *ty);
-        for column in &mut Arc::make_mut(&mut table.shape).columns {
-            column.ty = known.renewed(&column.ty);
-            if has_changed(column.ty.element().unwrap_or(&column.ty)) {
-                let ty = &column.ty;
+        let (mut renewed, known) = (table.clone(), &self.database.definitions);
+        let shape = Arc::make_mut(&mut renewed.shape);
+        let has_changed = |ty: &PgType| match known.types.get(&ty.oid()) {
+            Some(now) => now.ty != *ty,
+            None => matches!(ty, PgType::Enum(_)) && !self.is_in_the_past,
+        };
+        let has_lost_label = |ty: &PgType| match (ty, known.renewed(ty)) {
+            (PgType::Enum(old), PgType::Enum(now)) if *old != now => {
+                old.labels.iter().any(|(oid, label)| now.label(*oid) != Some(label))
+            }
+            _ => false,
+        };
+        for (place, old) in table.shape.columns.iter().enumerate() {
+            let ty = known.renewed(&old.ty);
+            let (element, mut lacks_values) = (ty.element().unwrap_or(&ty), false);
+            if old.ty.has_part(&has_lost_label) {
+                shape.forget_literal_default(&old.name);
+                lacks_values = table.values(place).flatten().any(|it| lacks_label(&it, element));
+            }
+            // A composite is held as its text, with the labels of then.
+            if has_changed(element) || ty.has_part(&has_lost_label) || lacks_values {
                 return Err(Error::unsupported(format!(
                     "\"{name}\", whose type {ty} has been altered,"
                 )));
             }
+            shape.columns[place].ty = ty;
         }
-        Ok(table)
+        Ok(renewed)
     }
 
     /// The lasting relations that the row store might take a temporary one's name for.
     pub fn hidden_by_temporaries(&self) -> impl Iterator<Item = &Arc<rows::Table>> {
         let all = self.database.tables.values().take_while(|_| self.temporaries.count() > 0);
         all.filter(|it| self.temporaries.get(&it.name).is_some())
+    }
+}
+
+/// As at a position from before it was added.
+fn lacks_label(value: &Value, element: &PgType) -> bool {
+    match (value, element) {
+        (Value::Oid(oid), PgType::Enum(known)) => known.label(*oid).is_none(),
+        (Value::Array(all), _) => all.elements.iter().any(|it| lacks_label(it, element)),
+        _ => false,
     }
 }

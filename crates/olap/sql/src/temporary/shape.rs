@@ -91,6 +91,15 @@ impl Shape {
         (counter.last.fetch_add(rows as i64, Ordering::Relaxed) + 1..).take(rows)
     }
 
+    /// For one that may no longer be read as it was. Using it is then refused.
+    pub fn forget_literal_default(&mut self, column: &str) {
+        let is_literal =
+            |it: &&mut AstNode| matches!(&it.node, Some(Ast::AConst(it)) if !it.isnull);
+        if let Some(default) = self.defaults.get_mut(column).filter(is_literal) {
+            *default = node(Ast::SetToDefault(Default::default()));
+        }
+    }
+
     /// How far its counters are.
     pub fn drawn(&self) -> Vec<i64> {
         self.counters.values().map(|it| it.last.load(Ordering::Relaxed)).collect()

@@ -120,9 +120,7 @@ impl Scope<'_> {
             "COALESCEEXPR" => format!("COALESCE({})", arguments()?),
             "NULLIFEXPR" => format!("NULLIF({})", arguments()?),
             "GROUPINGFUNC" => format!("GROUPING({})", arguments()?),
-            "ROWEXPR" => {
-                self.cast(format!("ROW({})", arguments()?), node.number("row_typeid")?, -1)?
-            }
+            "ROWEXPR" => self.row(node)?,
             "MINMAXEXPR" => {
                 format!("{}({})", member(node, "op", &["GREATEST", "LEAST"])?, arguments()?)
             }
@@ -158,6 +156,21 @@ impl Scope<'_> {
             Some(name) => format!("CAST({text} AS {name})"),
             None => text,
         })
+    }
+
+    /// It has an argument for each field that its type had when it was written, dropped ones too. Those added since are null.
+    fn row(&self, node: &Node) -> Result {
+        let (type_oid, given) = (node.number("row_typeid")?, node.list("args"));
+        let field = |number: i16| {
+            given
+                .get((number as usize).wrapping_sub(1))
+                .map_or(Ok("NULL".into()), |it| self.expression(it))
+        };
+        let fields = match self.names.field_numbers(type_oid) {
+            Some(numbers) => joined(numbers, ", ", field)?,
+            None => self.expressions(given)?,
+        };
+        self.cast(format!("ROW({fields})"), type_oid, -1)
     }
 
     fn constant(&self, node: &Node) -> Result {
