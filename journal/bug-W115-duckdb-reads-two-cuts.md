@@ -23,6 +23,9 @@ Both now give the error.
 Spark and pyiceberg ask for no time, and a request does not name its statement. Spark also keeps tables in a cache of its own, which the catalog cannot see.
 The only default that would be right for them is one cut for the whole session, which would never show a new row.
 
+A proxy recorded every header of DuckDB 1.5.5's and pyiceberg 0.12's requests. None has a time. One statement on two tables, and two statements on one each, send the same bytes on the same connection.
+So the catalog can learn neither a client's clock nor where a statement ends. Keeping a cut for a connection that is busy would miss a checkpoint between two statements.
+
 **Cost.** While the catalog is in use, a query node keeps up to 64 cuts of the last ten minutes in memory. They share the tables that have not changed. DuckDB's load of a table goes through all of them.
 A transaction older than that can no longer begin to read a table that has not changed. Neither was measured.
 

@@ -16,3 +16,15 @@ The catalog decides that as it answers, so a new setting writes no rows.
 **Cost.** Queries must use the new names, also for a currency that has two decimals.
 
 **Tests.** `exactness comparisons::a_name_that_a_column_has_given_up_cannot_be_read` for enums, and `tests/bugs/answers/duckdb_divides_yen_by_a_hundred.sh`.
+
+## Why nothing that is served changes the rest
+
+By pyiceberg 0.12's source:
+
+| Filter | What it does |
+|---|---|
+| `weight > 5` | Hands the comparison to Arrow, whatever the metadata says. Only another value, or no column of that name, would change the answer |
+| `kind NOT IN (2, 3)` | Negates Arrow's `is_in`, which is false for a null. So writing the table anew would not help |
+| `kind != 2` | Skips no file by its counts of nulls. For a file that lacks the column it compares the field's default. A default would have to equal every literal, and the rows would then read as that |
+
+And an Iceberg string has no collation, so DuckDB cannot be told that `'ab'` and `'ab  '` are equal. [The manual](../docs/iceberg.md#an-engines-own-rules) has all four.

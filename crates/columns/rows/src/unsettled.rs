@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 /// A batch job can have millions of subtransactions. Beyond this many entries, neighbours are merged.
 const ENTRIES_MAX: usize = 1024;
 
+/// Beyond this many, those are merged that wait for the same few blocks. A job may write thousands of tables.
+const ENTRIES_APART_MAX: usize = 64;
+const SHARED_BLOCKS_MAX: u64 = 4;
+
 /// Any commit in a merged entry has all its blocks read again, so it may have this many, or else
 /// one in [`MERGED_SHARE`] of the table's unsettled blocks.
 const MERGED_BLOCKS: u64 = 512;
@@ -109,6 +113,8 @@ impl Unsettled {
     pub fn bound(&mut self) {
         if self.blocks.len() > ENTRIES_MAX {
             self.merge_neighbours();
+        } else if self.blocks.len() > ENTRIES_APART_MAX {
+            self.merge_where(|own, next| own.len() <= SHARED_BLOCKS_MAX && next.is_subset(own));
         }
         // As runs, the blocks of a load of any size take a few bytes.
         let foreseen = self.foreseen.values_mut().filter_map(|foreseen| match foreseen {
@@ -121,14 +127,16 @@ impl Unsettled {
     pub(crate) fn merge_neighbours(&mut self) {
         let total: u64 = self.blocks.values().map(RoaringBitmap::len).sum();
         let blocks_max = MERGED_BLOCKS.max(total / MERGED_SHARE);
+        self.merge_where(|own, next| own.len() + next.len() <= blocks_max);
+    }
+
+    fn merge_where(&mut self, fit: impl Fn(&RoaringBitmap, &RoaringBitmap) -> bool) {
         let mut merged: Vec<(Xids, RoaringBitmap)> = Vec::new();
         let is_apart = |xids: &Xids| self.foreseen.contains_key(&xids.first);
         for (xids, blocks) in std::mem::take(&mut self.blocks) {
             match merged.last_mut() {
                 Some((earlier, own))
-                    if own.len() + blocks.len() <= blocks_max
-                        && !is_apart(earlier)
-                        && !is_apart(&xids) =>
+                    if fit(own, &blocks) && !is_apart(earlier) && !is_apart(&xids) =>
                 {
                     earlier.last = earlier.last.max(xids.last);
                     *own |= blocks;

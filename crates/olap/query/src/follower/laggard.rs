@@ -1,5 +1,6 @@
 //! A table that the steps have left behind, and that moves by leaps of its own until it is level.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,20 @@ const REST_MAX: Duration = Duration::from_secs(30);
 
 /// Each has a few pieces in flight.
 static LEAPS: Semaphore = Semaphore::const_new(32);
+
+/// A load into many partitions queues for all of those. So tables with the same columns also share one of these.
+static SPARE_LEAPS: [Semaphore; 64] = [const { Semaphore::const_new(1) }; 64];
+
+async fn turn(table: TableId, target: &Target) -> impl Send + use<> {
+    let columns = target.catalog.table(table).into_iter().flat_map(|it| it.columns.iter());
+    let mut hasher = DefaultHasher::new();
+    columns.for_each(|column| column.name.hash(&mut hasher));
+    tokio::select! {
+        biased;
+        turn = LEAPS.acquire() => turn,
+        turn = SPARE_LEAPS[hasher.finish() as usize % SPARE_LEAPS.len()].acquire() => turn,
+    }
+}
 
 #[derive(Clone)]
 pub struct Laggard {
@@ -109,7 +124,7 @@ impl Laggard {
         }
         let (from, target, positions) = (self.rows.clone(), to.clone(), positions.clone());
         let task = Task::spawn(done.clone(), async move {
-            let _turn = LEAPS.acquire().await;
+            let _turn = turn(table, &target).await;
             let landed = from.leap(
                 [table].into(),
                 &target,

@@ -1,0 +1,22 @@
+# B154: a load of many partitions held up other tables
+
+**Found by** independent testing of the way from pages to columns.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Beside a load into 200 partitions, a small table's `latest` failed with 57P03 | A step that ran out of time left it behind, and its leap queued behind the partitions' for one of 32 turns | A step begins with its eight cheapest tables. Tables with the same columns share one spare turn, of 64 |
+| Beside a load into 12, one row was not in the lake after 70 s | Its job queued likewise for the publisher's streams | Each family may also take one of the two streams that are for crowds of tables |
+| A million subtransactions over 1,000 partitions failed every query with 53200 | The cursor's entries were bounded for each table alone | Entries that wait for the same few blocks are merged, and all tables together have a bound |
+
+**Two attempts that were not enough.** Beginning with the cheapest tables did not pass the first script without the spare turns. The bound on all tables did not pass the third by itself.
+By reading, it is applied only as a difference begins, and a table that is behind has a cursor of its own.
+
+**The third is still open.** In its last run no query got 53200, but two of eight got 57P03, with the node 17 MB behind, at a load of 130. That was not traced.
+In two other runs the primary stopped during the load, which was not traced either.
+
+**Not covered.** Two loads into different parents can take both spare streams. A table whose columns hash to the partitions' spare turn, one in 64, still queues.
+
+**Cost.** Up to 64 more leaps on a query node, and 8 more tasks for each step. A commit in a merged entry has up to 4 blocks read again. Not measured.
+
+**Tests.** `load_of_many_partitions_fails_other_tables_latest.sh` and `load_of_partitions_keeps_other_tables_from_the_lake.sh` in `tests/bugs/lake`, which fail without the fixes.
+`savepoints_over_many_partitions_fail_every_query.sh` is expected to fail.
