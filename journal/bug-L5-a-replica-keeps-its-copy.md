@@ -56,5 +56,6 @@ The directory has a new file, `catalog.spare`, which earlier versions ignore.
 
 **Checked independently, among [mixed faults](bug-L3-lost-manifest-restores-nothing.md).** Random objects were removed, at times with a replica then down for up to 12 s, and replicas came back on old disks. It held. No case was aimed at a follower's last copy.
 
-**Since [L66](bug-L66-lost-changes-are-made-from-the-log.md)** lost changes come back from the archived log whatever became of the catalogs. Files still stay in `aside/` if that log is lost too, or a table's skeleton.
+**Since [L66](bug-L66-lost-changes-are-made-from-the-log.md)** lost changes come back from the archived log whatever became of the catalogs.
+`tests/bugs/storage/replica_with_no_catalog_leaves_the_last_copy_aside.sh` damages both, and fails without that. Files still stay in `aside/` if that log is lost too, or a table's skeleton.
 Nothing then shows that they are of this history, or have the lost layer's pages, so putting them back unasked could give wrong rows. That was not attempted.

@@ -29,5 +29,6 @@ an object that is lost between the rounds of one long check can be missed, unles
 
 **Checked independently, among [mixed faults](bug-L3-lost-manifest-restores-nothing.md).** Random objects were removed under writes, with a retention of 3 s and 6 s. It held. No case was aimed at one image.
 
-**An object that is lost between the rounds of one long check** was not reproduced, and no check can exclude it. The same object may be lost an instant after the manifest is written, with the same result,
+**An object that is lost between the rounds of one long check** was not reproduced. Two attempts to damage an image while a round was held between its check and its manifest came too late, since the oldest position had moved.
+No check can exclude it. The same object may be lost an instant after the manifest is written, with the same result,
 since from then on it is the only copy by design. A last look at all of them would move that instant by a few rounds, in a life of hours or years. Only a backup, or a bucket that keeps versions, covers it.
