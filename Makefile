@@ -71,7 +71,7 @@ test-release: package
 .PHONY: test-mended
 test-mended: build
 	@scripts/install-dependencies --faults
-	JOBS=$${JOBS:-$$(($$(nproc) / 4 + 1))} tests/bugs/run target/release/tidemark mended
+	JOBS=$${JOBS:-$$(($$(nproc) / 2 + 1))} tests/bugs/run target/release/tidemark mended
 
 # The scripts of the bugs that are still open, each of which is expected to fail. They need root.
 .PHONY: test-known-issues

@@ -43,7 +43,7 @@ async def reply(connection):
     return [int(results[0].get_value(0, column)) for column in range(results[0].nfields)]
 
 
-async def sit(plan, history, seat, stop, door, writes, looks):
+async def sit(plan, history, seat, stop, writes, looks):
     """Writes, and now and then looks at another's seat. A write that is recorded with no place was not acknowledged."""
     rng, txs = random.Random(f"{plan['seed']}/seat/{seat}"), itertools.count(1)
     via, gap = plan["gateways"][seat % len(plan["gateways"])], plan["crowd"] / plan["crowd_rate"]
@@ -58,8 +58,7 @@ async def sit(plan, history, seat, stop, door, writes, looks):
         t0, db, tx = now(), None, None
         try:
             url = plan["urls"][via] + ("?sslmode=require" if plan["tls"] else "?sslmode=disable")
-            async with door:
-                db = await psycopg.AsyncConnection.connect(url, connect_timeout=30)
+            db = await psycopg.AsyncConnection.connect(url, connect_timeout=30)
             for name, text in STATEMENTS.items():
                 db.pgconn.send_prepare(name, text)
                 await asyncio.wait_for(reply(db.pgconn), HANG)
@@ -88,8 +87,7 @@ def crowd_process(plan, number, stop):
 
     async def main():
         seats = range(number, plan["crowd"], PROCESSES)
-        door = asyncio.Semaphore(max(1, (plan["crowd_logins"] or plan["crowd"]) // PROCESSES))
-        everyone = asyncio.gather(*(sit(plan, history, seat, stop, door, writes, looks) for seat in seats))
+        everyone = asyncio.gather(*(sit(plan, history, seat, stop, writes, looks) for seat in seats))
         while not everyone.done():
             await asyncio.wait([everyone], timeout=0.5)
             history.add("crowd", writes=writes, looks=looks)
