@@ -13,7 +13,8 @@ replica that had a later manifest rebuilds. An intact manifest of another format
 **Test.** `bucket/manifests`: `a_lost_or_damaged_manifest_and_head_are_written_again`,
 `the_follower_writes_the_manifest_again_if_the_uploader_is_lost_with_it`.
 
-**Cost.** None until a manifest is lost. A lost list of a large manifest is an error that names it, and is not written again.
+**Cost.** None until a manifest is lost. A lost list of a large manifest was written again only by a process that had read it. After a restart, the manifest now counts as damaged, and is written
+again from the catalog. The unit test of large manifests covers that, and no test on a cluster does.
 
 A first version took three wrong checksums for damage. A store whose reads lie would then have had an intact manifest replaced, so
 it takes the same wrong bytes three times. The head and a cut (C6) are judged in the same way.

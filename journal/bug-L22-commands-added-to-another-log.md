@@ -11,9 +11,10 @@ And `restore` saved a surviving safekeeper's log in another history's bucket.
 
 **Cost.** A listing and a round of reads. So `down` waits 30 s for the store, not 20. No format changes.
 
-**Limits**, by reading. Histories whose compared runs are the same bytes are not told apart. Those runs then have no commit since the two parted, as a commit has a stamp. The bucket must not be exchanged while the command runs.
+**Two holes** were later reproduced: `down` added to another history whose runs were damaged, and to one whose last eight runs had no commit and were the same bytes. Only a commit has a stamp, so
+unless a compared run has one, the manifest is compared too. The tests are `down_adds_to_another_history_with_damaged_log.sh` and `…_with_equal_runs.sh` in `tests/bugs/tools`, which failed before.
 
-**A run that cannot be read** was passed over, so `down` added to another history whose runs were damaged. The manifest is now compared in that case. Test: `tests/bugs/tools/down_adds_to_another_history_with_damaged_log.sh`.
+**Limits**, by reading. The safekeepers must still have some log in which the two differ. The bucket must not be exchanged while the command runs.
 
 **Checked independently.** Two things were found. `down` gave up on its own bucket if that had a long log: [B61](bug-B61-down-gave-up-on-a-long-log.md).
 And all the log of an idle cluster expires, so that there was nothing to compare. The manifest's last record and last commit are then compared with the safekeepers' log.

@@ -15,6 +15,8 @@ run() {
     q "$OLTP" -c "CREATE TABLE t AS SELECT 1 a" && tm checkpoint >/dev/null 2>&1 && tm down 2>/dev/null || exit 2
     rm -r "$DIR/c/nodes/safekeeper-3"
     for it in store-1 "$@" pageserver-{1,2} primary-{1,2} gateway-1 query-1; do tm node start "$it" 2>/dev/null || exit 2; done
+    # The election waits a while for the third.
+    for _ in {1..30}; do q "$OLTP" -c "" 2>/dev/null && break; done
     q "$OLTP" -c "INSERT INTO t SELECT generate_series(2, 100)" || exit 2
     local end reach; end=$(q "$OLTP" -c "SELECT pg_current_wal_lsn()") && rm -rf "$DIR/backup" && reach=$(tm backup "$DIR/backup" 2>/dev/null) || exit 2
     [ "$(q "$OLTP" -c "SELECT '$reach'::pg_lsn >= '$end'")" = t ] || bad "the backup ends at $reach, before the commit at $end"

@@ -10,17 +10,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use base::{Epoch, Lsn, OtherHistory};
+use base::{Epoch, LogEnd, Lsn, OtherHistory};
 use futures::{Stream, StreamExt, TryStreamExt};
 use logclient::{LogReader, Trimmed};
 use node::NodeConfig;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
-use pgformat::wal::{SEGMENT_BYTES, segment_name, segment_start};
+use pgformat::wal::{SEGMENT_BYTES, Scanner, segment_name, segment_start};
 use tokio::io::{AsyncSeekExt, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
+use crate::manifest::Manifest;
 use crate::remote::{Root, lineage, manifest_path};
 use crate::restore::{Restores, first_manifest};
 use crate::sealed::unseal_manifest;
@@ -105,7 +106,7 @@ pub async fn check_history(
 ) -> Result<()> {
     runs.retain(|run| run.range.start < run.range.end.min(end));
     if runs.is_empty() {
-        return check_manifest(config, end).await;
+        return check_manifest(config, &*first_manifest(&config.cluster).await?, end).await;
     }
     runs.sort_by_key(|run| std::cmp::Reverse(run.range.end));
     let mut bytes = 0;
@@ -128,16 +129,31 @@ pub async fn check_history(
             is_same = from_the_start => is_same,
         };
         ensure!(is_same, OtherHistory { what: "the bucket's log", position: range.end });
-        Ok(true)
+        Ok(has_commit(config, range.start, &theirs[..range.end.bytes_since(range.start) as usize]))
     };
-    let were_read = futures::future::try_join_all(last.into_iter().map(compare)).await?;
-    // The histories may have parted in one that cannot be read.
-    if were_read.contains(&false) { check_manifest(config, end).await } else { Ok(()) }
+    let proofs = futures::future::try_join_all(last.into_iter().map(compare)).await?;
+    if proofs.contains(&true) {
+        return Ok(());
+    }
+    // An uploader may have published beyond `end` by now.
+    let manifest = first_manifest(&config.cluster).await?;
+    if manifest.position <= end { check_manifest(config, &manifest, end).await } else { Ok(()) }
+}
+
+/// Two histories can write the same records at the same positions, but for the stamps of commits.
+fn has_commit(config: &NodeConfig, start: Lsn, mut log: &[u8]) -> bool {
+    let mut scanner =
+        Scanner::new(config.cluster.id, LogEnd { end: start, last_record: Lsn::ZERO });
+    while let Ok(Some(record)) = scanner.next(&mut log) {
+        if record.is_commit() {
+            return true;
+        }
+    }
+    false
 }
 
 /// All the log of an idle cluster expires.
-async fn check_manifest(config: &NodeConfig, end: Lsn) -> Result<()> {
-    let manifest = first_manifest(&config.cluster).await?;
+async fn check_manifest(config: &NodeConfig, manifest: &Manifest, end: Lsn) -> Result<()> {
     let Some(theirs) = manifest.origin.fingerprint else { return Ok(()) };
     let other = OtherHistory { what: "the bucket's manifest", position: manifest.position };
     ensure!(manifest.position <= end && lineage::may_lead_to(config, theirs).await?, other);

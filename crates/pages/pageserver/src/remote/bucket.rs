@@ -315,7 +315,7 @@ impl Bucket {
             }
             Found::Nothing => return Err(lost("missing", None)),
         };
-        let ((), root): (_, Root) = parse(path, Some(bytes), unseal_manifest)?;
+        let ((), root): (_, Root) = parse(path, Some(bytes.clone()), unseal_manifest)?;
         let known = &known.lists;
         let read_list = |id: ListId| async move {
             if let Some(list) = known.iter().find(|list| list.id == id) {
@@ -323,11 +323,19 @@ impl Bucket {
             }
             let path = list_path(shard, id);
             let bytes = self.get(&path).await;
-            parse(path, bytes, unseal).map(|layers| List { id, layers })
+            let list = parse(path, bytes.clone(), unseal).map(|layers| List { id, layers });
+            list.map_err(|error| (error, bytes.unwrap_or_default()))
         };
         let reads = Vec::from_iter(root.lists.iter().map(|(id, _)| read_list(*id)));
-        let lists: Vec<_> =
-            futures::stream::iter(reads).buffered(LIST_REQUESTS_MAX).try_collect().await?;
+        let lists = futures::stream::iter(reads).buffered(LIST_REQUESTS_MAX).try_collect().await;
+        // A manifest that stays without one of its lists is as good as damaged.
+        let lists: Vec<_> = lists.map_err(|(error, list): (Unreadable, Bytes)| {
+            let answers = Bytes::from([&bytes[..], &list].concat());
+            let is_certain =
+                !is_intact(&list) && *damaged == vec![answers.clone(); READ_ATTEMPTS - 1];
+            damaged.push(answers);
+            Unreadable { vacancy: is_certain.then(|| Vacancy(Some(version.clone()))), ..error }
+        })?;
         Ok(self.remember(shard, root.into_manifest(&lists), version, lists))
     }
 
@@ -530,5 +538,12 @@ mod tests {
         assert!(open().manifest(0).await.is_err());
         uploader.put_back_lists().await;
         assert!(open().manifest(0).await.unwrap().manifest == stored.manifest);
+
+        // After a restart, a replica has the manifest in its catalog, and not the bucket's lists.
+        delete(uploader.list("pages/0/lists").await).await;
+        let vacancy = Unreadable::vacancy_of(&open().manifest(0).await.err().unwrap());
+        let again = Manifest { revision: 100, ..Manifest::clone(&stored.manifest) };
+        open().publish(&vacancy.unwrap().into(), again.clone()).await.unwrap();
+        assert!(*open().manifest(0).await.unwrap().manifest == again);
     }
 }
