@@ -12,7 +12,7 @@
 |---|---|
 | A run of log is lost | `restore --to` cuts the change layer at the position, and needs no log. A time there is refused, with the position to give |
 | A backup's plain manifest is damaged, or the last backup's | A restore in place takes it from the index |
-| A layer is damaged | `restore` and its dry run read all that the newest pages need, in shards with no pageserver's directory |
+| A layer is damaged | `restore` and its dry run read all that the newest pages need and no pageserver's directory has |
 | An image is lost that only the past needs | `backup` names it and goes on. That backup's dry run fails |
 | The bucket has gone back | `verify` compares it with the safekeepers' log. `checkpoint` and `backup` say what they wait for |
 | 22 shards or more | A copy takes as many ports as it needs |

@@ -6,8 +6,8 @@
 
 **Cause.** `has_pages` asks neither for the shard nor for the layer.
 
-**Fix.** A loss is passed only if a pageserver of that very shard has a directory. Every loss is judged, where only the first five were.
+**Fix.** A loss is passed only if a pageserver of that shard has the layer's file, or files from before it. Every loss is judged, where only the first five were.
 
-**Left.** It does not ask whether that directory has the layer, since a replica may make it again from others.
+The first fix asked only for a directory in that shard. Independent testing passed it with a pageserver that had been started on an empty one: `tests/bugs/rescue/restore_passes_a_lost_layer_for_a_blank_pageserver.sh`.
 
 **Test.** `tests/bugs/tools/restore_passes_a_lost_layer_for_another_shards_disk.sh`. It failed before the fix.

@@ -11,6 +11,7 @@ A later term may have replaced that end. So it is left out if the bucket has any
 
 **Fix for pageservers** (`restore/unpublished.rs`). Those that run are made to write their memory tables. The restore then publishes their change layers itself, cut where the shortest shard ends, and the epoch begins there.
 Their journals are first compared with the archived log, record by record. The first shard is published last, so an interruption leaves a bucket that restores as before.
+Each manifest is claimed before its layers are uploaded: at first it was not, and independent testing found that the next attempt then took it for an old one (`rescue/interrupted_restore_of_layers_cannot_be_run_again.sh`).
 That stretch has no archived log, which does not count as a loss. `restore --to` reaches its positions [through the layers](bug-B155-checks-that-passed.md).
 
 | Considered | Why not |

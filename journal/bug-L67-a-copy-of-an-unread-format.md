@@ -8,6 +8,8 @@
 
 **Fix.** Both check the survey that they copy from, and fail if the store does. A backup has no head, so the oldest table image is parsed too, which also covers `restore --from`.
 
+That format has since got a migration, so these copies are now made, and have their rows.
+
 **Cost.** Two reads.
 
 **Test.** `admitted/backup_skips_its_check_of_the_format.sh` and `operator/restore_to_copies_a_format_that_it_cannot_read.sh`, in `tests/bugs`. Both failed before the fix.

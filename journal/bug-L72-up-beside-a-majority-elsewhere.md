@@ -13,6 +13,8 @@ The file lacks the safekeepers that were moved, so a restore used to go on with 
 
 **Considered.** Keeping the note, and asking the safekeepers whether it still holds. They may have committed and then fallen silent.
 
+**A slip.** The new reads first came one after another, and with a store of 2 to 5 s `up` overran the limit of `after_a_clean_stop_the_bucket_alone_brings_back_the_same_database`. They now go beside the survey, and `up` no longer rehearses a restore that lacks nothing.
+
 **Cost.** A primary that is started by hand after `down` ends the clean stop, so lost disks then take `restore`. With most disks gone, the commands read the bucket before they refuse.
 
 **Test.** `tests/bugs/tools/up_restores_beside_a_majority_elsewhere.sh` and `tests/bugs/tools/up_refuses_once_its_safekeepers_are_elsewhere.sh`. Both failed before the fix.

@@ -3,7 +3,7 @@
 use anyhow::{Result, anyhow};
 use base::Lsn;
 use logclient::LogReader;
-use pageserver::restore::{Lost, Missing, Survey};
+use pageserver::restore::{Lost, Missing, ReplicaDir, Survey};
 use quorum::Roster;
 
 use super::{as_client, check_history, list_log, with_survivors};
@@ -16,8 +16,8 @@ const NAMED_MAX: usize = 5;
 #[derive(Clone, Copy)]
 pub struct Losses<'a> {
     pub are_accepted: bool,
-    /// The pageservers of these may put it back.
-    pub shards_with_disks: &'a [u32],
+    /// These may put it back.
+    pub replicas: &'a [ReplicaDir],
     /// Whether objects are read, which finds damage too, or only listed.
     pub are_sought: bool,
 }
@@ -32,12 +32,12 @@ pub async fn all(survey: &Survey, reach: Lsn, roster: &Roster, losses: Losses<'_
         };
         with_survivors(cluster, roster, leads_on).await?;
     }
-    let is_borne = |shard| losses.are_accepted || losses.shards_with_disks.contains(&shard);
-    let is_read = |shard| losses.are_sought && !is_borne(shard);
-    if (0..cluster.shards).any(is_read) {
+    let is_read = losses.are_sought && !losses.are_accepted;
+    if is_read {
         progress("Reading all that the newest pages need.");
     }
-    let (rehearsed, missing) = tokio::join!(survey.rehearse(reach), survey.missing(is_read));
+    let (rehearsed, missing) =
+        tokio::join!(survey.rehearse(reach), survey.missing(losses.replicas, is_read));
     rehearsed.map_err(|error| match error.is::<Lost>() {
         true => anyhow!("{error:#}; {}", EARLIER),
         false => error,
@@ -49,11 +49,10 @@ pub async fn all(survey: &Survey, reach: Lsn, roster: &Roster, losses: Losses<'_
              \"tidemark restore\" --accept-losses to give up those commits"
         );
     }
-    let mut missing = missing?;
-    missing.sort_by_key(|it| (!it.is_vital, is_borne(it.shard)));
-    for Missing { shard, path, is_vital } in missing.iter().take(NAMED_MAX) {
+    let missing = missing?;
+    for Missing { path, is_vital, is_on_a_disk } in missing.iter().take(NAMED_MAX) {
         match is_vital {
-            true => decide(Lost(path.clone()), is_borne(*shard))?,
+            true => decide(Lost(path.clone()), losses.are_accepted || *is_on_a_disk)?,
             false => progress(format_args!("{path} is missing. The newest rows do without it.")),
         }
     }

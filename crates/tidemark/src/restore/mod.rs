@@ -132,8 +132,7 @@ async fn restore_elsewhere(
         "this file is from before most safekeepers were replaced; use one that names those of now, \
          at whatever addresses: {roster}"
     );
-    let losses =
-        Losses { are_accepted: manner.accept_losses, shards_with_disks: &[], are_sought: true };
+    let losses = Losses { are_accepted: manner.accept_losses, replicas: &[], are_sought: true };
     checks::all(&survey, reach, roster, losses).await?;
     silent.foresee(&survey.cluster, &survivors.census)?;
     let replicas = replicas::elsewhere(&survey, survivors.reach).await;
@@ -226,12 +225,12 @@ async fn restore_here(
     let survey = Survey::take_with_deleted(&cluster).await?;
     let silent = Silent::of(&survey, dir, destroyed).await?;
     let survivors = count_survivors(&survey, &silent.listed, disks.roster, seen).await?;
-    let shards_with_disks = &replicas::shards_with_disks(dir, &cluster);
-    let losses = Losses { are_accepted: manner.accept_losses, shards_with_disks, are_sought: true };
+    let replicas = replicas::here(dir, &cluster);
+    let losses =
+        Losses { are_accepted: manner.accept_losses, replicas: &replicas, are_sought: true };
     checks::all(&survey, survivors.reach, &survivors.census.roster, losses).await?;
     silent.foresee(&survey.cluster, &survivors.census)?;
     members::complete(dir, &mut cluster, survey.cluster.shards, &survivors.census.roster)?;
-    let replicas = replicas::here(dir, &cluster);
     let reach = announce(&survey, &survivors, &replicas).await?;
     if let Some(stopped_at) = stopped_at.filter(|it| *it > reach) {
         progress(format_args!(
@@ -291,8 +290,20 @@ pub async fn restore_if_lost(
     if Disks::correct(dir, cluster)?.may_have_majority(dir, cluster) {
         return Ok(());
     }
-    let disks = find_voters(dir, cluster, started).await?;
-    let census = Census::take(cluster, disks.roster).await;
+    let stopped_at = clean_stop::position(dir)?;
+    // With that note no primary has started, so nothing is stopped that commits.
+    let (roster, looks) = if stopped_at.is_some() {
+        home::adopt(dir, cluster)?;
+        processes::end(&dir.homes()).await?;
+        start_store(dir, cluster, started).await?;
+        let (survey, listed) =
+            tokio::join!(Survey::take_with_deleted(cluster), signpost::roster(cluster));
+        let (known, listed) = (Disks::read(dir, cluster).roster, listed?);
+        (std::cmp::max_by_key(known, listed.clone(), Roster::edition), Some((survey, listed)))
+    } else {
+        (find_voters(dir, cluster, started).await?.roster, None)
+    };
+    let census = Census::take(cluster, roster).await;
     if voters::can_commit(&census)
         && census.roster.seats().iter().any(|(it, _)| cluster.member(&it.name).is_err())
     {
@@ -308,23 +319,23 @@ pub async fn restore_if_lost(
             if elsewhere.is_empty() { "" } else { " or do not answer," }
         )
     };
-    let stopped_at = clean_stop::position(dir)?;
-    let stopped_at = stopped_at.with_context(|| refusal("the cluster was not stopped cleanly"))?;
-    processes::end(&dir.homes()).await?;
-    start_store(dir, cluster, started).await?;
-    let survey = Survey::take_with_deleted(cluster).await?;
+    let (stopped_at, (survey, listed)) =
+        stopped_at.zip(looks).with_context(|| refusal("the cluster was not stopped cleanly"))?;
+    let survey = survey?;
     if survey.reach != stopped_at {
         bail!(refusal(&format!("the bucket ends at {}, not {stopped_at}", survey.reach)));
     }
     // It writes nobody off, so one that answers from elsewhere is no better than one that is silent.
-    let silent = Silent::of(&survey, dir, &[]).await?;
-    let roster = std::cmp::max_by_key(census.roster, silent.listed.clone(), Roster::edition);
-    let census = Census { roster, reports: Default::default() };
+    let silent = Silent::with(listed, &survey, dir, &[]).await?;
+    let census = Census { reports: Default::default(), ..census };
     silent.foresee(&survey.cluster, &census)?;
     progress(format_args!("Restoring from the bucket, to where it stopped, {stopped_at}."));
-    let shards_with_disks = &replicas::shards_with_disks(dir, cluster);
-    let losses = Losses { are_accepted: false, shards_with_disks, are_sought: false };
-    checks::all(&survey, stopped_at, &Roster::default(), losses).await?;
+    let replicas = &replicas::here(dir, cluster);
+    let losses = Losses { are_accepted: false, replicas, are_sought: false };
+    // The restore makes the other checks itself, and each takes seconds on a slow store.
+    if survey.is_backup() || !survey.missing(replicas, false).await.is_ok_and(|it| it.is_empty()) {
+        checks::all(&survey, stopped_at, &Roster::default(), losses).await?;
+    }
     members::complete(dir, cluster, survey.cluster.shards, &census.roster)?;
     begin_epoch(dir, cluster, survey).await.map(drop)
 }

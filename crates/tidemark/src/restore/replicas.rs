@@ -42,13 +42,6 @@ pub async fn elsewhere(survey: &Survey, reach: Lsn) -> Vec<ReplicaDir> {
     found
 }
 
-/// Those with a pageserver's directory left, from which it may put back what the bucket has lost.
-pub fn shards_with_disks(dir: &ClusterDir, cluster: &ClusterConfig) -> Vec<u32> {
-    let is_used =
-        |it: &&Member| dir.node_dir(&it.name).read_dir().is_ok_and(|mut it| it.next().is_some());
-    cluster.with_role(Role::Pageserver).filter(is_used).map(|it| it.shard).collect()
-}
-
 /// Has those that run write what they have only in memory. That is the first step of an upload.
 pub async fn flush(cluster: &ClusterConfig) {
     let flush = async |member: &Member| {

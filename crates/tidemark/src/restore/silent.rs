@@ -35,12 +35,21 @@ pub struct Silent<'a> {
 
 impl<'a> Silent<'a> {
     pub async fn of(survey: &Survey, dir: &'a ClusterDir, destroyed: &'a [String]) -> Result<Self> {
+        Silent::with(signpost::roster(&survey.cluster).await?, survey, dir, destroyed).await
+    }
+
+    pub async fn with(
+        listed: Roster,
+        survey: &Survey,
+        dir: &'a ClusterDir,
+        destroyed: &'a [String],
+    ) -> Result<Self> {
         let cluster = &survey.cluster;
         let local =
             dir.load().ok().filter(|it| it.owner() == cluster.owner() && !dir.is_deployed());
         let local = local.map(|it| ClusterConfig { epoch: cluster.epoch, ..it });
         let is_home = local.is_some() && home::is_here(dir, survey).await?;
-        Ok(Silent { dir, local, is_home, destroyed, listed: signpost::roster(cluster).await? })
+        Ok(Silent { dir, local, is_home, destroyed, listed })
     }
 
     /// The newest that a disk on this machine has.

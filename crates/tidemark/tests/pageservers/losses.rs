@@ -753,7 +753,7 @@ async fn a_replica_stands_in_for_many_layers_beside_a_busy_uploader() {
     // Either may stand in: the follower with its own layers, or the uploader from the archived log.
     let are_replaced = async || {
         let survey = pageserver::restore::Survey::take(&cluster.config()).await;
-        async { survey?.missing(|_| false).await }.await.is_ok_and(|it| it.is_empty())
+        async { survey?.missing(&[], false).await }.await.is_ok_and(|it| it.is_empty())
     };
     tokio::select! {
         () = wait_until("a manifest with stand-ins", are_replaced) => {}

@@ -25,7 +25,7 @@ use crate::manifest::{Manifest, Published};
 use crate::remote::check_fit;
 use crate::shard::Shard;
 
-const DIRECTORY: &str = "aside";
+pub const DIRECTORY: &str = "aside";
 const REASON: &str = "for-";
 const SEEN: &str = "seen-";
 const POLL_INTERVAL: Duration = Duration::from_secs(5);

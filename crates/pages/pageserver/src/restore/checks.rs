@@ -10,7 +10,7 @@ use object_store::path::Path;
 use skeleton::Skeleton;
 
 use super::backup::leftovers;
-use super::{COPIES_MAX, Content, Lost, Survey, contents, expiries, room_for};
+use super::{COPIES_MAX, Content, Lost, ReplicaDir, Survey, contents, expiries, room_for};
 use crate::layer::{Layer, LayerId};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Generation, Manifest, Published};
@@ -19,8 +19,9 @@ use crate::{repair, witness};
 
 /// An object that a manifest names, and the bucket lacks or has damaged.
 pub struct Missing {
-    pub shard: u32,
     pub path: Path,
+    /// A pageserver may put it back.
+    pub is_on_a_disk: bool,
     /// The newest pages need it, and it cannot be made again from the rest of the bucket.
     pub is_vital: bool,
 }
@@ -44,17 +45,22 @@ impl Survey {
         Ok(())
     }
 
-    /// The vital ones come first. Those of a shard that `is_read` are read, and the others only listed.
-    pub async fn missing(&self, is_read: impl Fn(u32) -> bool) -> Result<Vec<Missing>> {
-        let of_shard = |it: u32| self.missing_of(it as usize, is_read(it));
+    /// The vital ones come first. If it `is_read`, so are those that none of `replicas` has. The rest is only listed.
+    pub async fn missing(&self, replicas: &[ReplicaDir], is_read: bool) -> Result<Vec<Missing>> {
+        let of_shard = |it: u32| self.missing_of(it as usize, replicas, is_read);
         let missing = try_join_all((0..self.cluster.shards).map(of_shard)).await?;
         let mut missing = Vec::from_iter(missing.into_iter().flatten());
-        missing.sort_by_key(|it| (!it.is_vital, it.path.clone()));
+        missing.sort_by_key(|it| (!it.is_vital, it.is_on_a_disk, it.path.clone()));
         missing.dedup_by(|one, other| one.path == other.path);
         Ok(missing)
     }
 
-    async fn missing_of(&self, number: usize, is_read: bool) -> Result<Vec<Missing>> {
+    async fn missing_of(
+        &self,
+        number: usize,
+        replicas: &[ReplicaDir],
+        is_read: bool,
+    ) -> Result<Vec<Missing>> {
         let (bucket, stored) = &self.shards[number];
         let (layers, lake) = tokio::join!(bucket.list_layers(), bucket.list(lake::DIRECTORY));
         let there = HashSet::<_>::from_iter(layers.into_iter().map(|(path, ..)| path).chain(lake));
@@ -71,8 +77,11 @@ impl Survey {
             current.as_ref().is_none_or(|current| current.contains(&layer.id))
                 && (layer.kind.has_changes() || layer.span.end <= map.oldest())
         };
+        let is_on_a_disk = |layer: &Layer| {
+            replicas.iter().any(|it| it.shard as usize == number && it.may_put_back(layer))
+        };
         let mut vital = manifest.clone();
-        vital.layers.retain(|it| is_read && is_vital(&it.layer));
+        vital.layers.retain(|it| is_read && is_vital(&it.layer) && !is_on_a_disk(&it.layer));
         let read = async |(path, content): (Path, Content)| {
             let _room = room_for(content.bytes()).await;
             match content.read(&*self.store, &path).await {
@@ -89,7 +98,11 @@ impl Survey {
         let layers = manifest.layers.iter().filter(|it| named.contains(&it.layer.id));
         let missing = |it| {
             let path = lacks(it).or_else(|| spoils(it))?;
-            Some(Missing { shard: number as u32, path, is_vital: is_vital(&it.layer) })
+            Some(Missing {
+                path,
+                is_on_a_disk: is_on_a_disk(&it.layer),
+                is_vital: is_vital(&it.layer),
+            })
         };
         Ok(layers.filter_map(missing).collect())
     }

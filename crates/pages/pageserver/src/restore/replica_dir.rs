@@ -18,6 +18,7 @@ use crate::layer::{Layer, LayerKind};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::ledger::{JournalEntry, Mark};
 use crate::peers;
+use crate::repair::aside;
 use crate::sealed::{seal_manifest, unseal_manifest};
 
 const CATALOG_PATH: &str = "/catalog/1";
@@ -89,6 +90,14 @@ impl ReplicaDir {
     /// Whether it is of the cluster's epoch.
     pub fn is_of(&self, cluster: &ClusterConfig) -> bool {
         self.layers.catalog.manifest.epoch == cluster.epoch
+    }
+
+    /// By its file, or by those of an earlier catalog, from which the pageserver makes it again.
+    pub(super) fn may_put_back(&self, layer: &Layer) -> bool {
+        let aside = self.disk.layers_dir().with_file_name(aside::DIRECTORY).read_dir();
+        self.disk.has_file(layer)
+            || !self.layers.contains(layer.id)
+            || aside.is_ok_and(|mut files| files.next().is_some())
     }
 
     /// Where its layers end.

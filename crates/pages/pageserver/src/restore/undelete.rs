@@ -79,7 +79,8 @@ impl Survey {
             (node::bucket::open(&cluster.store)?, Versions::of(&cluster.store)?);
         let list = async |directory| versions.histories(&format!("{directory}/")).await;
         let listings = try_join_all(["pages", archive::DIRECTORY, lake::DIRECTORY].map(list));
-        let (listings, backup) = tokio::join!(listings, Backup::unused_in(&*store));
+        let (listings, backup, plain) =
+            tokio::join!(listings, Backup::unused_in(&*store), Survey::of(cluster, store.clone()));
         let listings = match listings {
             Err(error @ Error::PermissionDenied { .. }) => {
                 tracing::error!("nothing can be undeleted without s3:ListBucketVersions: {error}");
@@ -101,7 +102,7 @@ impl Survey {
             None => Survey::of(cluster, store).await,
         };
         if deleted.is_empty() {
-            return survey(store).await;
+            return if backup.is_some() { survey(store).await } else { plain };
         }
         let undeleted = Arc::new(Undeleted { store, versions, deleted, needed: Mutex::default() });
         let view = Arc::new(View(undeleted.clone()));

@@ -105,6 +105,14 @@ impl Survey {
             replicas.iter().zip(&self.shards).enumerate().rev()
         {
             let mut next = self.rewound(shard, self.cluster.epoch, position)?;
+            // A claim comes first, as for any uploader. Layers of a later generation would show the manifest to be an old one.
+            let claim = Manifest {
+                generation: next.generation,
+                revision: next.revision,
+                ..Manifest::clone(&stored.manifest)
+            };
+            let stored = &bucket.publish(stored, claim).await?;
+            next.revision += 1;
             if let Some((path, object)) = self.extend_by_layer(shard, &mut next, position).await? {
                 node::bucket::put_and_check(&*self.store, &path, object.into()).await?;
             }
