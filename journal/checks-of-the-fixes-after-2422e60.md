@@ -24,7 +24,6 @@ Those marked so were checked independently, by reading.
 
 ## An unfinished attempt
 
-[This patch](unfinished-mends.patch), against 3e9e43c7, made six scripts of `tests/bugs/again` pass once each: the `COPY` behind `BEGIN`, the lost cancel of a batch, the lateral union,
-the removed member, the recursion under `LIMIT`, and `EXISTS … LIMIT`. So did the domain's check. It is not applied, since the gateway's and the analytic tests were not run on it.
-`IN (SELECT …)` in a temporary table's `CASE` is still refused with it, and by reading a filtered aggregate in a subquery still lets the removed member read.
-It also has the test of signals wait until an ended session's id is forgotten, which is that failure's likely cause.
+A patch against 3e9e43c7 made seven scripts of `tests/bugs/again` pass once each: those of B192, B193, W141, S28, C61, B198 and B200. It was not applied, since the gateway's and the analytic tests had not been run on it.
+It still refused `IN (SELECT …)` in a temporary table's `CASE`, and by reading a filtered aggregate in a subquery still let the removed member read. Later fixes replaced it, and each bug's own file has its fix.
+The test of signals now waits until an ended session's id is forgotten, as that patch had it. Not waiting was the likely cause of the failure above.
