@@ -13,7 +13,7 @@ Rows `a b` became `a c`. When those nodes answered again, writes went on, and th
 
 1. A machine that goes back loses its connections. A candidate whose connections to a majority have not seen a leader waits up to 30 s for every voter, and one question's time for each other witness, unless every gateway answers with the commits that it has passed on.
 2. If it gives up, it skips a million terms.
-3. The leader holds each voter's committed position against its history, and refuses writes while one lies outside it. Both say so in their status. A member that was written off does not count.
+3. The leader holds each voter's committed position, and what each pageserver has read, against its history, and refuses writes while one lies outside it. Both say so in their status. A member that was written off does not count.
 
 **Wrong guess.** The first version lacked step 2. In the new script the majority had also forgotten a term, and gave it a second leader, whose records had the same lengths.
 The third safekeeper came back, saw its own term and position, and followed, with another commit in its log.
@@ -22,11 +22,11 @@ The third safekeeper came back, saw its own term and position, and followed, wit
 |---|---|
 | Waiting for ever, as after a reboot | One dead safekeeper and a restart of the primaries and a gateway would need an operator |
 | Waiting in every election that lacks a voter | A machine that dies with a safekeeper and the leader would stop writes for 30 s |
-| Holding a pageserver's testimony against the history | Its position may be the bucket's and its term its own, so it could stop writes wrongly |
+| Holding what a witness has `seen` against the history | It may be the bucket's position, and has no term. A pageserver's testimony has a new, optional field instead |
 
-**Cost.** Up to 30 s for an election with a safekeeper away, if no candidate has stayed connected and a gateway is down or new. Nothing on a commit's path. No format or protocol changed.
+**Cost.** Up to 30 s for an election with a safekeeper away, if no candidate has stayed connected and a gateway is down or new. Nothing on a commit's path.
 
-**Remains.** The commit is still missed if all who know better stay away for 30 s, or every gateway went back too. If only a pageserver returns with it, writes stop only once it has reached the bucket.
+**Remains.** The commit is still missed if all who know better stay away for 30 s, or every gateway went back too. A gateway, a query node or a restarted pageserver that returns does not stop writes.
 
 **A moved safekeeper** that is started on its old directory was excepted from the promise too. It loses nothing, and the exception is gone.
 

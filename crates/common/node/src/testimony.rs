@@ -27,6 +27,8 @@ pub struct Testimony {
     pub seen: Lsn,
     /// It has read a committed record of this term.
     pub term: Term,
+    /// Where that record ends. Only a pageserver says so, and none of an earlier version.
+    pub consumed: Option<Lsn>,
     /// It has compared the bucket with the log, and found it to be of another history.
     pub has_found_fork: bool,
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use node::NodeConfig;
 use node::clock::BootTime;
 use pgformat::wal::Encoder;
-use quorum::{Report, Standing, Time};
+use quorum::{Standing, Time, Tip};
 use tokio::sync::{broadcast, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -108,14 +108,18 @@ impl Leader {
         self.proposer.with_leader(quorum::Leader::begin_round).expect("it has won its term")
     }
 
+    /// Whether a record of `term` that ends at `end` is known to be no part of this leader's log.
+    pub fn lacks(&self, term: Term, end: Lsn) -> bool {
+        self.proposer.with_leader(|own| own.history().excludes(Tip { term, end })) == Some(true)
+    }
+
     /// A voter that knows log to be committed which this leader lacks, and that no operator has given up.
     pub fn contradicted_by(&self, census: &Census) -> Option<String> {
         let marks = census.known().marks;
         let knows_better = |voter: &_| {
             let report = census.reports.get(voter).filter(|it| it.standing != Standing::Rejoining);
-            let lacks =
-                |it: &Report| self.proposer.with_leader(|own| own.history().excludes(it.commit));
-            !marks.is_written_off(*voter) && report.and_then(lacks) == Some(true)
+            !marks.is_written_off(*voter)
+                && report.is_some_and(|it| self.lacks(it.commit.term, it.commit.end))
         };
         Some(census.roster.seat(census.roster.voters().find(knows_better)?)?.name.clone())
     }

@@ -1,4 +1,4 @@
-//! Whether a pageserver has found the bucket to be of another history than the log, or a safekeeper has
+//! Whether a pageserver has found the bucket to be of another history than the log, or a node has
 //! commits that the log lacks. A new commit would then be given up with the log, so none is taken.
 
 use std::time::Duration;
@@ -18,7 +18,7 @@ const FINDING_AGE_MAX: Duration = Duration::from_secs(60);
 
 pub const COMPLAINT: &str = "writes are refused because the bucket is of another history";
 
-/// Finds a safekeeper that has commits which the leader lacks.
+/// Finds a safekeeper or a pageserver that has commits which the leader lacks.
 pub struct Dissent {
     safekeepers: Directory,
     found: Option<(String, Instant)>,
@@ -29,7 +29,7 @@ impl Dissent {
         Dissent { safekeepers: Directory::of(cluster), found: None }
     }
 
-    pub fn complaint(&mut self, leader: &Leader) -> Option<String> {
+    pub fn complaint(&mut self, leader: &Leader, findings: &Findings) -> Option<String> {
         let census = self.safekeepers.census();
         let earlier = self.found.take().filter(|(name, at)| {
             let member = logclient::protocol::member_id(name);
@@ -38,16 +38,26 @@ impl Dissent {
             is_silent && at.elapsed() < FINDING_AGE_MAX
         });
         self.found = leader.contradicted_by(&census).map(|it| (it, Instant::now())).or(earlier);
-        let (name, _) = self.found.as_ref()?;
+        let knows_better =
+            |it: &Testimony| it.consumed.is_some_and(|end| leader.lacks(it.term, end));
+        let pageserver = findings.testimonies.iter().find(|(_, it)| knows_better(it));
+        let name = self.found.as_ref().map(|it| &it.0).or(pageserver.map(|it| &it.0))?;
         Some(format!(
-            "writes are refused because {name} has commits that the other safekeepers have lost; \
+            "writes are refused because {name} has commits that most safekeepers have lost; \
              to give those up, empty its directory"
         ))
     }
 }
 
-pub fn watch(cluster: ClusterConfig) -> watch::Receiver<bool> {
-    let (sender, is_forked) = watch::channel(false);
+#[derive(Default)]
+pub struct Findings {
+    pub is_forked: bool,
+    /// Of the pageservers that answer, by name.
+    testimonies: Vec<(String, Testimony)>,
+}
+
+pub fn watch(cluster: ClusterConfig) -> watch::Receiver<Findings> {
+    let (sender, findings) = watch::channel(Findings::default());
     tokio::spawn(async move {
         let mut found_at = None;
         while !sender.is_closed() {
@@ -59,9 +69,13 @@ pub fn watch(cluster: ClusterConfig) -> watch::Receiver<bool> {
             } else if answers.iter().all(Option::is_some) {
                 found_at = None;
             }
-            sender.send_replace(found_at.is_some_and(|at| at.elapsed() < FINDING_AGE_MAX));
+            let is_forked = found_at.is_some_and(|at| at.elapsed() < FINDING_AGE_MAX);
+            let named = cluster.with_role(Role::Pageserver).zip(answers);
+            let testimonies =
+                named.filter_map(|(it, answer)| Some((it.name.clone(), answer?))).collect();
+            sender.send_replace(Findings { is_forked, testimonies });
             sleep(POLL_INTERVAL).await;
         }
     });
-    is_forked
+    findings
 }

@@ -54,7 +54,7 @@ pub struct Supervisor {
     leases: Leases,
     warmth: Warmth,
     pub unlogged: Unlogged,
-    is_forked: watch::Receiver<bool>,
+    findings: watch::Receiver<fork::Findings>,
     commit_thread: Handle,
     status: watch::Sender<Status>,
     /// The last boot failed or left settings out, so the next tries what ALTER SYSTEM has stored first.
@@ -86,7 +86,7 @@ impl Supervisor {
             postgres,
             succession: Succession::new(&config, pages.clone(), throttle.clone()),
             unlogged: Unlogged::new(status.subscribe()),
-            is_forked: fork::watch(config.cluster.clone()),
+            findings: fork::watch(config.cluster.clone()),
             throttle,
             pages,
             config,
@@ -201,7 +201,7 @@ impl Supervisor {
             cluster.postgres.cache_bytes,
         )?;
         let channel = self.warmth.begin(channel, held)?;
-        channel.set_forked(*self.is_forked.borrow());
+        channel.set_forked(self.findings.borrow().is_forked);
         incarnation.channel = Some(channel.clone());
         self.unlogged.begin(&channel);
         let pump = pump::run(
@@ -295,8 +295,8 @@ impl Supervisor {
             let no_lease = (lease_until < BootTime::now()).then(|| {
                 "replies are held because no majority of the safekeepers answers".to_owned()
             });
-            let is_forked = *self.is_forked.borrow();
-            let dissent = dissent.complaint(leader);
+            let is_forked = self.findings.borrow().is_forked;
+            let dissent = dissent.complaint(leader, &self.findings.borrow());
             channel.set_forked(is_forked || dissent.is_some());
             self.status.send_replace(Status {
                 state: State::Leading,

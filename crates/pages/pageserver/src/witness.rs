@@ -29,6 +29,7 @@ pub fn start(cluster: ClusterConfig, shard: u32, bucket: Bucket, health: Arc<Hea
             has_read_bucket: status.bucket.is_some(),
             seen: status.seen().unwrap_or_default(),
             term: status.term.unwrap_or_default(),
+            consumed: status.consumed,
             has_found_fork: status.fork_proven_at.is_some(),
         }))
     };

@@ -85,7 +85,7 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
     if ((event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) && channel->forked &&
         TransactionIdIsValid(GetTopTransactionIdIfAny()))
         ereport(ERROR, errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
-                errmsg("cannot commit, because the bucket or a safekeeper is of another history than this cluster's log"),
+                errmsg("cannot commit, because the bucket or a node is of another history than this cluster's log"),
                 errhint("The database can still be read and dumped. \"tidemark status\" says how to go on."));
 
     /* Also without an id: NOTIFY takes one after this callback. */

@@ -241,7 +241,7 @@ channel_words! {
     withdrawals_known,
     /// 1 for a row store at an old position, which has no log and no gate.
     read_only,
-    /// 1 while the bucket or a safekeeper is of another history, so that a commit might be given up.
+    /// 1 while the bucket or a node is of another history, so that a commit might be given up.
     forked,
     /// How many backends are preparing a transaction. The supervisor does not use it.
     preparing,
