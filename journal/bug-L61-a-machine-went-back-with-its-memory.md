@@ -17,6 +17,7 @@ Rows `a b` became `a c`. When those nodes answered again, writes went on, and th
 
 **Wrong guess.** The first version lacked step 2. In the new script the majority had also forgotten a term, and gave it a second leader, whose records had the same lengths.
 The third safekeeper came back, saw its own term and position, and followed, with another commit in its log.
+With step 2 it refused the leader, but still gave its log to a pageserver, whose ingest stopped. A member that refuses now serves no reader.
 
 | Considered, not built | Why not |
 |---|---|

@@ -1,16 +1,22 @@
 #!/bin/bash
 # Promised: a loss that cannot be prevented stops writes, and shows in the status, once a node that knows better answers.
-# Every machine but $WITNESS's goes back with its memory, and so does the bucket. That one is paused, and safekeeper-3 away, until a primary has been elected.
+# Two safekeepers go back with their memory. Of those who know of a commit, $WITNESS is paused until a primary has been elected, and the rest are lost.
 # Control: the write before it returns. Emptying its directory gives the commit up, and writes go on.
 # Cases: WITNESS=safekeeper-3, WITNESS=pageserver-2
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/nodes.inc"
 up --query-nodes 0; q "$OLTP" -c "CREATE TABLE t (note text)" || exit 2
 memory=("$(imprint safekeeper-1)" "$(imprint safekeeper-2)")
-tm down --now 2>/dev/null; cp -a --sparse=always "$DIR/c" "$DIR/old"; mkdir "$DIR/memory"; cp -p "${memory[@]}" "$DIR/memory" || exit 2
-up; ask_within 60 "INSERT INTO t SELECT 'b' FROM generate_series(1, 1000)" && tm checkpoint >/dev/null 2>&1 || exit 2
+crash store-1 safekeeper-1 safekeeper-2; mkdir "$DIR/old" "$DIR/memory"
+cp -a --sparse=always "$DIR"/c/nodes/safekeeper-{1,2} "$DIR/old" && cp -p "${memory[@]}" "$DIR/memory" || exit 2
+launch safekeeper-{1,2}; ask_within 120 "INSERT INTO t SELECT 'b' FROM generate_series(1, 1000)" || exit 2
+end=$((SECONDS + 60))
+until [ "$(st "{n['safekeeper-3']['commit'], n['pageserver-2']['consumed']} == {x['commit'] for x in n.values() if x['state'] == 'leading'}")" = True ]; do
+    [ $SECONDS -lt $end ] && sleep 0.2 || exit 2
+done
 witness=$(st "n['${WITNESS:=safekeeper-3}']['pids'][0]"); read -ra others < <(st "*[p for k, x in n.items() if k != '$WITNESS' for p in x['pids']]")
 kill -STOP "$witness"; kill -9 "${others[@]}"; sleep 1
-rm -r "$DIR/old/nodes/$WITNESS"; mv "$DIR/c/nodes/$WITNESS" "$DIR/old/nodes"; mv "$DIR/c" "$DIR/lost"; mv "$DIR/old" "$DIR/c"; cp -p "$DIR"/memory/* /dev/shm/
+for it in safekeeper-{1,2} pageserver-{1,2}; do [ "$it" = "$WITNESS" ] || rm -r "${DIR:?}/c/nodes/$it"/*; done
+cp -a "$DIR"/old/* "$DIR/c/nodes"; cp -p "$DIR"/memory/* /dev/shm/
 for it in store-1 safekeeper-{1,2} pageserver-{1,2} primary-{1,2} gateway-1; do [ "$it" = "$WITNESS" ] || launch "$it"; done
 ask_within 120 "INSERT INTO t VALUES ('c')" || exit 2
 kill -CONT "$witness"

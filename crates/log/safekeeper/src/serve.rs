@@ -200,7 +200,7 @@ impl Server {
             commit: view.commit,
         };
         let from = LogEnd { end: from, last_record: Lsn::ZERO };
-        if !self.send_records(sender, &view, from, view.commit, piece).await? {
+        if !self.send_records(sender, &view, from, view.readable(), piece).await? {
             sender.send(&Committed::Nothing).await?;
         }
         Ok(())

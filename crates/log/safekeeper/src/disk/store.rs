@@ -46,9 +46,9 @@ pub struct View {
 }
 
 impl View {
-    /// How far readers may read.
+    /// How far readers may read. They follow the leader's history, so one that does not gives them nothing.
     pub fn readable(&self) -> Lsn {
-        self.commit.min(self.checked)
+        if self.refusal.is_some() { Lsn::ZERO } else { self.commit.min(self.checked) }
     }
 }
 
