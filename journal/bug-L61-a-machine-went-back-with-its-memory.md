@@ -32,3 +32,4 @@ With step 2 it refused the leader, but still gave its log to a pageserver, whose
 **A moved safekeeper** that is started on its old directory was excepted from the promise too. It loses nothing, and the exception is gone.
 
 **Tests.** In `tests/bugs/admitted`: `machine_that_goes_back_with_its_memory_loses_a_commit.sh`, `lost_commits_stop_no_writes.sh` and `moved_safekeeper_returns_to_its_old_directory.sh`.
+The second fails on d792f16 with the safekeeper as its witness. With the pageserver it passes there too, since that one finds the bucket to be of another history. No test needs the pageserver's new field.
