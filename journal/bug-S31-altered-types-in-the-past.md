@@ -8,8 +8,6 @@
 
 **Fix.** In both stores, a column that has lost a field counts as dropped. A view lends nothing where a label or a field of its table has passed on.
 
-**Cost.** A renamed field counts as dropped too, since the catalog keeps no numbers of fields.
-
-**What is left, by reading.** For that reason a last field that is dropped, and added again under its name, is not noticed.
+A first version compared the fields' names. It closed a renamed field, and missed one that was dropped and added again.
 
 **Test.** `tests/bugs/readers/altered_type_shows_closed_values_in_the_past.sh`, which fails at d792f16.

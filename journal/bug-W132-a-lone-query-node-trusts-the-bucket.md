@@ -10,6 +10,6 @@
 
 **Cost.** In a total outage, a node with an empty disk, or one that has missed the last cut, answers nothing.
 
-**What is left, by reading.** A node that is running follows later cuts on trust while no pageserver answers.
+**What is left, by reading.** A node that is running follows later cuts on trust while no pageserver answers. Refusing those would end `available` for a node that is only cut off from the pageservers.
 
 **Test.** `tests/bugs/answers/lone_query_node_reads_another_historys_cut.sh`, which fails at d792f16.

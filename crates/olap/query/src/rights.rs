@@ -38,7 +38,7 @@ impl Rights {
         self.present(then).is_some_and(|now| {
             let is_kept = |it: &Column| {
                 now.column(&it.name).is_none_or(|c| {
-                    c.number == it.number && has_kept_fields(it, c) && has_kept_labels(it, c)
+                    c.number == it.number && !it.loses_field(c) && has_kept_labels(it, c)
                 })
             };
             (&now.schema, &now.name) == (&then.schema, &then.name)
@@ -211,25 +211,21 @@ impl Rights {
 /// Whether a column still exists, with all the fields that it had.
 pub fn is_whole(then: &Table, now: &Table, number: i16) -> bool {
     column(now, number)
-        .is_some_and(|now| column(then, number).is_none_or(|it| has_kept_fields(it, now)))
+        .is_some_and(|now| column(then, number).is_none_or(|it| !it.loses_field(now)))
 }
 
-/// Fields have no numbers here, so one that was renamed counts as dropped.
-fn has_kept_fields(then: &Column, now: &Column) -> bool {
-    !has_altered_part(then, now, |old, new| match (old.kind(), new.kind()) {
-        (Kind::Composite { fields: old, .. }, Kind::Composite { fields: new, .. }) => {
-            old.iter().map(|it| &it.0).ne(new.iter().take(old.len()).map(|it| &it.0))
-        }
-        _ => false,
-    })
-}
-
-/// Whether none has passed to another value.
+/// Whether no label has passed to another value, and no field's name to another field.
 fn has_kept_labels(then: &Column, now: &Column) -> bool {
+    fn meanings(ty: &PgType) -> HashMap<&String, u32> {
+        match (ty, ty.kind()) {
+            (PgType::Enum(own), _) => own.labels.iter().map(|(oid, label)| (label, *oid)).collect(),
+            (_, Kind::Composite { fields, .. }) => fields.iter().map(|it| &it.0).zip(0..).collect(),
+            _ => HashMap::new(),
+        }
+    }
     !has_altered_part(then, now, |old, new| {
-        let (PgType::Enum(old), PgType::Enum(new)) = (old, new) else { return false };
-        let values = HashMap::<_, _>::from_iter(new.labels.iter().map(|(oid, label)| (label, oid)));
-        old.labels.iter().any(|(oid, label)| values.get(label).is_some_and(|now| *now != oid))
+        let new = meanings(new);
+        meanings(old).iter().any(|(name, meant)| new.get(name).is_some_and(|it| it != meant))
     })
 }
 

@@ -196,6 +196,28 @@ pub struct Column {
     pub(crate) missing: Option<Bytes>,
 }
 
+impl Column {
+    /// Whether some composite in it has had a field dropped by the time of `later`.
+    pub fn loses_field(&self, later: &Column) -> bool {
+        fn loses(then: &Stored, now: &Stored) -> bool {
+            use types::disk::Form::{Array, Composite, Multirange, Range};
+            match (&then.form, &now.form) {
+                _ if then.ty.oid() != now.ty.oid() => false,
+                (Composite(then), Composite(now)) if !Arc::ptr_eq(then, now) => {
+                    let mut live = then.iter().zip(now.iter()).filter(|it| !it.0.is_dropped);
+                    live.any(|(then, now)| now.is_dropped || loses(&then.stored, &now.stored))
+                }
+                (
+                    Array(then) | Range(then) | Multirange(then),
+                    Array(now) | Range(now) | Multirange(now),
+                ) => loses(then, now),
+                _ => false,
+            }
+        }
+        loses(&self.stored, &later.stored)
+    }
+}
+
 impl Catalog {
     pub fn database(&self, name: &str) -> Option<&Arc<Database>> {
         self.databases.values().find(|database| database.name == name)
