@@ -11,10 +11,10 @@ If it fails for a value before its first row, the row store answers. If that can
 
 **Cost.** In such a plan a true error comes only once the row store has met it, or has run out of time.
 
-**After the first row** the row store cannot take over. So a plan in which a condition guards a column that may fail beneath it is sorted by a constant, which holds back all rows, and spills.
-Holding back every doubtful plan would have ended streaming for most joins. Skipping the rows that were sent would have needed both stores to give the same ones.
+**After the first row** the row store cannot take over. So a plan in which a condition guards a column that may fail beneath it holds back its first 16 MB.
+A first version held back all rows, by a sort. Independent testing showed a cursor's first fetch time out for that (`queries/cursor_with_a_case_computes_all_rows_first`). Skipping the rows that were sent would have needed both stores to give the same ones.
 Changes of temporary tables begin again with the row store's rows, and a cursor `WITH HOLD` keeps its fallback. `analytic temporary::the_row_store_gives_the_rows_of_a_change_that_the_engine_cannot` has the changes and a long result.
 
-**What is left.** The needless error remains where the row store cannot run the query.
+**What is left.** The needless error remains beyond those 16 MB, and where the row store cannot run the query.
 
 **Test.** `analytic fallback::a_value_that_postgresql_never_computes_fails_no_query`, which fails at 2422e60.

@@ -8,6 +8,7 @@
 
 **Fix.** The list is a second source, so [S28](bug-S28-a-removed-member-reads-through-a-window.md)'s rule closes it. An old definition with a number or a string that today's lacks is open only to its owner, like a dropped column.
 Closing every changed view was dropped, since a renamed column changes its text too.
+The rule holds only at a named position. At first it also denied an open `REPEATABLE READ` transaction (`queries/replaced_view_is_denied_in_an_open_transaction`).
 
 **Cost.** After a view's threshold is changed, others cannot read its past, even if they may read its tables.
 

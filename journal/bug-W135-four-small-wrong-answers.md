@@ -6,11 +6,14 @@
 |---|---|---|
 | An unlogged table's size was 0 | The row store has none of its pages | It is refused. In a list of tables it is null, with a warning, since a refusal would break `\dt+` for the whole database |
 | `COPY` under policies lacked generated columns | PostgreSQL then copies a query | So do we |
-| A NaN in a composite lost its sign in binary | A composite is held as its text | The row store sends composites with floats in binary |
-| A correlated `unnest` lost its order in a join | A join dropped its key | The key outlasts joins, and the row store answers what relies on it. Only sorting by it differed from PostgreSQL for a small table, which it hashes |
+| A NaN in a composite lost its sign in binary | A composite is held as its text | The row store sends composites with floats in binary, unless it cannot run the query |
+| A correlated `unnest` lost its order in a join | A join dropped its key | The key outlasts joins, as in a nested loop |
 
-**Cost.** Those composites and subqueries are read on one core.
+**Cost.** Those composites are read on one core.
 
-**What is left, by reading.** A NaN in a geometric value still loses its sign, and so does one in a composite with the fallback off.
+**Checked independently.** At first the engine refused both of the last two, which left no answer beside a temporary table that the row store cannot take, and made the join 14 times as slow.
+`queries/binary_composite_with_a_float_is_refused` and `queries/joined_array_of_a_large_temporary_table_is_refused` in tests/bugs guard against that.
+
+**What is left, by reading.** A NaN in a geometric value still loses its sign, and so does one in a composite that the row store cannot send.
 
 **Test.** `tests/bugs/analysts/unlogged_table_has_size_zero.sh`, `tests/bugs/guards/copy_under_policies_has_other_columns.sh`, `tests/bugs/answers/nan_in_a_composite_loses_its_sign.sh`, `tests/bugs/answers/joined_unnest_loses_its_order.sh`, which fail at d792f16.

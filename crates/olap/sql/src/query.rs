@@ -11,7 +11,7 @@ use pg_query::protobuf::{SelectStmt, Token};
 use serde_json::Value as Json;
 use types::{Error, PgType, Result, Value};
 
-use crate::bind::{Assignment, Binder, Bound, UNKNOWN_DOMAIN, check_ends};
+use crate::bind::{Assignment, Binder, Bound, UNKNOWN_DOMAIN, check_ends, may_not_end};
 use crate::error::from_planning;
 use crate::functions::aggregate::is_row;
 use crate::introspection::has_system_schema;
@@ -234,8 +234,7 @@ impl Query {
             };
             let outputs = bound.fields.into_iter().map(|field| Named::fresh(field.value)).collect();
             let rel = bound.rel.sort(bound.order).project(outputs);
-            check_ends(&rel, session)?;
-            let rel = if self.is_stored() { rel } else { rel.held_back_if_guarded() };
+            check_ends(&rel)?;
             Ok(Resolved { columns, rel, query: (self.clone(), parameters.to_vec()) })
         })
     }
@@ -373,6 +372,16 @@ impl Resolved {
     /// Whether an error for some value may be one that PostgreSQL never comes to.
     pub fn may_fail_needlessly(&self) -> bool {
         self.rel.may_fail_needlessly()
+    }
+
+    /// Whether a condition is meant to spare a value that may fail after the first row.
+    pub fn guards_too_late(&self) -> bool {
+        self.rel.guards_too_late()
+    }
+
+    /// Whether it may run a recursion for long that PostgreSQL would stop at once.
+    pub fn may_not_end(&self) -> bool {
+        may_not_end(&self.rel)
     }
 
     pub fn plan(self, session: &Arc<Session>) -> Result<Plan> {

@@ -44,6 +44,8 @@ struct Planned {
     /// As many as would take as long to scan.
     rows: usize,
     may_fail_needlessly: bool,
+    guards_too_late: bool,
+    may_not_end: bool,
 }
 
 /// How far planning can go at once.
@@ -156,9 +158,15 @@ impl Session {
         let refusal = match planned {
             Ok(planned) => {
                 let fallback = self.fallback(query, &context);
-                return Ok(self
+                let Planned { guards_too_late, may_not_end, .. } = planned;
+                let mut rows = self
                     .stream(planned, context.tables.reading, drop)
-                    .or_else(fallback, parameters));
+                    .or_else(fallback, parameters);
+                rows.guards_too_late = guards_too_late;
+                if may_not_end {
+                    rows.prefer_row_store("a LIMIT of UNION ALL with a recursion");
+                }
+                return Ok(rows);
             }
             Err(refusal) => refusal,
         };
@@ -492,6 +500,7 @@ impl Server {
         let scatter =
             (!tables.has_read_temporary()).then(|| Asking::scatter(self, tables, session));
         let may_fail_needlessly = resolved.may_fail_needlessly();
+        let (guards_too_late, may_not_end) = (resolved.guards_too_late(), resolved.may_not_end());
         let logical = resolved.plan_among(scatter.flatten(), session)?;
         let planner = self.engine.planner(self.engine.threads_for(logical.rows));
         let plan = Handle::current().block_on(logical.physical(planner))?;
@@ -501,6 +510,8 @@ impl Server {
             tally: tables.take_tally(),
             rows: logical.rows,
             may_fail_needlessly,
+            guards_too_late,
+            may_not_end,
         })
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringViewArray};
 use futures::stream::BoxStream;
@@ -19,6 +20,10 @@ use crate::protocol::backend::{Output, Signal};
 use crate::protocol::frontend::Formats;
 use crate::row_store::{Form, Reach, Relayed, Request};
 
+const HELD_BYTES_MAX: usize = 16 << 20;
+/// For a client that has asked only for the first rows.
+const HELD_TIME_MAX: Duration = Duration::from_millis(500);
+
 /// Rows that are computed as they are asked for.
 pub struct Rows {
     pub columns: Vec<Field>,
@@ -28,7 +33,11 @@ pub struct Rows {
     pub computed_in: Option<Zone>,
     /// The plan may compute what PostgreSQL would spare, so the row store has the last word on a bad value.
     pub may_fail_needlessly: bool,
-    /// Such an error. It stands if the row store cannot run the query.
+    /// That may come after the first row, though a condition is there to prevent it.
+    pub guards_too_late: bool,
+    /// The engine's rows, while the row store is asked for better ones.
+    last_resort: Option<BoxStream<'static, Result<Relayed>>>,
+    /// An error that is in doubt. It stands if the row store cannot run the query.
     doubted: Option<Error>,
     batches: BoxStream<'static, Result<Relayed>>,
     /// Taken from the stream and not yet sent.
@@ -47,6 +56,8 @@ impl Rows {
             command: None,
             computed_in: None,
             may_fail_needlessly: false,
+            guards_too_late: false,
+            last_resort: None,
             doubted: None,
             batches: batches.map_ok(Relayed::Rows).fuse().boxed(),
             rest: None,
@@ -131,11 +142,15 @@ impl Rows {
         if form.zip(self.relayed_as.as_ref()).is_some_and(|(now, first)| now != first) {
             return Err(Error::unsupported("reading on from the row store in another format"));
         }
+        if rows_max > 0 && std::mem::take(&mut self.guards_too_late) && !self.instead.is_empty() {
+            self.look_ahead(if rows_max == u64::MAX { Duration::MAX } else { HELD_TIME_MAX }).await;
+        }
         while self.rest.is_none() && rows_max > 0 {
             match self.batches.try_next().await {
                 Ok(Some(Relayed::Rows(batch))) if batch.num_rows() == 0 => {}
                 Ok(Some(Relayed::Rows(batch))) => {
-                    (self.rest, self.instead, self.doubted) = (Some(batch), [].into(), None)
+                    (self.rest, self.instead, self.doubted) = (Some(batch), [].into(), None);
+                    self.last_resort = None;
                 }
                 Ok(Some(Relayed::Notice(fields))) => {
                     output.pass_on_notice(&fields);
@@ -175,6 +190,12 @@ impl Rows {
         let Some((request, parameters)) =
             self.instead.pop_front().filter(|_| is_refusal || is_doubted)
         else {
+            if let Some(own) = self.last_resort.take().filter(|_| !is_of_value || !self.is_refused)
+            {
+                (self.batches, self.is_refused, self.relayed_as, self.doubted) =
+                    (own, false, None, None);
+                return Ok(());
+            }
             return Err(self.doubted.take().filter(|_| !is_of_value).unwrap_or(error));
         };
         self.doubted = is_doubted.then(|| error.clone());
@@ -201,13 +222,42 @@ impl Rows {
         let is_float = |ty: &PgType| matches!(ty, PgType::Float4 | PgType::Float8);
         let holds_floats = |ty: &PgType| matches!(ty.kind(), Kind::Composite { fields, .. } if fields.iter().any(|it| it.1.has_part(&is_float)));
         let mut sent = self.columns.iter().zip(formats).filter(|it| *it.1 == Format::Binary);
-        if !self.is_refused
-            && !self.instead.is_empty()
-            && sent.any(|it| it.0.ty.has_part(&holds_floats))
-        {
-            let refusal = Error::unsupported("the binary form of a composite's floats");
-            (self.batches, self.is_refused) = (futures::stream::iter([Err(refusal)]).boxed(), true);
+        if sent.any(|it| it.0.ty.has_part(&holds_floats)) {
+            self.prefer_row_store("the binary form of a composite's floats");
         }
+    }
+
+    /// The engine then answers only if the row store cannot.
+    pub fn prefer_row_store(&mut self, construct: &str) {
+        if !self.is_refused && !self.instead.is_empty() && self.last_resort.is_none() {
+            self.put_aside(Error::unsupported(construct));
+        }
+    }
+
+    fn put_aside(&mut self, why: Error) {
+        let refusal = futures::stream::iter([Err(why)]).boxed();
+        self.last_resort = Some(std::mem::replace(&mut self.batches, refusal));
+    }
+
+    /// The row store can take over only until the first row is sent, so this looks for an error among those that follow.
+    async fn look_ahead(&mut self, time_max: Duration) {
+        let (mut held, mut bytes) = (vec![], 0);
+        let look = async {
+            while bytes < HELD_BYTES_MAX
+                && let Some(next) = self.batches.try_next().await?
+            {
+                if let Relayed::Rows(batch) = &next {
+                    bytes += batch.get_array_memory_size() + batch.num_rows();
+                }
+                held.push(Ok(next));
+            }
+            Result::Ok(())
+        };
+        let failure = tokio::time::timeout(time_max, look).await.ok().and_then(Result::err);
+        held.extend(failure.clone().map(Err));
+        let rest = std::mem::replace(&mut self.batches, futures::stream::empty().boxed());
+        self.batches = futures::stream::iter(held).chain(rest).boxed();
+        failure.filter(is_of_value).into_iter().for_each(|error| self.put_aside(error));
     }
 
     /// Appends one value, unless it is null. Says whether it has.

@@ -336,6 +336,7 @@ impl Tables {
         let now = rights.present(table).map(|now| &now.kind);
         // What a view no longer says has gone, like a dropped column.
         if let (Ok(old), Some(TableKind::View(View { sql: new, .. }))) = (&view.sql, now)
+            && self.is_in_the_past
             && view.sql != *new
             && !rights.catalog.roles.has_privileges_of(
                 self.reader,

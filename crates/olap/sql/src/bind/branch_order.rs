@@ -45,15 +45,9 @@ pub fn of_union(left: &[SortKey], right: &[SortKey]) -> (Vec<SortKey>, Vec<(Colu
 }
 
 /// That of a join of sides with these orders. A side's own `ORDER BY` does not outlast a join. A function's elements on
-/// the left keep theirs, as in a nested loop, and are marked if another plan `may_mix` them.
-pub fn of_join([mut left, right]: [Vec<SortKey>; 2], may_mix: bool) -> Vec<SortKey> {
-    if let Some(SortKey { origin: origin @ (Origin::Elements | Origin::JoinedElements), .. }) =
-        left.first_mut()
-        && !is_of_branches(&right)
-    {
-        if may_mix {
-            *origin = Origin::JoinedElements;
-        }
+/// the left keep theirs, as in a nested loop.
+pub fn of_join([left, right]: [Vec<SortKey>; 2]) -> Vec<SortKey> {
+    if left.first().is_some_and(|it| it.origin == Origin::Elements) && !is_of_branches(&right) {
         return left;
     }
     [left, right].into_iter().filter(|order| is_of_branches(order)).flatten().map(mixed).collect()
@@ -65,18 +59,22 @@ pub fn of_loop([left, right]: [Vec<SortKey>; 2], number: Scalar) -> Vec<SortKey>
 }
 
 /// A sort by branch gives no row before it has all, and PostgreSQL's reader may stop the recursion.
-/// Without the row store, one that might end is tried.
-pub fn check_ends(rel: &Rel, session: &Session) -> Result<()> {
-    quota::checkpoint();
-    match &rel.node {
-        Node::Sort(keys)
-            if is_of_branches(keys)
-                && (is_endless(rel) || session.falls_back && is_cut_short(rel)) =>
-        {
-            Err(Error::unsupported("the order of UNION ALL beside a recursion that may not end"))
-        }
-        _ => rel.inputs.iter().try_for_each(|input| check_ends(input, session)),
+pub fn check_ends(rel: &Rel) -> Result<()> {
+    match sorts_branches_of(rel, is_endless) {
+        true => Err(Error::unsupported("the order of UNION ALL beside an endless recursion")),
+        false => Ok(()),
     }
+}
+
+/// The same for one that might end by itself, and that a reader wants only the first rows of.
+pub fn may_not_end(rel: &Rel) -> bool {
+    sorts_branches_of(rel, is_cut_short)
+}
+
+fn sorts_branches_of(rel: &Rel, test: fn(&Rel) -> bool) -> bool {
+    quota::checkpoint();
+    matches!(&rel.node, Node::Sort(keys) if is_of_branches(keys) && test(rel))
+        || rel.inputs.iter().any(|input| sorts_branches_of(input, test))
 }
 
 fn is_cut_short(rel: &Rel) -> bool {
@@ -120,7 +118,7 @@ fn relies_on_inherited(
 pub fn check_known(order: &[SortKey]) -> Result<()> {
     match is_mixed(order) {
         true => Err(Error::unsupported(
-            "relying on the order of UNION ALL, VALUES or an array above a join or a window, without ORDER BY,",
+            "relying on the order of UNION ALL or VALUES above a join or a window, without ORDER BY,",
         )),
         false => Ok(()),
     }
@@ -131,9 +129,7 @@ fn mixed(sort: SortKey) -> SortKey {
 }
 
 fn is_mixed(order: &[SortKey]) -> bool {
-    order
-        .first()
-        .is_some_and(|first| matches!(first.origin, Origin::Mixed | Origin::JoinedElements))
+    order.first().is_some_and(|first| first.origin == Origin::Mixed)
 }
 
 pub fn is_of_branches(order: &[SortKey]) -> bool {

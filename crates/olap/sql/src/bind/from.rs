@@ -34,7 +34,6 @@ impl Joined {
         right: Joined,
         on: Scalar,
         orders: [Vec<SortKey>; 2],
-        session: &Session,
     ) -> (Joined, Vec<SortKey>) {
         let is_loop = branch_order::is_of_branches(&orders[1])
             && (kind == pb::JoinType::JoinLeft
@@ -42,10 +41,7 @@ impl Joined {
         let number = is_loop.then(|| Named::fresh(Over::arrival()));
         let order = match &number {
             Some(number) => branch_order::of_loop(orders, number.reference()),
-            None => {
-                let may_mix = session.falls_back && !orders[0].is_empty() && !right.is_correlated();
-                branch_order::of_join(orders, may_mix)
-            }
+            None => branch_order::of_join(orders),
         };
         self.joins.push((kind, right, on, number));
         bounds::check_joins(self.joins.len());
@@ -148,13 +144,9 @@ impl Binder<'_> {
             self.enter(sources)?;
             let earlier = std::mem::take(&mut self.scope().order);
             let (rel, order) = match all {
-                Some(left) => left.join(
-                    pb::JoinType::JoinInner,
-                    rel,
-                    Scalar::and(vec![]),
-                    [earlier, order],
-                    self.session,
-                ),
+                Some(left) => {
+                    left.join(pb::JoinType::JoinInner, rel, Scalar::and(vec![]), [earlier, order])
+                }
                 None => (rel, order),
             };
             (all, self.scope().order) = (Some(rel), order);
@@ -413,13 +405,8 @@ impl Binder<'_> {
             )?);
         }
         let orders = [left.order, right.order];
-        let (mut rel, order) = left.rel.join(
-            join.jointype(),
-            right.rel,
-            Scalar::and(conditions),
-            orders,
-            self.session,
-        );
+        let (mut rel, order) =
+            left.rel.join(join.jointype(), right.rel, Scalar::and(conditions), orders);
         // An enclosing outer join must be able to make them null.
         let mut computed = vec![];
         for field in merged.iter_mut().filter(|field| !matches!(field.value.op, Op::Column(_))) {

@@ -42,7 +42,7 @@ use pg_query::protobuf::{self as pb, Node as AstNode};
 use types::{Definitions, Error, PgType, Result, SqlState, Value, Zone};
 
 pub use assignment::{Assignment, is_bare_values};
-pub use branch_order::check_ends;
+pub use branch_order::{check_ends, may_not_end};
 pub use domain::UNKNOWN_DOMAIN;
 use domain::common_domain;
 pub use query::Bound;

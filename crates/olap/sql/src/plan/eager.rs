@@ -3,7 +3,7 @@
 //! Within one operator, conditions protect what follows them. But a subquery becomes a join, and a view's or
 //! a virtual column is computed beneath its uses, so there a condition may come too late.
 
-use super::{Column, Comparison, JoinKind, Named, Node, Op, Rel, Scalar, SortKey, is_endless};
+use super::{Column, Comparison, JoinKind, Node, Op, Rel, Scalar};
 
 impl Rel {
     pub fn may_fail_needlessly(&self) -> bool {
@@ -17,15 +17,8 @@ impl Rel {
         }
     }
 
-    /// The row store can take over only until the first row. So if a condition is meant to protect what is
-    /// computed beneath it, all rows are computed first. A sort does that, and spills.
-    pub fn held_back_if_guarded(self) -> Rel {
-        if self.fallible_columns().is_some() || is_endless(&self) {
-            return self;
-        }
-        let (key, own) = (Named::fresh(Scalar::int8(0)), self.columns());
-        let order = vec![SortKey::ascending(key.reference())];
-        self.extend(vec![key]).sort(order).project(own.iter().map(Named::kept).collect())
+    pub fn guards_too_late(&self) -> bool {
+        self.fallible_columns().is_none()
     }
 
     /// One is joined by its parameters' values, and before any condition that has a subquery.

@@ -163,10 +163,8 @@ pub enum Origin {
     Sort,
     /// It numbers so many branches of `UNION ALL`, from 0.
     Branches(i64),
-    /// It numbers what a function gives for an outer row.
+    /// It numbers what a function gives for an outer row. A join keeps that order, as a nested loop does.
     Elements,
-    /// The same, beneath a join that may have mixed them.
-    JoinedElements,
     /// Branches were in turn beneath a join or a window, which may have mixed them.
     Mixed,
 }
