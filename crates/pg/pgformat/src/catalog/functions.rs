@@ -80,7 +80,7 @@ impl CatalogRow for PgProc {
         let is_compiled = [INTERNAL_LANGUAGE, C_LANGUAGE].contains(&language);
         let may_be_known = oid < FIRST_USER_OID || source.is_some() || is_compiled;
         let runs_its_namesake = oid >= FIRST_USER_OID
-            && language == C_LANGUAGE
+            && is_compiled
             && is_strict
             && row.text("prosrc")?.is_ok_and(|symbol| symbol.as_ref() == Some(&name));
         Ok(PgProc {
