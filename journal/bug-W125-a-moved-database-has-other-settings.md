@@ -18,7 +18,7 @@ Found by independent testing, in three ways.
 |---|---|
 | Readers saw a swapped label until the cutover failed | Before each commit, the follower looks at the `xmin` of every label, and stops once two of one type have changed. One renamed label cannot take another's name, so undoing that still works |
 | The URL's role's own value hid the server's, which was only named | A superuser reads the files. For another role the import fails, until the setting is stored for the cluster's database |
-| `ALTER ROLE ALL SET` was only named, and the server's `search_path` was lost | They are stored for the database, with a few more settings that change what a statement means |
+| `ALTER ROLE ALL SET` was only named, and the server's `search_path` was lost | They are stored for the database, with a few more settings that change what a statement means, and an application's own if the files can be read |
 | A later change of the source's file | [W144](bug-W144-import-forgets-some-conventions.md) |
 
 `lc_numeric` and `lc_time` are not carried. `initdb` sets them on nearly every server, and the analytic endpoint honours no value but C.

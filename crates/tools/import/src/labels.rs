@@ -15,15 +15,17 @@ const LABELS: &str = "
                   JOIN pg_type input ON input.oid = opcintype WHERE partstrat = 'h' AND input.typtype = 'p')";
 
 /// A label that has one of those OIDs by chance first moves to the far end of their range.
+/// Even OIDs also give the order, so an extension's type that has other labels than at the source is left alone.
 const RENUMBER: &str = "
     CREATE FUNCTION pg_temp.renumber_labels() RETURNS event_trigger SECURITY DEFINER SET search_path = pg_catalog LANGUAGE plpgsql AS $$
     DECLARE wanted jsonb; BEGIN
         SELECT obj_description(evtfoid, 'pg_proc') INTO STRICT wanted FROM pg_event_trigger WHERE evtname = current_database() || '_labels';
         FOR is_last IN 0..1 LOOP
             UPDATE pg_enum e SET oid = CASE is_last WHEN 0 THEN 4294967295 - its.oid::bigint ELSE its.oid::bigint END
-            FROM (SELECT label.oid, (wanted ->> ROW(nspname, typname, enumlabel)::text)::oid
-                  FROM pg_enum label JOIN pg_type t ON t.oid = enumtypid JOIN pg_namespace n ON n.oid = typnamespace) its (label, oid)
-            WHERE e.oid = its.label AND e.oid <> its.oid;
+            FROM (SELECT label.oid, sources::oid, every(sources IS NOT NULL) OVER (PARTITION BY enumtypid)
+                  FROM pg_enum label JOIN pg_type t ON t.oid = enumtypid JOIN pg_namespace n ON n.oid = typnamespace,
+                       jsonb_extract_path_text(wanted, ROW(nspname, typname, enumlabel)::text) sources) its (label, oid, is_type_known)
+            WHERE e.oid = its.label AND e.oid <> its.oid AND is_type_known;
         END LOOP;
     END $$;";
 

@@ -167,9 +167,9 @@ impl Import<'_> {
             ensure!(self.database.is_none(), "the cluster has no database {name}; create it first");
         }
         inherited.require_known(cluster, name).await?;
-        for entry in &inherited.entries {
+        for (entry, _) in inherited.entries.iter().filter_map(|it| it.split_once('=')) {
             (self.tell)(&format!(
-                "The source's server gives {entry}, so that is stored for {name}."
+                "The source's server sets {entry}, so that is stored for {name}."
             ));
         }
         let properties =

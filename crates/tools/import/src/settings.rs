@@ -3,6 +3,8 @@
 //! The cluster's own settings serve other databases too. So what the source's database takes from its server is
 //! treated as if the database had stored it, by the first copy and by the cutover alike.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
@@ -133,6 +135,18 @@ impl Inherited {
         for Setting { name, value, .. } in &theirs.stored {
             if !is_carried(name) && theirs.stored("database", name).is_none() {
                 inherited.add(name, value.as_deref());
+            }
+        }
+        // An application's own, which neither server knows.
+        let known = || theirs.in_force.iter().chain(&theirs.stored).chain(&ours.in_force);
+        let in_files =
+            theirs.in_files.iter().flatten().map(|it| (it.name.to_lowercase(), &it.value));
+        for (name, value) in BTreeMap::from_iter(in_files) {
+            if name.contains('.')
+                && value.is_some()
+                && !known().any(|it| it.name.eq_ignore_ascii_case(&name))
+            {
+                inherited.add(&name, value.as_deref());
             }
         }
         for Setting { name, value, source, .. } in

@@ -60,7 +60,7 @@ async fn partitions_by_an_enums_hash_come_in() {
 
     let said = cluster.command(&["import", &source]).output().await.unwrap();
     let (has_succeeded, said) = (said.status.success(), String::from_utf8(said.stderr).unwrap());
-    assert!(has_succeeded && said.contains("TimeZone=Asia/Tokyo, so that is stored"), "{said}");
+    assert!(has_succeeded && said.contains("TimeZone, so that is stored"), "{said}");
     let questions =
         "SELECT tableoid::regclass, * FROM hashed ORDER BY k; SELECT n FROM hashed WHERE k = 's7'";
     assert_eq!(psql(&copy, questions).await, psql(&source, questions).await);
@@ -107,7 +107,7 @@ async fn the_conventions_of_the_sources_server_come_along() {
     let (cluster, ports) = (Cluster::start().await, Ports::reserve());
     let (mut server, source) = stock_source(&ports).await;
     server.crash();
-    let settings = "timezone = 'Asia/Tokyo'\ndatestyle = 'ISO, DMY'\nsearch_path = 'app, public'";
+    let settings = "timezone = 'Asia/Tokyo'\ndatestyle = 'ISO, DMY'\nsearch_path = 'app, public'\napp.region = 'b'";
     server.start(settings, "SELECT true").await.unwrap();
     let schema = "ALTER ROLE ALL SET app.tenant = 'a'; CREATE ROLE django LOGIN PASSWORD 'p' IN ROLE pg_read_all_data;
         ALTER ROLE django SET timezone = 'UTC'; CREATE DATABASE shop; \\connect shop
@@ -130,10 +130,10 @@ async fn the_conventions_of_the_sources_server_come_along() {
     for name in ["shop", "told", "seen"] {
         let shown = psql(
             &with_database(&cluster.url(), name),
-            "SHOW timezone; SHOW search_path; SHOW app.tenant",
+            "SHOW timezone; SHOW search_path; SHOW app.tenant; SHOW app.region",
         )
         .await;
-        assert_eq!(shown, "Asia/Tokyo\napp, public\na", "{name}");
+        assert_eq!(shown, "Asia/Tokyo\napp, public\na\nb", "{name}");
     }
 }
 

@@ -11,7 +11,7 @@ use super::unfollowed::{self, Digests};
 use super::{Sides, Stopped, rights, tables};
 use crate::server::run;
 use crate::snapshot::Snapshot;
-use crate::{Import, Imported, Name, indexes, rows, sequences, values};
+use crate::{Import, Imported, Name, heirs, indexes, rows, sequences, values};
 
 const POLL_EVERY: Duration = Duration::from_millis(50);
 /// The source's writers are waiting.
@@ -100,6 +100,7 @@ impl Import<'_> {
         let Sides { copy, database, .. } = sides;
         let followed = Vec::from_iter(source.tables.iter().filter(|it| !it.is_view).cloned());
         let tables = followed.len();
+        heirs::require_same_order(&source.heirs, copy).await?;
         let rows = rows::read(&source, followed, rows::Key::random(), self.jobs)
             .await?
             .check(copy, self.jobs)
