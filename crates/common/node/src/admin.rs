@@ -79,6 +79,9 @@ pub struct Status {
     /// From a gateway: the furthest that any primary has told it that the log is committed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub acknowledged: Option<Lsn>,
+    /// From a gateway: the primaries that it knows of, each with the address that it has for it if that does not answer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub primaries: Option<std::collections::BTreeMap<String, Option<String>>>,
     /// From a pageserver: the bucket is of another history than the log, and must not be added to.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_forked: bool,

@@ -1,5 +1,6 @@
 //! Keeps track of which primary leads, by asking each of them over and over.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -71,6 +72,17 @@ static COMMIT: AtomicU64 = AtomicU64::new(0);
 /// When a leader last said that it is well, or that it is giving way.
 static HEARD_AT: Mutex<Option<Instant>> = Mutex::new(None);
 
+/// See [`node::Status::primaries`].
+static PRIMARIES: Mutex<BTreeMap<String, Option<String>>> = Mutex::new(BTreeMap::new());
+
+pub fn primaries() -> BTreeMap<String, Option<String>> {
+    PRIMARIES.lock().clone()
+}
+
+fn note_reach(primary: &Member, answers: bool) {
+    PRIMARIES.lock().insert(primary.name.clone(), (!answers).then(|| primary.address.clone()));
+}
+
 pub fn note_well() {
     *HEARD_AT.lock() = Some(Instant::now());
 }
@@ -88,6 +100,7 @@ pub fn note_commit(commit: Lsn) {
 pub fn follow(cluster: ClusterConfig, gate_thread: Handle) -> LeaderWatch {
     let (sender, receiver) = watch::channel(None::<Leader>);
     for primary in cluster.with_role(Role::Primary) {
+        note_reach(primary, false);
         tokio::spawn(keep_calling(cluster.clone(), primary.clone(), receiver.clone()));
     }
     // The gate's thread outlives the rest in a process that has given way to an heir.
@@ -199,7 +212,9 @@ pub fn none_leads() -> End {
 async fn next_claim(cluster: &ClusterConfig, primary: &Member) -> Claim {
     loop {
         tokio::time::sleep(ASK_EVERY).await;
-        if let Ok(status) = node::admin::status_of(cluster, primary, ANSWER_WITHIN).await
+        let status = node::admin::status_of(cluster, primary, ANSWER_WITHIN).await;
+        note_reach(primary, status.is_ok());
+        if let Ok(status) = status
             && let (State::Leading, Some(term)) = (status.state, status.term)
         {
             note_commit(status.commit.unwrap_or_default());

@@ -61,6 +61,8 @@ use crate::workers::Workers;
 const NEWCOMERS: RangeInclusive<u64> = 128..=4096;
 const NEWCOMER_STAY_MIN: Duration = Duration::from_secs(3);
 const LOGINS_MAX: usize = 256;
+/// Logins that PostgreSQL has yet to answer. More would only queue there, until their time is up.
+const GREETINGS_MAX: usize = 32;
 /// For a login that PostgreSQL is slow with. One that waits for its client gives its place up sooner.
 const LOGIN_STAY_MIN: Duration = Duration::from_secs(5);
 /// Every application server reconnects at once after a failover. The kernel may cap this.
@@ -80,6 +82,7 @@ struct Gateway {
     crowd_turns: CrowdTurns,
     crowds: shape::Crowds,
     logins: Arc<Lobby>,
+    greetings: Semaphore,
     /// Those who wait for a place in `logins`, by their numbers.
     login_queue: parking_lot::Mutex<BTreeSet<u64>>,
     /// Logins that wait for their clients without a backend, oldest first. Each ends when its entry is dropped.
@@ -130,10 +133,11 @@ pub async fn run(
 
     let known = leader.clone();
     let status = move || {
+        let primaries = Some(leader::primaries());
         let term = known.borrow().as_ref().map(|leader| leader.term);
         let problem = term.is_none().then(|| "no primary leads".to_owned());
         let acknowledged = Some(leader::furthest_commit());
-        Status { state: State::Up, term, problem, acknowledged, ..Status::default() }
+        Status { state: State::Up, term, problem, acknowledged, primaries, ..Status::default() }
     };
     let routes = node::testimony::routes(config.cluster.epoch, leader::furthest_commit);
 
@@ -158,6 +162,7 @@ pub async fn run(
         crowd_turns: CrowdTurns::new(workers.turns),
         crowds: Default::default(),
         logins: Lobby::new(LOGINS_MAX, LOGIN_STAY_MIN),
+        greetings: Semaphore::new(GREETINGS_MAX),
         login_queue: Default::default(),
         silent_logins: Default::default(),
         cancels: cancel::Directory::new(number.unwrap_or_default()),

@@ -44,6 +44,8 @@ const LOOK_AT_CLIENT_EVERY: Duration = Duration::from_secs(1);
 /// So many of those who wait for a place try for one, this often.
 const AT_THE_DOOR_MAX: usize = 64;
 const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// After this, a login that has had no answer holds up no other.
+const GREETING_TURN_MAX: Duration = Duration::from_secs(4);
 
 /// Serves one connection, to its end.
 pub async fn serve(
@@ -239,12 +241,23 @@ impl Login<'_> {
         let time_left = HOLD_MAX.saturating_sub(started.elapsed());
 
         // Each login takes one of PostgreSQL's connections before the client has proved anything.
-        let place = unless_gone(self.client, take_place(gateway, visitor)).await?;
+        let (place, greeting) = tokio::select! {
+            biased;
+            place = unless_gone(self.client, take_place(gateway, visitor)) => place?,
+            end = leader::long_missed(leaders.clone()) => return Err(end),
+        };
         let deadline = Instant::now() + time_left;
         let attempt = async {
             let reaching = reach_leader(gateway, &self.particulars, &self.startup, &mut leaders);
-            let (mut backend, _in_flight) =
-                timeout_at(deadline, reaching).await.map_err(too_late)?;
+            let make_way = async move {
+                sleep(GREETING_TURN_MAX).await;
+                drop(greeting);
+                std::future::pending().await
+            };
+            let (mut backend, _in_flight) = tokio::select! {
+                reached = timeout_at(deadline, reaching) => reached.map_err(too_late)?,
+                never = make_way => never,
+            };
             drop(held);
             let leader = backend.leader.clone();
             tokio::select! {
@@ -338,7 +351,7 @@ async fn unless_gone<T>(client: &mut Link, work: impl Future<Output = T>) -> Res
 }
 
 /// The newest go first, so that those who have come before and say nothing are not in their way.
-async fn take_place(gateway: &Gateway, visitor: &Visitor) -> Visitor {
+async fn take_place<'a>(gateway: &'a Gateway, visitor: &Visitor) -> (Visitor, SemaphorePermit<'a>) {
     struct Ticket<'a>(&'a Gateway, u64);
     impl Drop for Ticket<'_> {
         fn drop(&mut self) {
@@ -349,8 +362,11 @@ async fn take_place(gateway: &Gateway, visitor: &Visitor) -> Visitor {
     gateway.login_queue.lock().insert(ticket.1);
     loop {
         let has_turn = gateway.login_queue.lock().range(ticket.1..).nth(AT_THE_DOOR_MAX).is_none();
-        if has_turn && let Some(place) = gateway.logins.enter(visitor.address()).now_or_never() {
-            return place;
+        if has_turn
+            && let Ok(greeting) = gateway.greetings.try_acquire()
+            && let Some(place) = gateway.logins.enter(visitor.address()).now_or_never()
+        {
+            return (place, greeting);
         }
         sleep(LOOK_EVERY).await;
     }

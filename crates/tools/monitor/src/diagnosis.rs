@@ -88,6 +88,7 @@ pub fn diagnose(survey: &Survey) -> Vec<Problem> {
                 .flatten(),
         );
     }
+    problems.extend(survey.nodes.iter().filter_map(|it| unknown_primary(it, survey)));
     problems.extend(unfinished_split(survey));
     // One that is catching up knows only of the past.
     let statuses = survey.nodes.iter().map(|it| &it.status).filter(|it| it.xid_age.is_some());
@@ -156,6 +157,25 @@ fn unfinished_split(survey: &Survey) -> Option<Problem> {
         "\"tidemark reshard {count}\" sees the split through, and \"tidemark reshard {now}\" gives it up."
     );
     Some(warning(what, &remedy, duty(Role::Pageserver).runbook))
+}
+
+fn unknown_primary(gateway: &Sighting, survey: &Survey) -> Option<Problem> {
+    let known = gateway.status.primaries.as_ref()?;
+    let is_known = |it: &Sighting| {
+        known
+            .get(&it.name)
+            .is_some_and(|tried| tried.as_ref().is_none_or(|tried| *tried == it.address))
+    };
+    let primary = survey.nodes.iter().find(|it| it.role == Role::Primary && !is_known(it))?;
+    let what = format!(
+        "{} does not know where {} is, and could not follow it.",
+        gateway.name, primary.name
+    );
+    Some(warning(
+        what,
+        "Restart the gateway with its new configuration.",
+        "A node reports a problem",
+    ))
 }
 
 fn complaint(node: &Sighting) -> Option<Problem> {
