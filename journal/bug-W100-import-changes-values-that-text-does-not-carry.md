@@ -30,4 +30,4 @@ An heir whose columns come in another order is now named, since `INSERT` without
 **Later.** Constants are compared ([W127](bug-W127-import-changes-definitions.md)), and heirs keep their order ([W142](bug-W142-an-imported-view-swaps-columns.md)). Extensions' tables are checked like others,
 and a type with no B-tree order by its bytes: `tests/bugs/import/import_changes_a_value_of_an_extensions_table.sh`.
 
-**Left.** Where the reader cannot act as a table's owner, only the three known types are refused. Refusing every extension's type there would shut out most imports from a standby, and no fourth is known to lose anything.
+Where the reader cannot act as a table's owner, it now refuses any extension's type that is not known to be exact. That shuts out some imports from a standby that would have been right.

@@ -21,6 +21,6 @@ Found by independent testing, in three ways.
 | `ALTER ROLE ALL SET` was only named, and the server's `search_path` was lost | They are stored for the database, with a few more settings that change what a statement means, and an application's own if the files can be read |
 | A later change of the source's file | [W144](bug-W144-import-forgets-some-conventions.md) |
 
-`lc_numeric` and `lc_time` are not carried. `initdb` sets them on nearly every server, and the analytic endpoint honours no value but C.
+`lc_numeric` and `lc_time` are carried unless they are American or British. No test has that, since the test machines have no other locale. `initdb` sets them on nearly every server, and the analytic endpoint honours no value but C.
 
 **Tests.** `the_conventions_of_the_sources_server_come_along`, and `tests/bugs/import/reader_sees_a_swapped_enum_label.sh`.

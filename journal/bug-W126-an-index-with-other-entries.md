@@ -6,14 +6,15 @@
 
 **Cause.** [W42](bug-W42-an-index-built-under-other-settings.md)'s comparison looks keys up, which only a B-tree can do, and the others were only named. No catalog lists an application's own settings, so one from the file stayed in force during the comparison.
 
-**Fix.** An index that cannot be looked up has its keys computed at the source, as its table's owner, under the copy's settings and under others. Those are the values that the source's roles and files have, the time zones at both ends,
-and a path with the extensions' schemas. Any difference fails the import. If that cannot be computed either, and the source has such values, the import fails too.
+**Fix.** An index that cannot be looked up has its keys computed in the copy, as its table's owner, under the copy's settings and under others. Those are the values that the source's roles and files have, the time zones at both ends,
+and a path with the extensions' schemas. Any difference or error fails the import.
 An application's settings are found in the files, and by the names that functions give to `current_setting`.
 
 | Option | Outcome |
 |---|---|
 | Refuse every such index | It refuses the common trigram index on a wrapper of `unaccent` |
 | Look rows up by each operator class's own operator | `tsvector` has none that takes its own type, and `@>` can find all rows for each |
+| Compute them at the source | Built first. It cannot act as the owner on a standby, and a third role can change what a name means there. So it refused, or only named, everyday indexes |
 | Use the roles' stored paths | That was [S17](bug-S17-a-stored-path-shows-a-user-anothers-rows.md) |
 
 **Cost.** Three readings of 10,000 rows for each such index, or 4 to 11 of the whole table if the source has other values. A cutover repeats them. Not timed.
@@ -21,4 +22,5 @@ An index whose function depends on the time zone is refused, unless it is a B-tr
 
 **Tests.** `tests/bugs/answers/import_builds_a_wrong_gin_index.sh`, `tests/bugs/answers/import_misses_a_setting_of_the_sources_file.sh`, and `an_index_that_would_get_other_entries_is_named`.
 
-**Left.** A setting that writers make only for their sessions leaves no trace. It is missed if the index cannot be looked up and it is not the time zone, or if the index cannot be computed at all, as on a standby.
+**Left.** A setting that writers make only for their sessions leaves no trace. It is missed if the index cannot be looked up, and it is not one of those that are tried, as the text search configuration is not.
+Trying that too would refuse every index that goes by the database's own configuration, which the first script's control requires to come in.

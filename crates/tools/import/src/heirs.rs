@@ -16,7 +16,7 @@ const INHERITS: &str = "\nINHERITS (";
 
 pub const LISTING: &str = "
     SELECT c.oid::regclass::text AS name, array(
-        SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS columns
+        SELECT concat(attnotnull, attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS columns
     FROM pg_class c WHERE relkind IN ('r', 'p', 'f') AND c.oid IN (SELECT inhrelid FROM pg_inherits)";
 
 #[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
@@ -93,13 +93,13 @@ impl Mould {
     }
 }
 
-pub async fn require_same_order(source: &[Heir], copy: &Server) -> Result<()> {
+pub async fn require_same_columns(source: &[Heir], copy: &Server) -> Result<()> {
     let source = BTreeSet::from_iter(source);
     let heirs = copy.query::<Heir>(LISTING).await?.into_iter();
     let reordered = Vec::from_iter(heirs.filter(|it| !source.contains(it)).map(|it| it.name));
     ensure!(
         reordered.is_empty(),
-        "the columns of these tables would change places in the copy: {}",
+        "in the copy, a column of these heirs would change its place or regain a NOT NULL that its parent has: {}",
         reordered.join(", ")
     );
     Ok(())

@@ -19,6 +19,7 @@ mod sequences;
 mod server;
 mod settings;
 mod snapshot;
+mod undumped;
 mod values;
 
 use std::os::unix::fs::PermissionsExt;
@@ -151,7 +152,7 @@ impl Import<'_> {
 
     async fn fill(
         &self,
-        source: Snapshot,
+        mut source: Snapshot,
         inherited: &Inherited,
         cluster: &Server,
         draft: &Draft<'_>,
@@ -182,7 +183,7 @@ impl Import<'_> {
         draft.adopt_conventions([Some(&properties), replaced.as_ref()]).await?;
 
         values::require_exact(&source, self.jobs).await?;
-        indexes::compare(&source, &target, self.jobs, self.tell).await?;
+        let unproven = indexes::compare(&source, &target, self.jobs, self.tell).await?;
 
         (self.tell)("Copying the roles and the schema.");
         let private = std::fs::Permissions::from_mode(0o700);
@@ -200,7 +201,7 @@ impl Import<'_> {
         let keeping_labels = labels::keeping_oids(&source.server, &draft.name).await?;
         let precautions = precautions.run(&keeping_labels).await?;
         restore(&["--section=pre-data"]).await?;
-        heirs::require_same_order(&source.heirs, &target).await?;
+        undumped::copy(&source.server, &target, "").await?;
         roles::refuse_unsafe_negators(&target).await?;
         let precautions = precautions.hide_rows(&source.with_row_security).await?;
         let precautions = precautions.suspend_lookups().await?;
@@ -224,6 +225,7 @@ impl Import<'_> {
             |table: &Table| !table.is_view || views.iter().any(|view| view.name == table.name);
         let (early, late): (Vec<_>, Vec<_>) = source.tables.iter().cloned().partition(exists);
         let mut copies = vec![rows::copy(&source, early, &target, None, self.jobs).await?];
+        let heirs = std::mem::take(&mut source.heirs);
         // Dropping it lets the source vacuum, and change its tables, again.
         let source = Some(source).filter(|_| !late.is_empty());
         (self.tell)("Building indexes and constraints.");
@@ -235,6 +237,8 @@ impl Import<'_> {
             copies.push(rows::copy(&source, late, &target, None, self.jobs).await?);
         }
         constants.require_in(&target).await?;
+        heirs::require_same_columns(&heirs, &target).await?;
+        unproven.require_steady(&target, self.jobs).await?;
         target.execute(ANALYZE).await?;
         (self.tell)("Reading the rows back.");
         let mut rows = 0;

@@ -9,6 +9,8 @@ use std::process::Stdio;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use nix::sys::prctl;
+use nix::sys::signal::Signal;
 use node::postgres::Postgres;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use pgformat::Version;
@@ -142,6 +144,12 @@ impl Server {
         }
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         command.kill_on_drop(true);
+        // Or it would finish its script after this process was killed.
+        // SAFETY: this makes one system call, and touches no memory.
+        #[expect(unsafe_code)]
+        unsafe {
+            command.pre_exec(|| Ok(prctl::set_pdeathsig(Signal::SIGKILL)?))
+        };
         command
     }
 

@@ -14,9 +14,8 @@ use crate::server::{Server, literals};
 pub const CONVENTIONS: &str = "timezone|timezone_abbreviations|datestyle|intervalstyle|\
     extra_float_digits|bytea_output|xmlbinary|default_text_search_config";
 
-/// The others that change what a statement means. `lc_numeric` and `lc_time` are left out: `initdb` sets them
-/// everywhere, only `to_char` and its kin read them, and the analytic endpoint takes no value but C.
-const MEANINGS: &str = "search_path|lc_monetary|standard_conforming_strings|\
+/// The others that change what a statement means.
+const MEANINGS: &str = "search_path|lc_monetary|lc_numeric|lc_time|standard_conforming_strings|\
     array_nulls|transform_null_equals|xmloption|default_transaction_isolation";
 
 const HAS_MONEY: &str = "
@@ -167,6 +166,12 @@ impl Inherited {
                 Some(half) => {
                     let given = plain(&format!("{half} {clusters}"));
                     plain(value).split(", ").all(|part| given.contains(part))
+                }
+                // `initdb` sets these everywhere, and the analytic endpoint takes only C, whose names and signs are English.
+                None if matches!(&**name, "lc_numeric" | "lc_time")
+                    && ["en_US", "en_GB"].iter().any(|it| value.starts_with(it)) =>
+                {
+                    plain(clusters) == "c"
                 }
                 None => plain(value) == plain(clusters),
             });

@@ -37,7 +37,7 @@ const CAN_ACT_AS_OWNER: &str = "(
                       AND NOT reader.rolsuper AND (author.rolsuper OR proowner = relowner)))
     FROM pg_roles reader WHERE rolname = current_user)";
 
-const PASS_EVENT_TRIGGERS: &str = "
+pub const PASS_EVENT_TRIGGERS: &str = "
     SELECT WHERE CASE WHEN (SELECT rolsuper FROM pg_roles WHERE rolname = current_user)
                       THEN set_config('session_replication_role', 'replica', true) = '' END";
 
@@ -180,6 +180,31 @@ pub fn require_same_table(is_same: &str) -> String {
     )
 }
 
+/// As in [`Snapshot::select`]. But the query has the owner's expressions, so it is also parsed as the owner.
+pub async fn decide_as(
+    owner: Option<&str>,
+    server: &Server,
+    enter: &str,
+    settings: &str,
+    query: &str,
+) -> Result<String> {
+    let session = match owner {
+        None => server.psql(&[BEGIN, enter, settings, query])?,
+        Some(owner) => {
+            let define = format!(
+                "SET check_function_bodies = off;
+                 CREATE FUNCTION pg_temp.verdict() RETURNS text STABLE SECURITY DEFINER LANGUAGE sql AS {};
+                 ALTER FUNCTION pg_temp.verdict() OWNER TO {owner}; SET TRANSACTION READ ONLY",
+                literal(query)
+            );
+            let (begin, ask) =
+                (BEGIN.replace("READ ONLY", "READ WRITE"), "SELECT pg_temp.verdict()");
+            server.psql(&[&begin, enter, PASS_EVENT_TRIGGERS, &define, settings, ask])?
+        }
+    };
+    Ok(String::from_utf8_lossy(finish(session).await?.trim_ascii()).into_owned())
+}
+
 #[derive(Deserialize)]
 struct Facts {
     id: String,
@@ -320,25 +345,8 @@ impl Snapshot {
     }
 
     /// The one text that a query on a table that is safe to plan gives, under these settings.
-    ///
-    /// As in [`Snapshot::select`]. But the query has the owner's expressions, so it is also parsed as the owner.
     pub async fn decide(&self, table: &Table, settings: &str, query: &str) -> Result<String> {
-        let enter = self.enter(table);
-        let session = match &table.planner {
-            None => self.server.psql(&[BEGIN, &enter, settings, query])?,
-            Some(owner) => {
-                let define = format!(
-                    "SET check_function_bodies = off;
-                     CREATE FUNCTION pg_temp.verdict() RETURNS text STABLE SECURITY DEFINER LANGUAGE sql AS {};
-                     ALTER FUNCTION pg_temp.verdict() OWNER TO {owner}; SET TRANSACTION READ ONLY",
-                    literal(query)
-                );
-                let (begin, ask) =
-                    (BEGIN.replace("READ ONLY", "READ WRITE"), "SELECT pg_temp.verdict()");
-                self.server.psql(&[&begin, &enter, PASS_EVENT_TRIGGERS, &define, settings, ask])?
-            }
-        };
-        Ok(String::from_utf8_lossy(finish(session).await?.trim_ascii()).into_owned())
+        decide_as(table.planner.as_deref(), &self.server, &self.enter(table), settings, query).await
     }
 
     fn copy(&self, table: &Table, what: &str) -> Result<Child> {

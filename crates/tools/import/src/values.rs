@@ -24,7 +24,8 @@ pub const EXACT_CAST: &str = "coalesce((
 pub const IS_LOSSY: &str = "typtype = 'b' AND typname IN ('xml', 'seg', 'tsquery')";
 
 /// Common types of extensions that print all that they hold, and so are spared the scan.
-const EXACT_TYPES: &str = "'citext', 'hstore', 'ltree', 'geometry', 'geography', 'vector'";
+const EXACT_TYPES: &str = "'citext', 'hstore', 'ltree', 'geometry', 'geography', 'vector', \
+    'halfvec', 'sparsevec', 'raster', 'cube'";
 
 /// For `FROM`: each type `t` within each column `name` of each `relation`, and the `expression` that gives its values.
 pub fn parts(version: u32) -> String {
@@ -52,7 +53,7 @@ pub fn parts(version: u32) -> String {
 pub fn listing(version: u32) -> String {
     format!(
         "SELECT relation::bigint AS table, format('%s.%I', relation::regclass, name) AS column, expression, is_cast,
-                {IS_LOSSY} AS is_lossy, t.oid IN (
+                t.oid IN (
                     SELECT opcintype FROM pg_opclass JOIN pg_am method ON method.oid = opcmethod WHERE opcdefault AND amname = 'btree') AS has_order
          FROM {}
          WHERE {IS_LOSSY} OR typtype = 'b' AND t.oid >= 16384 AND typinput <> 'array_in'::regproc AND typname NOT IN ({EXACT_TYPES})
@@ -70,7 +71,6 @@ pub struct Part {
     expression: String,
     /// See [`EXACT_CAST`].
     is_cast: bool,
-    is_lossy: bool,
     /// Without one it has no `=`, so its bytes are compared.
     has_order: bool,
 }
@@ -81,9 +81,8 @@ pub async fn require_exact(source: &Snapshot, jobs: usize) -> Result<()> {
     let table_of = |part: &Part| tables.clone().find(|table| table.oid == part.table);
     let parts = source.parts.iter().filter_map(|part| Some((part, table_of(part)?)));
     // `pg_dump` reads an extension's table, with no cast.
-    let parts = parts.filter(|(part, table)| match table.is_safe_to_plan {
-        true => !part.is_cast || table.extensions_filter.is_some(),
-        false => part.is_lossy,
+    let parts = parts.filter(|(part, table)| {
+        !part.is_cast || !table.is_safe_to_plan || table.extensions_filter.is_some()
     });
     let check = async |(part, table): (&Part, &Table)| {
         let column = &part.column;

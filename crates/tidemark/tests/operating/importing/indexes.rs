@@ -47,6 +47,7 @@ async fn an_index_that_would_get_other_entries_is_named() {
         CREATE TABLE sale AS SELECT timestamptz '2020-01-02 03:00' AS at, 'A'::citext AS c, n, nullif(n % 2, 0) AS m
             FROM generate_series(1, 300) n;
         CREATE TABLE other AS SELECT 1 AS n; CREATE INDEX by_third ON other (third.thirds(n));
+        CREATE TABLE visit AS SELECT at, n FROM sale; CREATE INDEX odd_third ON visit (day(at), third.thirds(n));
         CREATE INDEX odd_zone ON sale (m, day(at) DESC);
         CREATE FUNCTION salted(int) RETURNS text IMMUTABLE LANGUAGE sql AS
             $$SELECT concat($1, current_setting('app.salt', true))$$;
@@ -66,18 +67,20 @@ async fn an_index_that_would_get_other_entries_is_named() {
     let shop = with_database(&source, "shop");
 
     let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
-    let odd = "public.odd_fewer, public.odd_more, public.odd_null, public.odd_own, public.odd_path, public.odd_path_gin, public.odd_zone, public.odd_zone_brin, roots.odd_root";
+    let odd = "public.odd_fewer, public.odd_more, public.odd_null, public.odd_own, public.odd_path, public.odd_zone, roots.odd_root";
     assert!(said.contains(&format!("in these indexes: {odd};")), "{said}");
 
     psql(&shop, &format!("DROP INDEX {odd}")).await;
     let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
-    assert!(said.contains("the index public.by_class calls a user's function"), "{said}");
+    let odd = "public.odd_path_gin, public.odd_third, public.odd_zone_brin";
+    assert!(said.contains(&format!("in these indexes: {odd};")), "{said}");
 
-    psql(&shop, "ALTER DATABASE shop RESET ALL").await;
-    let import = cluster.command(&["import", &shop]).output().await.unwrap();
-    let said = String::from_utf8_lossy(&import.stderr);
-    let passed_over = said.lines().filter_map(|line| line.split_once(" cannot be compared"));
-    let passed_over = Vec::from_iter(passed_over.map(|(index, _)| index));
-    assert!(import.status.success(), "{said}");
-    assert_eq!(passed_over, ["The index public.by_class", "The index public.by_third"], "{said}");
+    psql(
+        &shop,
+        &format!(
+            "DROP INDEX {odd}; ALTER TABLE sale ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY"
+        ),
+    )
+    .await;
+    cluster.tidemark(&["import", &shop]).await;
 }

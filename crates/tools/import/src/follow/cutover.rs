@@ -11,7 +11,7 @@ use super::unfollowed::{self, Digests};
 use super::{Sides, Stopped, rights, tables};
 use crate::server::run;
 use crate::snapshot::Snapshot;
-use crate::{Import, Imported, Name, heirs, indexes, rows, sequences, values};
+use crate::{Import, Imported, Name, heirs, indexes, rows, sequences, undumped, values};
 
 const POLL_EVERY: Duration = Duration::from_millis(50);
 /// The source's writers are waiting.
@@ -56,8 +56,10 @@ impl Import<'_> {
         (self.tell)("Applying the source's last changes.");
         let before = sides.at_rest().await?;
         // What is quickly seen must not keep the writers waiting for the rows' comparison.
-        let check_rights =
-            async { run(self.change_rights(sides, origin).await?.0, "ROLLBACK;").await.map(drop) };
+        // It takes no guard, with which a command that is suspended would hold up another.
+        let check_rights = async {
+            run(self.change_rights(sides, origin, "").await?.0, "ROLLBACK;").await.map(drop)
+        };
         let (source, ..) = tokio::try_join!(
             Snapshot::take(slot.source.clone(), self.version, None),
             sides.require_unchanged(origin),
@@ -78,6 +80,7 @@ impl Import<'_> {
         // The slot shows no change of these, so they come last.
         let source = Snapshot::take(slot.source.clone(), self.version, None).await?;
         let mut unfollowed = unfollowed::copy_again(&source, copy, self.jobs, self.tell).await?;
+        undumped::copy(&slot.source, copy, &format!("{AS_REPLICA} {WHILE_READ_ONLY}")).await?;
         unfollowed.add_sequences(&sequences);
         drop(source);
         tokio::try_join!(
@@ -100,30 +103,37 @@ impl Import<'_> {
         let Sides { copy, database, .. } = sides;
         let followed = Vec::from_iter(source.tables.iter().filter(|it| !it.is_view).cloned());
         let tables = followed.len();
-        heirs::require_same_order(&source.heirs, copy).await?;
+        heirs::require_same_columns(&source.heirs, copy).await?;
         let rows = rows::read(&source, followed, rows::Key::random(), self.jobs)
             .await?
             .check(copy, self.jobs)
             .await?;
         // The first copy has vouched only for the rows that there were then.
         values::require_exact(&source, self.jobs).await?;
-        indexes::compare(&source, copy, self.jobs, self.tell).await?;
+        indexes::compare(&source, copy, self.jobs, self.tell)
+            .await?
+            .require_steady(copy, self.jobs)
+            .await?;
         Ok(Imported { database: database.clone(), tables, rows })
     }
 
     /// Gives a session whose open transaction has brought the roles up to date.
-    async fn change_rights(&self, sides: &Sides, origin: &Origin) -> Result<(Child, Vec<String>)> {
+    async fn change_rights(
+        &self,
+        sides: &Sides,
+        origin: &Origin,
+        guard: &str,
+    ) -> Result<(Child, Vec<String>)> {
         let rights = rights::of_source(sides, self.version).await?;
         rights.inherited.require_known(&sides.cluster, &sides.database).await?;
-        let session =
-            run(sides.copy.psql(&[])?, &format!("{AS_REPLICA} BEGIN; {WHILE_READ_ONLY}")).await?;
+        let session = run(sides.copy.psql(&[])?, &format!("{AS_REPLICA} BEGIN; {guard}")).await?;
         rights.apply(origin.rights.as_ref(), session).await
     }
 
     /// Changes the roles and lets writers in, in one transaction.
     async fn open(&self, sides: &Sides, origin: &Origin, opening: &str) -> Result<()> {
         let database = &sides.database;
-        let (session, news) = self.change_rights(sides, origin).await?;
+        let (session, news) = self.change_rights(sides, origin, WHILE_READ_ONLY).await?;
         run(session, &format!("{opening} COMMIT;")).await?;
         news.iter().for_each(|it| (self.tell)(it));
         (self.tell)(&format!("Writers may now use {database}."));

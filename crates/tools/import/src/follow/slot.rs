@@ -13,6 +13,9 @@ use super::Stopped;
 use super::tables::{self, Shape};
 use crate::Name;
 use crate::server::{Server, first_line, literal};
+use crate::snapshot::PASS_EVENT_TRIGGERS;
+
+const EVENT_TRIGGERS: &str = "SELECT concat(string_agg(evtname, ', ')) AS name FROM pg_event_trigger WHERE evtenabled <> 'D'";
 
 /// With a timeout the source asks for answers, each of which confirms, and cuts off a reader that waits for the copy.
 /// TCP notices a machine that is gone.
@@ -73,7 +76,8 @@ impl Slot {
         let Slot { source, name } = self;
         self.remove().await?;
         let tables = source.text(&tables::to_publish()).await?;
-        source.execute(&format!("CREATE PUBLICATION {name} {tables}")).await?;
+        // The cutover must be able to drop it.
+        self.define(&format!("CREATE PUBLICATION {name} {tables}; SAVEPOINT made; DROP PUBLICATION {name}; ROLLBACK TO made")).await?;
         let shape = self.shape().await?;
         let session = source.with_parameter("replication", "database").psql(&[])?;
         let create = format!(
@@ -166,10 +170,26 @@ impl Slot {
 
     /// The slot goes first, so that no new reader can follow.
     pub async fn remove(&self) -> Result<()> {
-        let Slot { source, name } = self;
+        let name = &self.name;
         self.drop_slots(&format!("slot_name = '{name}'")).await?;
         self.drop_slots(&format!("starts_with(slot_name, '{name}_')")).await?;
-        source.execute(&format!("DROP PUBLICATION IF EXISTS {name}")).await.map(drop)
+        self.define(&format!("DROP PUBLICATION IF EXISTS {name}")).await
+    }
+
+    /// A superuser passes the source's event triggers. For another role they run under its usual path.
+    async fn define(&self, script: &str) -> Result<()> {
+        let Err(error) = self
+            .source
+            .execute(&format!("BEGIN; {PASS_EVENT_TRIGGERS}; RESET search_path; {script}; COMMIT"))
+            .await
+        else {
+            return Ok(());
+        };
+        let triggers = self.source.text(EVENT_TRIGGERS).await.unwrap_or_default();
+        Err(match &*triggers {
+            "" => error,
+            _ => error.context(format!("cannot make or drop a publication, which the source's event triggers must allow ({triggers})")),
+        })
     }
 
     async fn position(&self, which: &str) -> Result<Option<Lsn>> {

@@ -143,7 +143,9 @@ pub fn descriptions(publication: &str) -> String {
         "SELECT c.oid::bigint, format('%I.%I', n.nspname, relname) AS name, quote_ident(pg_get_userbyid(relowner)) AS owner,
             (SELECT coalesce(jsonb_agg(it ORDER BY attnum), '[]') FROM (
                 SELECT attnum, quote_ident(attname) AS name, format_type(atttypid, atttypmod) AS type,
-                       attidentity = 'a' AS is_always_identity, (
+                       attidentity = 'a' OR attname IN (
+                           SELECT above.attname FROM pg_partition_ancestors(c.oid) JOIN pg_attribute above ON above.attrelid = relid
+                           WHERE above.attidentity = 'a') AS is_always_identity, (
                     SELECT jsonb_build_object('equals', format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname),
                                'cast', concat('::' || format_type(key.type, -1), ' COLLATE ' || key.collation::regcollation))
                     FROM {KEYS} WHERE key.column = attnum LIMIT 1) AS key
@@ -166,7 +168,7 @@ pub struct Table {
 pub struct Column {
     pub name: String,
     pub r#type: String,
-    /// No `UPDATE` may set it.
+    /// No `UPDATE` may set it. From 17 on, which the copy may be, a partition has its parent's.
     pub is_always_identity: bool,
     pub key: Option<Key>,
 }

@@ -3,16 +3,16 @@
 //! A function is immutable only by its author's word. If it goes by a role's time zone or by the path, an
 //! index that is built anew files its rows elsewhere, and queries miss them. So each such index's keys are
 //! computed at the source, under the settings that the copy is built with, and looked up in the source's index.
-//! Where no lookup can tell, the keys must come out the same under the other settings that a writer may have had.
+//! Where no lookup can tell, the copy's keys must come out the same under the other settings that a writer may have had.
 
 mod surroundings;
 
-use anyhow::{Result, ensure};
-use futures::{StreamExt, stream};
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 
-use crate::server::Server;
-use crate::snapshot::{Snapshot, Table};
+use crate::server::{Server, literal};
+use crate::snapshot::{Snapshot, Table, decide_as};
 use surroundings::Surroundings;
 
 /// The lookup has a branch for each way in which the keys can be null.
@@ -33,6 +33,7 @@ pub const LISTING: &str = r"
         WHERE amproc::oid IN (TABLE users_functions))
     SELECT indexrelid::bigint AS oid, indrelid::bigint AS table, indexrelid::regclass::text AS name,
            pg_get_expr(indpred, indrelid) AS predicate, pg_get_expr(indexprs, indrelid) AS expressions,
+           indrelid::regclass::text AS table_name, quote_ident(pg_get_userbyid(relowner)) AS owner,
            (SELECT jsonb_agg(key ORDER BY place) FROM (
                 SELECT place, format('(%s)', pg_get_indexdef(indexrelid, place + 1, false)) ||
                        CASE WHEN typtype = 'p' THEN '' ELSE '::' || format_type(opcintype, -1) END || coalesce((
@@ -72,10 +73,12 @@ const IN_ORDER: &str =
     "SET enable_indexscan = off; SET enable_indexonlyscan = off; SET enable_bitmapscan = off;
     SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0;";
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct Index {
     oid: u32,
     table: u32,
+    table_name: String,
+    owner: String,
     name: String,
     predicate: Option<String>,
     /// The keys that are computed, separated by commas.
@@ -86,51 +89,43 @@ pub struct Index {
     has_firm_names: bool,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 struct Key {
     expression: String,
     equals: String,
     is_nullable: bool,
 }
 
-/// Fails if an index would differ in `target`, and tells of those that cannot be compared.
+/// The indexes whose keys could not be looked up at the source.
+pub struct Unproven(Option<(Vec<Index>, Surroundings)>);
+
+/// Fails if a lookup shows that an index would differ in `target`.
 pub async fn compare(
     source: &Snapshot,
     target: &Server,
     jobs: usize,
     tell: &dyn Fn(&str),
-) -> Result<()> {
+) -> Result<Unproven> {
     let table_of = |index: &Index| source.tables.iter().find(|table| table.oid == index.table);
     let indexes = Vec::from_iter(source.indexes.iter().filter_map(|it| Some((it, table_of(it)?))));
     if indexes.is_empty() {
-        return Ok(());
+        return Ok(Unproven(None));
     }
     tell(&format!("Comparing the {} indexes that call users' functions.", indexes.len()));
     let surroundings = Surroundings::of(&source.server, target).await?;
     let settings = format!("{} {BY_INDEX}", surroundings.of_restore);
-    let compare = async |(index, table): (&Index, &Table)| {
-        let name = &index.name;
-        let outcome = match index.is_same(source, table, &settings).await {
-            Err(_) => index.is_steady(source, table, &surroundings).await,
-            known => known,
-        };
-        if let Err(why) = &outcome {
-            ensure!(
-                surroundings.stored.is_empty(),
-                "the index {name} calls a user's function, the source has writers with other settings than it would be \
-                 built under, and it cannot be compared: {why:#}; drop it for now, or import as a superuser from the primary, \
-                 with its functions and schemas owned by the table's owner or by superusers"
-            );
-            tell(&format!(
-                "The index {name} cannot be compared with the source's: {why:#}. If a function that it \
-                 calls depends on a session's setting or on the search path, REINDEX it under those."
-            ));
-        }
-        Ok(matches!(outcome, Ok(false)).then(|| name.clone()))
+    let lookups =
+        stream::iter(&indexes).map(|(index, table)| index.is_same(source, table, &settings));
+    let outcomes: Vec<_> = lookups.buffered(jobs).map(Result::ok).collect().await;
+    let with = |wanted| {
+        indexes.iter().zip(&outcomes).filter(move |(_, it)| **it == wanted).map(|(it, _)| it.0)
     };
-    let outcomes: Vec<Result<_>> =
-        stream::iter(indexes).map(compare).buffered(jobs).collect().await;
-    let differing = Vec::from_iter(outcomes.iter().flatten().flatten().cloned());
+    require_none_differs(with(Some(false)))?;
+    Ok(Unproven(Some((with(None).cloned().collect(), surroundings))))
+}
+
+fn require_none_differs<'a>(differing: impl Iterator<Item = &'a Index>) -> Result<()> {
+    let differing = Vec::from_iter(differing.map(|it| &*it.name));
     ensure!(
         differing.is_empty(),
         "the copy would have other entries than the source in these indexes: {}; each calls a function \
@@ -138,40 +133,50 @@ pub async fn compare(
          path; give that function its settings with ALTER FUNCTION ... SET, and REINDEX at the source",
         differing.join(", ")
     );
-    outcomes.into_iter().try_for_each(|it| it.map(drop))
+    Ok(())
+}
+
+impl Unproven {
+    /// For a `copy` that has its rows, and whose definitions no user can change.
+    pub async fn require_steady(self, copy: &Server, jobs: usize) -> Result<()> {
+        let Some((indexes, surroundings)) = &self.0 else { return Ok(()) };
+        let check = async |index: &Index| {
+            let outcome = index.is_steady(copy, surroundings).await;
+            outcome.with_context(|| {
+                format!("cannot check the entries of the index {}; drop it for now", index.name)
+            })
+        };
+        let outcomes: Vec<_> =
+            stream::iter(indexes).map(check).buffered(jobs).try_collect().await?;
+        require_none_differs(indexes.iter().zip(outcomes).filter(|it| !it.1).map(|it| it.0))
+    }
 }
 
 impl Index {
-    fn require_safe(&self, table: &Table) -> Result<()> {
-        ensure!(
-            table.is_safe_to_plan && self.has_firm_names,
-            "that could run one role's code with another's rights"
-        );
-        Ok(())
-    }
-
     /// Whether its entries are the same under all the settings. Their binary form depends on none.
-    async fn is_steady(
-        &self,
-        source: &Snapshot,
-        table: &Table,
-        surroundings: &Surroundings,
-    ) -> Result<bool> {
-        self.require_safe(table)?;
+    ///
+    /// They are computed as the table's owner, as when it is built. Nothing is committed.
+    async fn is_steady(&self, copy: &Server, surroundings: &Surroundings) -> Result<bool> {
         let Surroundings { of_restore, stored } = surroundings;
+        let table = format!("{}::regclass", literal(&self.table_name));
+        let enter = format!(
+            "UPDATE pg_class SET relforcerowsecurity = false WHERE oid = {table} AND relforcerowsecurity;
+             UPDATE pg_event_trigger SET evtenabled = 'D' WHERE evtenabled IN ('A', 'R') AND coalesce(evttags::text ~ 'FUNCTION', true)"
+        );
         let query = format!(
             "SELECT concat(sum(hashtext(md5(entry)))) FROM (
                  SELECT record_send(ROW(ctid, {})) FROM ONLY {} WHERE {} LIMIT {}) entries (entry)",
             self.expressions.as_deref().unwrap_or("true"),
-            table.name,
+            self.table_name,
             self.predicate.as_deref().unwrap_or("true"),
             if stored.is_empty() { SAMPLE_ROWS } else { "ALL" }
         );
         let digest = async |other: &str| {
-            source.decide(table, &format!("{of_restore} {IN_ORDER} {other}"), &query).await
+            let settings = format!("{of_restore} {IN_ORDER} {other}");
+            decide_as(Some(&self.owner), copy, &enter, &settings, &query).await
         };
         let built = digest("").await?;
-        for other in stored.iter().chain(&surroundings::of_clients(table.oid)) {
+        for other in stored.iter().chain(&surroundings::of_clients(&table)) {
             if digest(other).await? != built {
                 return Ok(false);
             }
@@ -183,7 +188,10 @@ impl Index {
         let Some(keys) = &self.keys else {
             anyhow::bail!("it is not a B-tree, or has a composite or a user's operator class")
         };
-        self.require_safe(table)?;
+        ensure!(
+            table.is_safe_to_plan && self.has_firm_names,
+            "that could run one role's code with another's rights"
+        );
         let nullable = Vec::from_iter((0..keys.len()).filter(|&place| keys[place].is_nullable));
         ensure!(nullable.len() <= NULLABLE_KEYS_MAX, "too many of its keys can be null");
         let query = self.comparison(table, keys, &nullable);

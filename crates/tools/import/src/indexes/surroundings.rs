@@ -17,7 +17,7 @@ struct Setting {
     value: String,
 }
 
-/// Each is a script for a session of the source.
+/// Each is a script for a session.
 pub struct Surroundings {
     pub of_restore: String,
     /// What the source's roles and files set otherwise. These scripts follow the first.
@@ -53,20 +53,22 @@ impl Surroundings {
     }
 }
 
-/// What a client may have set for its session alone: the time zones at both ends, and a path with the extensions' operators.
-/// That path has no schema in which anyone but the table's owner and superusers can make something.
-pub fn of_clients(table: u32) -> [String; 2] {
+/// What a client may have set for its session alone: the time zones at both ends, Rails's intervals, and a path with the extensions'
+/// operators. That path has no schema with a function, operator or type of anyone but the `table`'s owner and superusers.
+pub fn of_clients(table: &str) -> [String; 2] {
     let path = format!(
         "SELECT WHERE set_config('search_path', array_to_string(array(
-             SELECT DISTINCT extnamespace::regnamespace::text FROM pg_extension WHERE NOT EXISTS (
-                 SELECT FROM pg_roles r, pg_class c WHERE c.oid = {table} AND rolname !~ '^pg_'
-                 AND NOT pg_has_role(r.oid, relowner, 'MEMBER') AND (has_schema_privilege(r.oid, extnamespace, 'CREATE')
-                     OR pg_has_role(r.oid, (SELECT nspowner FROM pg_namespace WHERE oid = extnamespace), 'MEMBER')
-                     OR EXISTS (SELECT FROM pg_shdepend owned JOIN pg_depend within USING (classid, objid)
-                                WHERE owned.refobjid = r.oid AND owned.deptype = 'o' AND within.refobjid = extnamespace)))
+             SELECT extnamespace::regnamespace::text FROM pg_extension
+             EXCEPT SELECT schema::regnamespace::text FROM (
+                 SELECT pronamespace, proowner FROM pg_proc UNION SELECT oprnamespace, oprowner FROM pg_operator
+                 UNION SELECT typnamespace, typowner FROM pg_type) owned (schema, owner)
+             JOIN pg_roles r ON r.oid = owner JOIN pg_class c ON c.oid = {table} WHERE NOT rolsuper AND owner <> relowner
              ), ','), false) IS NULL;"
     );
-    [format!("SET TimeZone = 13.75; {path}"), "SET TimeZone = -12;".to_owned()]
+    [
+        format!("SET TimeZone = 13.75; {path}"),
+        "SET TimeZone = -12; SET IntervalStyle = iso_8601;".to_owned(),
+    ]
 }
 
 fn set((name, value): (&String, &String)) -> String {
