@@ -72,14 +72,18 @@ async fn a_database_whose_name_is_dots_is_not_taken_for_empty() {
 async fn an_import_that_is_killed_as_it_names_the_copy_does_not_finish_later() {
     let (cluster, ports) = (Cluster::start().await, Ports::reserve());
     let (_server, source) = stock_source(&ports).await;
-    psql(&source, "CREATE DATABASE shop; ALTER DATABASE shop SET work_mem = '5MB'").await;
+    psql(&source, "CREATE DATABASE shop").await;
+    cluster.psql("CREATE DATABASE brake").await;
     let brake = cluster.connect().await;
-    brake.batch_execute("BEGIN; LOCK pg_db_role_setting IN SHARE MODE").await.unwrap();
+    brake.batch_execute("BEGIN; ALTER DATABASE brake RENAME TO shop").await.unwrap();
     let mut import = cluster.command(&["import", &with_database(&source, "shop")]).spawn().unwrap();
-    let naming = "SELECT count(*) FROM pg_locks WHERE relation = 'pg_db_role_setting'::regclass AND mode = 'RowExclusiveLock'";
-    wait_until("the last step", async || cluster.psql(naming).await == "1").await;
+    let waiting =
+        "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query ~ 'RENAME'";
+    wait_until("the last step", async || !cluster.psql(waiting).await.is_empty()).await;
+    let its =
+        format!("SELECT pid FROM pg_stat_activity WHERE pid = {}", cluster.psql(waiting).await);
     import.kill().await.unwrap();
-    brake.batch_execute("COMMIT").await.unwrap();
-    wait_until("its session to end", async || cluster.psql(naming).await == "0").await;
+    brake.batch_execute("ROLLBACK").await.unwrap();
+    wait_until("its session to end", async || cluster.psql(&its).await.is_empty()).await;
     assert_eq!(cluster.psql("SELECT count(*) FROM pg_database WHERE datname = 'shop'").await, "0");
 }
