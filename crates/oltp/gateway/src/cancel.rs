@@ -153,7 +153,7 @@ impl Directory {
     }
 
     pub fn has(&self, key: &[u8]) -> bool {
-        self.sessions.lock().by_key.contains_key(key)
+        self.sessions.lock().by_key.get(key).is_some_and(|session| !session.is_closed())
     }
 
     pub fn has_pooled(&self) -> bool {

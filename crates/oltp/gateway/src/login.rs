@@ -44,6 +44,8 @@ const LOOK_AT_CLIENT_EVERY: Duration = Duration::from_secs(1);
 /// So many of those who wait for a place try for one, this often.
 const AT_THE_DOOR_MAX: usize = 64;
 const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// For a session that has left the predecessor.
+const ON_ITS_WAY_MAX: Duration = Duration::from_secs(1);
 /// After this, a login that has had no answer holds up no other.
 const GREETING_TURN_MAX: Duration = Duration::from_secs(4);
 
@@ -111,6 +113,13 @@ async fn cancel_here(gateway: &Gateway, key: &[u8]) -> bool {
         && predecessor.pass_cancel_on(key).await.is_ok()
     {
         return true;
+    }
+    let asked_at = Instant::now();
+    while !gateway.takes_logins.is_cancelled()
+        && !gateway.cancels.has(key)
+        && asked_at.elapsed() < ON_ITS_WAY_MAX
+    {
+        sleep(LOOK_EVERY).await;
     }
     let is_here = gateway.cancels.has(key);
     gateway.cancels.cancel(key).await;

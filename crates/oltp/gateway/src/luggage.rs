@@ -24,6 +24,9 @@ type DefinitionId = [u8; DEFINITION_ID_BYTES];
 const CHARGED_BYTES_MAX: usize = 256 << 20;
 const LIGHT_BYTES: usize = 16 << 10;
 
+/// Only for an heir: the client has waited for the request that goes along, so that is dropped if it leaves.
+pub const FLAG_HAS_WAITED: u8 = 128;
+
 static CHARGED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// So many bytes count for as long as it lives.
@@ -299,12 +302,15 @@ impl Luggage {
     }
 
     /// A report from which [`Luggage::pack`] makes all of it again.
-    pub fn report(&self, identity: &Identity) -> Vec<u8> {
+    pub fn report(&self, identity: &Identity, has_waited: bool) -> Vec<u8> {
         let (mut report, mut moving_in) = (BytesMut::new(), BytesMut::new());
         self.unpack(&mut Furnishing::default(), &mut moving_in);
         protocol::put_message(&mut report, MESSAGE_SESSION, |output| {
             output.put_u64(0);
-            output.put_slice(&[POOLING_VERSION, FLAG_MAY_LEAVE]);
+            output.put_slice(&[
+                POOLING_VERSION,
+                FLAG_MAY_LEAVE | if has_waited { FLAG_HAS_WAITED } else { 0 },
+            ]);
             put_section(output, SECTION_IDENTITY, &identity.0);
             put_section(output, SECTION_LIKENESS, &self.likeness.0);
             put_section(output, SECTION_TIMEOUTS, &self.timeouts.section());

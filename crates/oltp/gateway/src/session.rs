@@ -16,7 +16,7 @@ use crate::drain::{self, InFlight};
 use crate::heir::Papers;
 use crate::leader::{self, Leader, LeaderWatch};
 use crate::link::Link;
-use crate::luggage::{Identity, Luggage, Origin, Report};
+use crate::luggage::{FLAG_HAS_WAITED, Identity, Luggage, Origin, Report};
 use crate::pool::{Pool, Seat};
 use crate::protocol::{self, End, ProcessId};
 use crate::relay::{Event, Relay};
@@ -45,6 +45,8 @@ pub struct Session<'a> {
     /// As it logged in. There is none if it can never leave its backend.
     identity: Option<Identity>,
     is_terminated: bool,
+    /// Whether the client of the request that waits had shut its side by the first look.
+    left_at_once: Option<bool>,
     /// How many of the requests that wait were sent before a cancel.
     cancelled_requests: usize,
     /// From the beginning of a visit until its last reply has left.
@@ -128,6 +130,7 @@ impl<'a> Session<'a> {
             return Err(End::terminated());
         }
         let (identity, origin) = (report.identity()?, report.origin()?);
+        session.left_at_once = report.has(FLAG_HAS_WAITED).then_some(false);
         drop(papers);
         session.share(identity, origin, None, pool).await
     }
@@ -151,6 +154,7 @@ impl<'a> Session<'a> {
             luggage,
             identity,
             is_terminated: false,
+            left_at_once: None,
             cancelled_requests: 0,
             in_flight: None,
         }
@@ -268,8 +272,13 @@ impl<'a> Session<'a> {
     /// Returns whether the leader has given way.
     async fn sit_out_pause(&mut self, leader: &Leader) -> Result<bool, End> {
         let (requests, timeouts) = (&mut self.cancels.requests, self.luggage.timeouts);
-        let mut waiting =
-            Waiting::new(self.client, requests, timeouts, &mut self.cancelled_requests);
+        let mut waiting = Waiting::new(
+            self.client,
+            requests,
+            timeouts,
+            &mut self.left_at_once,
+            &mut self.cancelled_requests,
+        );
         let has_given_way = tokio::select! {
             outcome = drain::has_given_way(leader) => outcome,
             end = waiting.until_ended() => return Err(end),
@@ -322,6 +331,7 @@ impl<'a> Session<'a> {
             self.client,
             &mut self.cancels.requests,
             luggage.timeouts,
+            &mut self.left_at_once,
             &mut self.cancelled_requests,
         );
         let mut turn = tokio::select! {
@@ -400,8 +410,11 @@ impl<'a> Session<'a> {
         let Some(identity) = self.identity.as_ref().filter(|_| !is_terminated) else {
             return End::terminated();
         };
-        let (id, key, report) =
-            (self.cancels.id().0, self.cancels.key, self.luggage.report(identity));
+        let (id, key, report) = (
+            self.cancels.id().0,
+            self.cancels.key,
+            self.luggage.report(identity, self.left_at_once == Some(false)),
+        );
         End::Leaving(Box::new(Papers { id, key, report, input: Vec::new() }))
     }
 
@@ -416,6 +429,7 @@ impl<'a> Session<'a> {
             protocol::put_message(&mut backend.link.output, MESSAGE_CANCELLED, |_| {});
             backend.messages_sent += 1;
         }
+        self.left_at_once = None;
         let is_in_crowd = self.luggage.crowding.is_expected();
         let wait = Wait::default();
         let mut relay = Relay::new(self.client, backend, &mut self.luggage, self.pool, &wait);

@@ -43,7 +43,7 @@ pub struct Waiting<'a> {
     hurries_at: Option<Instant>,
     looks_at: Instant,
     /// What the first look at the client has found.
-    left_at_once: Option<bool>,
+    left_at_once: &'a mut Option<bool>,
     cancelled_requests: &'a mut usize,
 }
 
@@ -52,13 +52,14 @@ impl<'a> Waiting<'a> {
         client: &'a mut Link,
         requests: &'a mut Receiver<Request>,
         timeouts: Timeouts,
+        left_at_once: &'a mut Option<bool>,
         cancelled_requests: &'a mut usize,
     ) -> Waiting<'a> {
         let now = Instant::now();
         let hurries_at =
             timeouts.statement.map(|it| now + it).into_iter().chain(timeouts.awake_by).min();
         let looks_at = now + FIRST_LOOK_AFTER;
-        Waiting { client, requests, hurries_at, looks_at, left_at_once: None, cancelled_requests }
+        Waiting { client, requests, hurries_at, looks_at, left_at_once, cancelled_requests }
     }
 
     /// Returns when the request should go on without a turn, or the session should end.
@@ -101,7 +102,7 @@ impl<'a> Waiting<'a> {
 
     /// A request that waits is in no view. So a client that has given up, and finds no trace of it, may send it again.
     pub fn check_client(&mut self) -> Result<(), End> {
-        if self.left_at_once == Some(false) && self.client.has_peer_left() {
+        if *self.left_at_once == Some(false) && self.client.has_peer_left() {
             let text = "the client left while its request waited for a backend; it was not begun";
             return Err(End::fatal(protocol::CONNECTION_FAILURE, text));
         }

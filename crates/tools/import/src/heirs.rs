@@ -52,9 +52,11 @@ pub fn moulds(version: u32, cluster: Version) -> String {
                     string_agg(format('%I %s%s', own.attname, format_type(own.atttypid, own.atttypmod), (
                         SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname)
                         FROM pg_collation WHERE oid = own.attcollation)), ', ' ORDER BY own.attnum) AS columns,
-                    string_agg(format('UPDATE pg_catalog.pg_attribute SET attstorage = %L, attgenerated = %L WHERE attrelid = %L::regclass AND attname = %L;',
-                        coalesce(given.attstorage, typstorage), {generated}, mould, own.attname), ' ') AS traits
-             FROM pg_attribute own JOIN pg_type t ON t.oid = own.atttypid LEFT JOIN LATERAL (
+                    string_agg(format('UPDATE pg_catalog.pg_attribute own SET attstorage = coalesce((
+                            SELECT attstorage FROM pg_catalog.pg_attribute WHERE attrelid = %L::regclass AND attname = own.attname), attstorage),
+                        attgenerated = %L WHERE attrelid = %L::regclass AND attname = %L;',
+                        given.attrelid::regclass, {generated}, mould, own.attname), ' ') AS traits
+             FROM pg_attribute own LEFT JOIN LATERAL (
                  SELECT inhseqno, a.* FROM pg_inherits JOIN pg_attribute a ON a.attrelid = inhparent
                  WHERE inhrelid = c.oid AND a.attname = own.attname ORDER BY inhseqno LIMIT 1) given ON true
              WHERE own.attrelid = c.oid AND own.attnum > 0) its
@@ -81,13 +83,15 @@ impl Mould {
         let Mould { name, heir, beginning, definition } = self;
         let start = memchr::memmem::find(contents, format!("\0{beginning}").as_bytes())? + 1;
         let length = u32::from_le_bytes(*contents[..start].last_chunk()?) as usize;
-        let statement = str::from_utf8(contents.get(start..start + length)?).ok()?;
-        let (head, tail) = statement.split_once(INHERITS).filter(|it| !it.1.contains(INHERITS))?;
-        let moulded = format!(
-            "{definition}\n{head}{INHERITS}{name}, {tail}ALTER TABLE {heir} NO INHERIT {name}; DROP TABLE {name};\n"
-        );
-        let counted =
-            u32::try_from(moulded.len()).ok()?.to_le_bytes().into_iter().chain(moulded.bytes());
+        let statement = contents.get(start..start + length)?;
+        let [at] = Vec::from_iter(memchr::memmem::find_iter(statement, INHERITS))[..] else {
+            return None;
+        };
+        let (head, tail) = statement.split_at(at + INHERITS.len());
+        let end = format!("ALTER TABLE {heir} NO INHERIT {name}; DROP TABLE {name};\n");
+        let moulded =
+            [definition.as_bytes(), head, name.as_bytes(), b", ", tail, end.as_bytes()].concat();
+        let counted = u32::try_from(moulded.len()).ok()?.to_le_bytes().into_iter().chain(moulded);
         contents.splice(start - 4..start + length, counted);
         Some(())
     }

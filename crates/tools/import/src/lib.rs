@@ -168,6 +168,7 @@ impl Import<'_> {
             ensure!(self.database.is_none(), "the cluster has no database {name}; create it first");
         }
         inherited.require_known(cluster, name).await?;
+        inherited.share_date_order(cluster, self.tell).await?;
         for (entry, _) in inherited.entries.iter().filter_map(|it| it.split_once('=')) {
             (self.tell)(&format!(
                 "The source's server sets {entry}, so that is stored for {name}."

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
+use crate::Name;
+use crate::draft::require_empty;
 use crate::server::{Server, literals};
 
 /// The settings that decide how a value is converted, and lend nobody any rights.
@@ -24,16 +26,17 @@ const HAS_MONEY: &str = "
 
 /// The path is then the user's, so this names no operator.
 const IN_FORCE: &str = "RESET ALL; SELECT pg_catalog.json_agg(it)
-    FROM (SELECT name, setting AS value, source, boot_val AS built_in FROM pg_catalog.pg_settings) it";
+    FROM (SELECT name, setting AS value, source, boot_val AS built_in, context FROM pg_catalog.pg_settings) it";
 
 const STORED: &str = "
     SELECT name, substr(entry, length(name) + 2) AS value, CASE setdatabase WHEN 0 THEN 'global' ELSE 'database' END AS source
     FROM pg_db_role_setting, unnest(setconfig) entry, split_part(entry, '=', 1) name
     WHERE setrole = 0 AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))";
 
-/// What the command line names has no value here. The last entry counts.
+/// What the command line names, or a file that has yet to be loaded, has no value here. The last entry counts.
 const IN_FILES: &str = r"
-    (SELECT name, setting AS value, 'file' AS source FROM pg_file_settings WHERE error IS NULL ORDER BY seqno)
+    (SELECT name, CASE WHEN (pg_stat_file(sourcefile)).modification <= pg_conf_load_time() THEN setting END AS value, 'file' AS source
+     FROM pg_file_settings WHERE error IS NULL ORDER BY seqno)
     UNION ALL SELECT replace(found[1], '-', '_'), NULL, 'file'
     FROM regexp_matches(pg_read_file('postmaster.opts'), '(?:\x22-c *|\x22--|\x22)([\w.-]+)=', 'g') found";
 
@@ -67,6 +70,7 @@ pub struct Setting {
     value: Option<String>,
     source: String,
     built_in: Option<String>,
+    context: Option<String>,
 }
 
 /// The entries of a server's configuration, if its user may read them.
@@ -101,6 +105,9 @@ impl Layers {
         if !matches!(&*setting.source, "database" | "user" | "database user" | "client") {
             return setting.value.as_deref();
         }
+        if name == "DateStyle" && self.stored("global", name).is_some_and(|it| !it.contains(',')) {
+            return None;
+        }
         self.stored("global", name).or_else(|| {
             let entry =
                 self.in_files.as_ref()?.iter().rfind(|it| it.name.eq_ignore_ascii_case(name));
@@ -116,6 +123,8 @@ pub struct Inherited {
     pub entries: Vec<String>,
     /// The names, in lower case, whose values the user's own settings hide.
     pub hidden: Vec<String>,
+    /// The server's order of day and month, if the cluster has another.
+    date_order: Option<&'static str>,
 }
 
 impl Inherited {
@@ -130,9 +139,20 @@ impl Inherited {
                     .chain(MEANINGS.split('|'))
                     .any(|it| it.eq_ignore_ascii_case(name))
         };
-        let mut inherited = Inherited::default();
+        let orders = theirs
+            .servers("DateStyle")
+            .map(date_order)
+            .zip(ours.servers("DateStyle").map(date_order));
+        let date_order = orders.filter(|(theirs, ours)| theirs != ours).map(|it| it.0);
+        let mut inherited = Inherited { date_order, ..Inherited::default() };
         for Setting { name, value, .. } in &theirs.stored {
-            if !is_carried(name) && theirs.stored("database", name).is_none() {
+            // The others, and those that the cluster pins, are about running the server.
+            let is_users = ours
+                .in_force
+                .iter()
+                .filter(|it| it.name == *name)
+                .all(|it| it.context.as_deref() == Some("user") && it.source != "override");
+            if is_users && !is_carried(name) && theirs.stored("database", name).is_none() {
                 inherited.add(name, value.as_deref());
             }
         }
@@ -189,6 +209,24 @@ impl Inherited {
         }
     }
 
+    /// A login that gives only a style, as JDBC's does, takes the order from the server and never from the database.
+    /// So the cluster itself needs the source's, and is given it if it has nothing yet that could mind.
+    pub async fn share_date_order(&self, cluster: &Server, tell: &dyn Fn(&str)) -> Result<()> {
+        let Some(order) = self.date_order else { return Ok(()) };
+        let alter = format!("ALTER SYSTEM SET DateStyle = 'ISO, {order}'; SELECT pg_reload_conf()");
+        for Name { name } in cluster.query("SELECT datname AS name FROM pg_database WHERE datallowconn AND datconnlimit NOT IN (0, -2)").await? {
+            ensure!(
+                require_empty(cluster, &name).await.is_ok(),
+                "the source's server has the DateStyle {order}, and clients that give only a style would read dates otherwise in the \
+                 cluster. If that order suits its database {name} and the others too, run there: {alter}"
+            );
+        }
+        tell(&format!(
+            "The source's server reads dates as {order}, so the whole cluster now does."
+        ));
+        cluster.execute(&alter).await.map(drop)
+    }
+
     /// Fails unless the cluster's database `copy` has been given each hidden value.
     pub async fn require_known(&self, cluster: &Server, copy: &str) -> Result<()> {
         for name in &self.hidden {
@@ -205,6 +243,18 @@ impl Inherited {
             );
         }
         Ok(())
+    }
+}
+
+fn date_order(style: &str) -> &'static str {
+    let style = style.to_lowercase();
+    let has = |words: &[&str]| {
+        style.split(',').any(|it| words.iter().any(|word| it.trim().starts_with(word)))
+    };
+    match (has(&["ymd"]), has(&["dmy", "euro", "german"]) && !has(&["mdy", "us", "noneuro"])) {
+        (true, _) => "YMD",
+        (_, true) => "DMY",
+        _ => "MDY",
     }
 }
 

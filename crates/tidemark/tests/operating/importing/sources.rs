@@ -130,11 +130,12 @@ async fn the_conventions_of_the_sources_server_come_along() {
     for name in ["shop", "told", "seen"] {
         let shown = psql(
             &with_database(&cluster.url(), name),
-            "SHOW timezone; SHOW search_path; SHOW app.tenant; SHOW app.region",
+            "SHOW timezone; SHOW search_path; SHOW app.tenant",
         )
         .await;
-        assert_eq!(shown, "Asia/Tokyo\napp, public\na\nb", "{name}");
+        assert_eq!(shown, "Asia/Tokyo\napp, public\na", "{name}");
     }
+    assert_eq!(psql(&with_database(&cluster.url(), "seen"), "SHOW app.region").await, "b");
 }
 
 #[tokio::test]

@@ -44,7 +44,7 @@ async fn each_column_with_a_value_that_would_change_is_named() {
     psql(&shop, "DELETE FROM odd WHERE book IS NULL").await;
     let as_auditor = shop.replace(&format!("postgres:{PASSWORD}"), "auditor:p");
     let said = cluster.try_tidemark(&["import", &as_auditor]).await.unwrap_err();
-    assert!(said.contains("public.odd.letters may change"), "{said}");
+    assert!(said.contains("public.odd.book may change"), "{said}");
     cluster.tidemark(&["import", &shop]).await;
 }
 

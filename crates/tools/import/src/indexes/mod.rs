@@ -141,7 +141,11 @@ impl Unproven {
     pub async fn require_steady(self, copy: &Server, jobs: usize) -> Result<()> {
         let Some((indexes, surroundings)) = &self.0 else { return Ok(()) };
         let check = async |index: &Index| {
-            let outcome = index.is_steady(copy, surroundings).await;
+            let outcome = match index.is_steady(copy, surroundings, "record_send").await {
+                // Some types have no binary form.
+                Err(_) => index.is_steady(copy, surroundings, "concat").await,
+                known => known,
+            };
             outcome.with_context(|| {
                 format!("cannot check the entries of the index {}; drop it for now", index.name)
             })
@@ -153,10 +157,15 @@ impl Unproven {
 }
 
 impl Index {
-    /// Whether its entries are the same under all the settings. Their binary form depends on none.
+    /// Whether its entries are the same under all the settings. Unlike their text, their binary `form` depends on none.
     ///
     /// They are computed as the table's owner, as when it is built. Nothing is committed.
-    async fn is_steady(&self, copy: &Server, surroundings: &Surroundings) -> Result<bool> {
+    async fn is_steady(
+        &self,
+        copy: &Server,
+        surroundings: &Surroundings,
+        form: &str,
+    ) -> Result<bool> {
         let Surroundings { of_restore, stored } = surroundings;
         let table = format!("{}::regclass", literal(&self.table_name));
         let enter = format!(
@@ -165,7 +174,7 @@ impl Index {
         );
         let query = format!(
             "SELECT concat(sum(hashtext(md5(entry)))) FROM (
-                 SELECT record_send(ROW(ctid, {})) FROM ONLY {} WHERE {} LIMIT {}) entries (entry)",
+                 SELECT {form}(ROW(ctid, {})) FROM ONLY {} WHERE {} LIMIT {}) entries (entry)",
             self.expressions.as_deref().unwrap_or("true"),
             self.table_name,
             self.predicate.as_deref().unwrap_or("true"),

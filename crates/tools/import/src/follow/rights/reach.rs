@@ -17,25 +17,36 @@ pub struct Reach {
     pub may_be_elsewhere: bool,
     is_superuser: bool,
     has_password: bool,
-    can_write: bool,
+    /// It can log in, and its transactions are not read-only.
+    is_let_in: bool,
+    /// Whether it can write by a grant of its own, by one to everybody, and by another's function.
+    ways: [bool; 3],
 }
 
 impl Reach {
+    fn can_write(&self) -> bool {
+        self.is_let_in && self.ways.contains(&true)
+    }
+
     pub fn is_ordinary_writer(&self) -> bool {
-        self.can_write && !self.is_superuser
+        self.can_write() && !self.is_superuser
     }
 
     /// A superuser that becomes an ordinary role is not being kept from writing for a while.
     pub fn is_shut_out(&self, later: &Reach) -> bool {
-        self.can_write
+        let loses_a_way = self.ways.iter().zip(later.ways).any(|(had, has)| *had && !has);
+        self.can_write()
             && self.is_superuser == later.is_superuser
-            && (!later.can_write || self.has_password && !later.has_password)
+            && (!later.is_let_in || loses_a_way || self.has_password && !later.has_password)
     }
 }
 
 /// A query for each [`Reach`].
 pub fn query(reads_passwords: bool) -> String {
     let roles = if reads_passwords { "pg_authid" } else { "pg_roles" };
+    let [own_way, public_way] = ["whom", "'public'"].map(|it| {
+        format!("(has_any_column_privilege({it}, t.oid, 'INSERT, UPDATE') OR has_table_privilege({it}, t.oid, 'DELETE, TRUNCATE'))")
+    });
     format!(
         "WITH RECURSIVE own AS (SELECT oid, datconnlimit FROM pg_database WHERE datname = current_database()),
          becomes (who, whom) AS (
@@ -44,7 +55,8 @@ pub fn query(reads_passwords: bool) -> String {
              SELECT refobjid, CASE dbid WHEN 0 THEN objid ELSE dbid END FROM pg_shdepend WHERE dbid <> 0 OR classid = 'pg_database'::regclass
              UNION SELECT setrole, setdatabase FROM pg_db_role_setting WHERE setdatabase <> 0),
          reach AS (
-             SELECT who, bool_or(place = own.oid) IS TRUE AS is_named_here, bool_or(place <> own.oid) IS TRUE AS is_elsewhere,
+             SELECT who, array_agg(DISTINCT whom) AS whoms,
+                    bool_or(place = own.oid) IS TRUE AS is_named_here, bool_or(place <> own.oid) IS TRUE AS is_elsewhere,
                     bool_or(rolsuper OR rolname ~ '^pg_.*_all_data') AS reaches_all_data,
                     bool_or(rolsuper OR rolcreaterole OR rolreplication OR rolname ~ '^pg_') AS has_powers
              FROM own, becomes JOIN pg_roles r ON r.oid = whom LEFT JOIN named USING (whom) GROUP BY who),
@@ -65,10 +77,10 @@ pub fn query(reads_passwords: bool) -> String {
                 connects AND (rolsuper OR rolconnlimit <> 0) AND coalesce(rolvaliduntil > clock_timestamp(), true)
                 AND (SELECT split_part(entry, '=', 2)::bool FROM pg_db_role_setting, unnest(setconfig) entry
                      WHERE setrole IN (0, r.oid) AND setdatabase IN (0, own.oid) AND entry ^@ 'default_transaction_read_only='
-                     ORDER BY setrole DESC, setdatabase DESC LIMIT 1) IS NOT TRUE
-                AND (EXISTS (SELECT FROM tables t WHERE has_any_column_privilege(r.oid, t.oid, 'INSERT, UPDATE')
-                                                     OR has_table_privilege(r.oid, t.oid, 'DELETE, TRUNCATE'))
-                     OR EXISTS (SELECT FROM definers f WHERE has_function_privilege(r.oid, f.oid, 'EXECUTE'))) AS can_write
+                     ORDER BY setrole DESC, setdatabase DESC LIMIT 1) IS NOT TRUE AS is_let_in,
+                ARRAY[connects AND EXISTS (SELECT FROM unnest(whoms) whom, tables t WHERE {own_way} AND NOT {public_way}),
+                      EXISTS (SELECT FROM tables t WHERE {public_way}),
+                      EXISTS (SELECT FROM unnest(whoms) whom, definers f WHERE has_function_privilege(whom, f.oid, 'EXECUTE'))] AS ways
          FROM own, {roles} r JOIN reach ON who = r.oid,
               LATERAL (SELECT rolcanlogin AND has_database_privilege(r.oid, own.oid, 'CONNECT') IS TRUE) it (connects)"
     )
