@@ -59,7 +59,7 @@ pub fn moulds(version: u32, cluster: Version) -> String {
              FROM pg_attribute own LEFT JOIN LATERAL (
                  SELECT inhseqno, a.* FROM pg_inherits JOIN pg_attribute a ON a.attrelid = inhparent
                  WHERE inhrelid = c.oid AND a.attname = own.attname ORDER BY inhseqno LIMIT 1) given ON true
-             WHERE own.attrelid = c.oid AND own.attnum > 0) its
+             WHERE own.attrelid = c.oid AND own.attnum > 0 AND NOT own.attisdropped) its
          WHERE c.oid IN (SELECT inhrelid FROM pg_inherits JOIN pg_class p ON p.oid = inhparent WHERE p.relkind IN ('r', 'f'))
            AND is_reordered AND relpersistence <> 't'
            AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = c.tableoid AND objid = c.oid AND deptype = 'e')"
