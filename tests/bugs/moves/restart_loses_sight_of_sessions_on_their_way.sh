@@ -2,6 +2,7 @@
 # Promised: a cancel stops its own statement (P58), and pg_stat_activity "lists every pooled session" (the gateway's LIMITS.md).
 # In a `restart`, a session that has left the old process and is not yet in the new one's directory is in neither. Its cancel is answered
 # and dropped, so the statement commits, and the view lacks it. The control is a handover under the same load.
+# Race: the view must be read while a session is on its way.
 . "$(dirname "$0")/../lib.sh"
 ulimit -n 8192; up --query-nodes 0
 q "$OLTP" -c "CREATE TABLE t ()" || exit 2
