@@ -10,3 +10,5 @@
 the row store gets the numbered rows, and gives the numbers and the new values, which the engine converts.
 
 **Test.** `tests/bugs/again/exists_with_limit_over_a_joined_union_is_refused.sh`, which fails at d792f16. `analytic temporary::the_row_store_gives_the_rows_of_a_change_that_the_engine_cannot` has the fallback.
+
+**Checked independently.** A literal takes the place of the row store's value, to get its column's type. That was wrong for a key of `ROLLUP`, and is no longer done there (`queries/insert_puts_a_literal_into_a_rollups_total`).

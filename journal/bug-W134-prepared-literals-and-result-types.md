@@ -12,3 +12,5 @@ Freezing `'now'` would be staler than PostgreSQL ever is, since no `ANALYZE` rea
 A statement that the row store answers is read anew too, as after an invalidation, and is not refused for a new collation or domain.
 
 **Test.** `tests/bugs/answers/prepared_literals_are_read_anew.sh`, `tests/bugs/answers/prepared_statement_outlives_its_result_type.sh`, which fail at d792f16.
+
+**Checked independently.** Prepared changes of temporary tables remembered nothing. They now do as queries do (`queries/prepared_change_of_a_temporary_table_rereads_its_literals`).

@@ -17,3 +17,5 @@ Membership in `pg_depend` was not used: it is one more large catalog to read, an
 `builtins.rs` still gathers rights to execute by the range of oids.
 
 **Tests.** `tests/bugs/history/own_operator_on_citext_is_passed_over.sh`, which fails at 2422e60, and `analytic fallback::what_users_add_for_citext_is_not_taken_for_the_extensions`.
+
+**Checked independently.** The rule at first asked for the language C, and so lost the patterns, which are internal functions (`queries/engine_refuses_like_on_citext`).

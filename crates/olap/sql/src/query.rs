@@ -133,7 +133,7 @@ impl Query {
     /// Another tree for the same statement.
     pub(crate) fn rewritten(&self, tree: SelectStmt) -> Query {
         let written = Written { tree, text: None, refusal: self.0.refusal.clone() };
-        Query(written.into(), Purpose::Plain, None)
+        Query(written.into(), Purpose::Plain, self.2.clone())
     }
 
     /// One that remembers how its literals were read, from when it is first described.
@@ -147,7 +147,7 @@ impl Query {
     }
 
     pub(crate) fn stored_as(self, assignment: Assignment) -> Query {
-        Query(self.0, Purpose::Stored(assignment.into()), None)
+        Query(self.0, Purpose::Stored(assignment.into()), self.2)
     }
 
     /// Whether its rows are made to fit a temporary table.

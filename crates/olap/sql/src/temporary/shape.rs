@@ -47,7 +47,7 @@ pub struct Edit {
     alias: String,
     others: Vec<AstNode>,
     condition: Option<Box<AstNode>>,
-    /// It is empty, and only keeps a refusal for the queries that are made from it.
+    /// It is empty, and keeps a refusal and the reading of literals for the queries that are made from it.
     origin: Query,
 }
 
@@ -156,7 +156,7 @@ impl Insertion {
             "WITH before INSERT of several rows",
         )?;
         select.with_clause = select.with_clause.or(insert.with_clause.clone());
-        Ok(Insertion { columns, source: Query::new(select) })
+        Ok(Insertion { columns, source: Query::new(select).prepared() })
     }
 
     pub fn of_staged(columns: Vec<String>) -> Insertion {
@@ -222,8 +222,12 @@ impl Insertion {
 impl Query {
     /// One that reads its rows from [`STAGED`], which has that shape. A literal stays, to take its column's type.
     pub fn once_staged(&self, staged: &Shape) -> Query {
-        let pb::SelectStmt { target_list: targets, distinct_clause, .. } = self.tree();
-        let are_aligned = targets.len() == staged.columns.len() && distinct_clause.is_empty();
+        let pb::SelectStmt { target_list: targets, distinct_clause, group_clause, .. } =
+            self.tree();
+        // A literal that is a key of grouping sets is null in some rows.
+        let has_sets = group_clause.iter().any(|it| matches!(it.node, Some(Ast::GroupingSet(_))));
+        let are_aligned =
+            targets.len() == staged.columns.len() && distinct_clause.is_empty() && !has_sets;
         let value = |(place, own): (usize, &TableColumn)| {
             let written = targets.get(place).and_then(|it| assigned(it).ok()?.val.as_deref());
             let literal =
@@ -255,7 +259,7 @@ impl Edit {
                 alias: alias(&it.relation)?,
                 others,
                 condition,
-                origin: query_of(Default::default()),
+                origin: query_of(Default::default()).prepared(),
             }
             .into(),
         ))
@@ -273,7 +277,7 @@ impl Edit {
                 alias: alias(&it.relation)?,
                 others,
                 condition,
-                origin: query_of(Default::default()),
+                origin: query_of(Default::default()).prepared(),
             }
             .into(),
         ))
