@@ -37,7 +37,7 @@ async fn everything_survives_eviction_and_failovers() {
     // With an empty cache, every page that the checks read is one that a pageserver rebuilt from
     // Parquet and redid.
     cluster.rebuild_pageservers().await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     workload.verify().await;
     assert_ids_wrapped_around(&cluster).await;
     assert_pages_are_evicted(&cluster).await;
@@ -86,7 +86,7 @@ async fn a_brin_index_in_a_copied_database_finds_every_row() {
         CREATE DATABASE by_default TEMPLATE source;
         CREATE DATABASE by_request TEMPLATE source STRATEGY wal_log;";
     cluster.psql(copy).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
 
     for database in ["by_default", "by_request"] {
         // Without the map, the updates pass the old summaries by. The growing map then moves

@@ -374,7 +374,7 @@ async fn databases_are_copied_and_dropped() -> Result<()> {
     psql(&url_in(&cluster, "model"), model).await;
 
     // Now the primary holds none of the pages that it is to copy.
-    cluster.failover().await;
+    cluster.cold_failover().await;
     let strategies = ["file_copy", "wal_log"];
     for name in strategies {
         cluster.psql(&format!("CREATE DATABASE {name} TEMPLATE model STRATEGY {name}")).await;
@@ -386,7 +386,7 @@ async fn databases_are_copied_and_dropped() -> Result<()> {
     let before_the_drop = cluster.position().await;
     cluster.psql("DROP DATABASE model").await;
 
-    cluster.failover().await;
+    cluster.cold_failover().await;
     for name in strategies {
         let sums = "SELECT sum(n) FROM t; SELECT count(*) FROM scratch";
         assert_eq!(psql(&url_in(&cluster, name), sums).await, "5050\n0");
@@ -395,7 +395,7 @@ async fn databases_are_copied_and_dropped() -> Result<()> {
     // PostgreSQL refuses an id whose directory is still there.
     cluster.psql(&format!("CREATE DATABASE model OID = {oid} STRATEGY file_copy")).await;
 
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert_eq!(psql(&url_in(&cluster, "model"), "SELECT to_regclass('t') IS NULL").await, "t");
     Oracle::of(&cluster).await?.check_rows_at(&cluster, before_the_drop).await?;
     check_against_stock_recovery(&cluster).await
@@ -410,7 +410,7 @@ async fn mapped_catalogs_are_found_after_they_were_rewritten() -> Result<()> {
         let before = cluster.psql(files).await;
         let after = cluster.psql(&format!("{rewrite}; {files}")).await;
         assert!(before.split('|').zip(after.split('|')).all(|(before, after)| before != after));
-        cluster.failover().await;
+        cluster.cold_failover().await;
         assert_eq!(cluster.psql(files).await, after);
     }
     let mut amcheck = postgres_program("pg_amcheck");
@@ -511,12 +511,12 @@ async fn a_dump_is_the_same_after_a_failover_and_restores() {
     let (before, position) = (dump(&cluster.url()).await, cluster.position().await);
     assert!(before.contains("COPY public.voyages"));
 
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert!(dump(&cluster.url()).await == before, "the new primary's dump differs");
     cluster.psql("CREATE DATABASE restored; TRUNCATE voyages").await;
     psql(&url_in(&cluster, "restored"), &before).await;
 
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert!(dump(&url_in(&cluster, "restored")).await == before, "the restored dump differs");
     assert!(dump(&cluster.rows_at(position).await.url).await == before, "the old dump differs");
 }

@@ -60,7 +60,7 @@ async fn writes_outlive_evictions_failovers_and_a_restore() {
         ]))
         .await;
         cluster.psql("VACUUM FREEZE pgbench_accounts, pgbench_branches; CHECKPOINT").await;
-        cluster.failover().await;
+        cluster.cold_failover().await;
     }
     assert_eq!(cluster.psql("COMMIT PREPARED 'kept'; TABLE prepared").await, "7");
     let expected = cluster.psql(books).await;
@@ -234,7 +234,7 @@ async fn a_failover_leaves_out_only_the_pages_that_never_had_a_row() {
     let pages = "SELECT pg_relation_size('t') / 8192, count(DISTINCT (ctid::text::point)[0]), count(*) FROM t";
     let load = "CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 10000)";
     assert_eq!(cluster.psql(&format!("{load}; {pages}")).await, "64|45|10000");
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert_eq!(cluster.psql(pages).await, "45|45|10000");
 }
 
@@ -247,7 +247,7 @@ async fn each_way_of_waiting_for_a_page_can_be_cancelled() {
              CREATE TABLE cold AS SELECT generate_series(1, 100000) n",
         )
         .await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     let session = cluster.connect().await;
     let ways = |table| {
         let directly =

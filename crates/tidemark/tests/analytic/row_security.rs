@@ -28,7 +28,7 @@ const CONDITIONS: [&str; 6] = [
 ];
 
 async fn start() -> (Cluster, Twins) {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     cluster.psql(SETUP).await;
     cluster.checkpoint().await;
     let ann = Twins::of(&cluster, "ann").await;

@@ -62,7 +62,8 @@ async fn assert_shared(cluster: &Cluster, client: &Client, sql: &str, expected: 
 }
 
 async fn accounts() -> (Cluster, Client) {
-    let cluster = Cluster::start_with(&["--query-nodes", "3", "--cut-interval", "1s"]).await;
+    let cluster =
+        Cluster::start_engine_alone(&["--query-nodes", "3", "--cut-interval", "1s"]).await;
     cluster.psql(ACCOUNTS).await;
     let reader = scattering(&cluster.url_of(NODES[0]), "account", 3).await;
     (cluster, reader)
@@ -70,7 +71,7 @@ async fn accounts() -> (Cluster, Client) {
 
 #[tokio::test]
 async fn generated_queries_get_the_row_stores_answers_from_three_nodes() {
-    let cluster = Cluster::start_with(&["--query-nodes", "3"]).await;
+    let cluster = Cluster::start_engine_alone(&["--query-nodes", "3"]).await;
     let oracle = crate::plans::load(&cluster).await;
     let reader = scattering(&cluster.url_of(NODES[1]), "fact", 3).await;
     for client in [&oracle, &reader] {
@@ -290,7 +291,7 @@ async fn the_one_address_leads_to_no_query_node_of_another_cluster() {
 
 #[tokio::test]
 async fn one_address_serves_while_query_nodes_are_added_fail_and_are_removed() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     cluster.psql(ACCOUNTS).await;
     let url = cluster.status().await.analysts_url.unwrap();
     let (application, first) = (cluster.connect().await, scattering(&url, "account", 1).await);

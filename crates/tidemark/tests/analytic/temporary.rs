@@ -29,7 +29,7 @@ async fn copy_in(client: &Client, sql: &str, data: &[u8]) -> Result<u64, String>
 
 #[tokio::test]
 async fn they_take_parameters_and_copied_rows() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     let twins = Twins::of(&cluster, "postgres").await;
     twins.play("CREATE TEMP TABLE t (a text, b varchar(6), n numeric(3, 1) DEFAULT 7, span interval day)").await;
     let pieces = ["a", "é", ",", "\"", "\"\"", "\\", "\\N", "\\101", "\\x4", "\\t", " ", "\n"];
@@ -73,7 +73,7 @@ async fn they_take_parameters_and_copied_rows() {
 
 #[tokio::test]
 async fn they_are_their_sessions_own_and_keep_to_their_share_of_memory() {
-    let cluster = Cluster::start_with(&["--query-memory", "500MB"]).await;
+    let cluster = Cluster::start_engine_alone(&["--query-memory", "500MB"]).await;
     let make = |name, megabytes| {
         format!(
             "CREATE TEMP TABLE {name} AS SELECT repeat('x', 980) || n FROM generate_series(1, {megabytes}000) n"

@@ -29,7 +29,7 @@ async fn a_billion_transactions_behind_raises_the_alarm_and_loses_nothing() {
     assert_eq!(sums().await, ["3010"; 2]);
 
     cluster.checkpoint().await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     assert_eq!(sums().await, ["3010"; 2]);
     let old = cluster.position().await;
 
@@ -51,7 +51,7 @@ async fn a_vacuum_asks_ahead_for_the_scattered_pages_that_it_needs() {
         VACUUM FREEZE t;
         UPDATE t SET n = n WHERE n % 100 = 50";
     cluster.psql(table).await;
-    cluster.failover().await;
+    cluster.cold_failover().await;
     let (vacuum, reader) = (cluster.connect().await, cluster.connect().await);
     vacuum.batch_execute("VACUUM FREEZE small").await.unwrap();
     let pin = "BEGIN; SET enable_seqscan = off;

@@ -52,7 +52,7 @@ async fn indexes_that_are_logged_late_or_never_are_whole() {
         "REINDEX TABLE kept; BEGIN; TRUNCATE emptied; PREPARE TRANSACTION 't'; COMMIT PREPARED 't'",
     ] {
         cluster.psql(rebuild).await;
-        cluster.failover().await;
+        cluster.cold_failover().await;
         cluster.psql(&fill("emptied")).await;
         cluster.psql(&format!("DROP TABLE IF EXISTS big; {FILL}; {SUM}")).await;
         assert_eq!([search("kept").await, search("emptied").await], ["500\n1000"; 2]);

@@ -107,7 +107,7 @@ fn assert_same(followed: &Catalog, afresh: &Catalog, at: Lsn) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn random_definitions_give_the_catalog_that_is_read_afresh() {
-    let cluster = Cluster::start_with(&SHARDED).await;
+    let cluster = Cluster::start_engine_alone(&SHARDED).await;
     let (feed, client) = (FeedClient::new(&cluster.config()), PageClient::new(&cluster.config()));
     let churn = Churn::start(&cluster, include_str!("catalogs.grammar"), 3).await;
     let is_done = AtomicBool::new(false);
@@ -139,7 +139,7 @@ async fn random_definitions_give_the_catalog_that_is_read_afresh() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn temporary_objects_change_nothing_and_a_large_object_costs_only_itself() {
-    let cluster = Cluster::start_with(&SHARDED).await;
+    let cluster = Cluster::start_engine_alone(&SHARDED).await;
     let (mut follower, session) = (Follower::default(), connect(&cluster.url()).await);
     let run = async |sql: &str| session.batch_execute(sql).await.unwrap();
     run("CREATE TYPE mood AS ENUM ('m'); CREATE TABLE t (k int, m mood); INSERT INTO t VALUES (1);
@@ -202,7 +202,7 @@ async fn temporary_objects_change_nothing_and_a_large_object_costs_only_itself()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_type_is_kept_and_sent_once_however_many_objects_have_it() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     let objects = "DO $$ BEGIN
         EXECUTE format('CREATE TYPE code AS ENUM (%s)',
             (SELECT string_agg(quote_literal(n), ',') FROM generate_series(1, 2000) n));
@@ -257,7 +257,7 @@ impl Ledger for Buggy<'_> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_panic_in_reading_the_catalogs_costs_no_more_than_what_was_read() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_engine_alone(&[]).await;
     let before = Still::take(&cluster, cluster.position().await).await;
     cluster.psql("CREATE TABLE t (n int)").await;
     let after = Still::take(&cluster, cluster.position().await).await;

@@ -5,7 +5,7 @@ use testkit::Cluster;
 #[tokio::test(flavor = "multi_thread")]
 async fn two_columns_of_a_cold_table_cost_about_their_own_bytes() {
     const ROWS: f64 = 300_000.0;
-    let cluster = Cluster::start_with(&["--query-cache", "1GB"]).await;
+    let cluster = Cluster::start_engine_alone(&["--query-cache", "1GB"]).await;
     assert_eq!(cluster.config().query.cache_bytes, 1_000_000_000);
     let noise = "md5(random()::text)::uuid";
     let setup = format!(

@@ -139,7 +139,7 @@ async fn forget(cluster: &Cluster, role: Role) {
 async fn values_that_postgresql_makes_never_change() {
     let seed = if scale() == 1 { 14 } else { rand::random() };
     println!("seed {seed}");
-    let cluster = Cluster::start_with(&["--cut-interval", "1h"]).await;
+    let cluster = Cluster::start_engine_alone(&["--cut-interval", "1h"]).await;
     draw(&cluster, seed).await;
     for part in 0..PARTS {
         cluster.psql(&format!("CALL draw.deal({part}, {PARTS})")).await;
