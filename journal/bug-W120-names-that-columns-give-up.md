@@ -38,4 +38,9 @@ A text as a `variant`, a struct, a list, a map and a `blob` were tried on 1.5.5.
 **Open again, for this:** a subquery that names a renamed column takes an alias of that name from the enclosing query, if no table has the name. `tests/bugs/outside/renamed_column_is_taken_from_an_alias.sh` shows it, and passed before.
 And `SELECT *` still fails where there is a stand-in.
 
+That was chosen because `SELECT *` is in every first look at a table, while the wrong answer takes a name that the manual says the table lacks, and an alias of the query's own.
+
+**Checked independently**, which found that a free name can mean more. DuckDB took `event` in a table `event` for the whole row, and both engines took `"user"` for their user. Tables' names and the engines' own now count as in use.
+`tests/bugs/lake/renamed_column_is_taken_for_its_table_or_the_user.sh` shows it. A table's alias is still open, like any other.
+
 **Test.** `exactness comparisons::all_columns_are_read_at_once_if_no_other_has_a_name_that_they_gave_up`. `other_engines_compare_json_as_text.sh` is again as it was at 2422e60.

@@ -17,6 +17,7 @@ A first form failed `a_numeric_is_not_rounded_beside_one_of_another_scale`: a `l
 **Open.** DuckDB rounds a quoted literal to the column's scale, and a sum beside one of a smaller scale that is not 0. It does so for declared precisions too, and no one type avoids it.
 A quotient of another table now loses its 20th place beside such a `long`.
 
-**Cost.** A product of two such columns fails beyond 2^63, or 2^31 for an `int`, and needs a cast.
+**Cost.** A product of two such columns fails beyond 2^63, or 2^31 for an `int`, and needs a cast. Independent testing met the second in a plain query. It stays, since a `long` there would round the quotient, and a decimal the sums.
+It also found that DuckDB's `floor` of an integer is a double, so a column with over 15 digits stays a decimal.
 
 **Tests.** `exactness comparisons::a_numeric_has_room_for_products_and_its_whole_numbers_round_no_sum`. `tests/bugs/again/duckdb_rounds_sums_of_numerics.sh` is expected to fail, now for its quoted literal alone.

@@ -272,6 +272,7 @@ def main():
     loaded = [iceberg.load_table(table) for table in listed]
     (position,) = {table.current_snapshot().summary["tidemark.lsn"] for table in loaded}
     in_use = {field.removesuffix("__partial").lower() for table in loaded for field in table.schema().column_names}
+    in_use |= {name.lower() for _, name in listed}
     with rows_at(position) as postgres:
         misfits = {oid for (oid,) in postgres.execute(MISFITS)}
         tables = [table for table in postgres.execute(TABLES) if table[:2] in listed or table[2] not in misfits]

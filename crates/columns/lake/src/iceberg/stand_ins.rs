@@ -5,7 +5,7 @@
 //! as null. So a *stand-in* is a struct with the id of a hidden field that is no struct. Reading it fails,
 //! and the error shows its member's name, which says what to do.
 //!
-//! `SELECT *` reads every field, so a name gets a stand-in only if some column of the database can go by it.
+//! `SELECT *` reads every field, so a name gets a stand-in only if it could mean something else.
 
 use std::collections::HashSet;
 
@@ -14,6 +14,11 @@ use serde_json::{Value, json};
 use super::Schema;
 use super::schema::{ADDRESS_ID, ADVICE_IDS, OVERFLOW_IDS, PENDING_IDS};
 use crate::cut::Group;
+
+/// What DuckDB or Spark takes for a value of its own, if the table has no such field.
+const ENGINES_NAMES: &str = "user session_user current_user current_role current_catalog current_schema \
+    current_date current_time current_timestamp localtime localtimestamp rowid filename file_index \
+    file_row_number _file _pos _deleted _spec_id _partition _row_id _last_updated_sequence_number";
 
 /// The schema as JSON, with a stand-in for each of the table's columns that no field is named after,
 /// if its name is among those `in_use`.
@@ -35,7 +40,7 @@ pub fn with_stand_ins<'a, 'b>(
     let mut absent =
         Vec::from_iter(table.all_columns().filter(|it| taken.insert(folded(&it.name))));
     if !absent.is_empty() {
-        let in_use: HashSet<_> = in_use.map(folded).collect();
+        let in_use: HashSet<_> = in_use.chain(ENGINES_NAMES.split(' ')).map(folded).collect();
         absent.retain(|column| in_use.contains(&folded(&column.name)));
     }
 

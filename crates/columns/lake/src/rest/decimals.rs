@@ -11,6 +11,9 @@ use crate::scales::{Digits, LONG_DIGITS, ORDINARY_WHOLE_MAX, WHOLE_MIN};
 /// With so many places a column is taken for a rate, and not for a count or an amount.
 const RATE_PLACES: u8 = 4;
 
+/// DuckDB computes `floor` and `ceil` of an integer as a double.
+const DOUBLE_DIGITS: u8 = 15;
+
 pub(super) fn scale_of(kind: &Type) -> u8 {
     match kind {
         Type::List(element) => scale_of(element),
@@ -28,8 +31,11 @@ pub(super) fn for_client(stored: &Type, digits: Digits, scale_max: u8, client: C
         Type::Decimal { precision, scale } => (precision.saturating_sub(scale), scale),
         _ => return stored.clone(),
     };
-    let suits_integer =
-        |claimed| scale == 0 && digits.whole < claimed && claimed + scale_max <= DECIMAL_DIGITS;
+    let suits_integer = |claimed: u8| {
+        scale == 0
+            && digits.whole <= DOUBLE_DIGITS.min(claimed - 1)
+            && claimed + scale_max <= DECIMAL_DIGITS
+    };
     let whole = match client {
         // Its sum of decimals claims 38 digits, and with no places it rounds whatever stands beside it.
         Client::DuckDb if suits_integer(LONG_DIGITS + 1) => return Type::Long,

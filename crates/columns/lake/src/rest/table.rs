@@ -207,8 +207,11 @@ async fn load(
             _ => true,
         };
         let published = database.tables.values().filter(|it| cut.is_published(it.id));
-        let names = published.flat_map(|it| it.columns.iter()).filter(|it| keeps_name(it));
-        let names = names.map(|column| column.name.as_str());
+        // DuckDB takes a table's name for its whole row.
+        let names = published.flat_map(|table| {
+            let columns = table.columns.iter().filter(|it| keeps_name(it));
+            columns.map(|it| it.name.as_str()).chain([table.name.as_str()])
+        });
         metadata["schemas"][0] =
             with_stand_ins(&snapshot.schema, found, &groups, names, client == Client::DuckDb)
                 .map_err(refuse)?;

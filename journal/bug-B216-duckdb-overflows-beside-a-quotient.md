@@ -1,0 +1,11 @@
+# B216: DuckDB overflows at 2^31 in a table that has a quotient
+
+**Found by** independent testing of the fix of [W145](bug-W145-sums-of-whole-numerics-round-others.md), which brought it.
+
+**How it shows.** The product of two `numeric` columns with 2,000 and 1,800,000 fails, if another column of the table has 20 places.
+
+**Cause.** DuckDB gets the whole numbers of such a table as `int`.
+
+**Open.** Both other types were run, and give a wrong answer where this gives an error: a `long` rounds the quotient, and a decimal the sums.
+
+**Test.** `tests/bugs/lake/duckdb_overflows_on_small_whole_numerics.sh`, expected to fail.
