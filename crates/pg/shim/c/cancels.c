@@ -36,6 +36,9 @@ static volatile sig_atomic_t is_at_work;
 /* This request has changed a setting, on which the next may rely. */
 static bool has_set_stage;
 
+/* It has done what no rollback undoes, so an error afterwards would be a lie. */
+static bool has_lasting_effect;
+
 /* Since a BEGIN. A failure there lets nothing out, as the requests behind it fail too. */
 static bool is_in_block;
 
@@ -105,7 +108,7 @@ static void end_request(void)
 {
     if (get_timeout_active(long_run))
         disable_timeout(long_run, false);
-    is_at_work = has_set_stage = false;
+    is_at_work = has_set_stage = has_lasting_effect = false;
     requests_left = Max(requests_left - 1, 0);
 }
 
@@ -118,7 +121,8 @@ static void take_cancel(void)
 
 static void take_cancel_after_work(void)
 {
-    if (requests_left > 0 && is_at_work && (!has_set_stage || TransactionIdIsValid(GetTopTransactionIdIfAny())))
+    if (requests_left > 0 && is_at_work && !has_lasting_effect &&
+        (!has_set_stage || TransactionIdIsValid(GetTopTransactionIdIfAny())))
         take_cancel();
 }
 
@@ -132,6 +136,12 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
 void cancels_note_setting(void)
 {
     has_set_stage = true;
+}
+
+void cancels_note_lasting_effect(void)
+{
+    /* Not while a session moves in. */
+    has_lasting_effect |= QueryCancelHoldoffCount == 0;
 }
 
 void cancels_note_reply(char type)
@@ -170,6 +180,23 @@ static void before_statement(void)
         take_cancel();
 }
 
+static bool runs_other_statements(Node *statement)
+{
+    return IsA(statement, DoStmt) || IsA(statement, CallStmt) || IsA(statement, ExecuteStmt) || IsA(statement, ExplainStmt);
+}
+
+/* PostgreSQL runs those that cannot be undone, such as DROP DATABASE, only first and outside a block. PREPARE is the exception. */
+static void before_command(Node *statement)
+{
+    const bool may_last = !is_at_work && !IsTransactionBlock() && !runs_other_statements(statement);
+
+    before_statement();
+    if (may_last && is_at_work && !has_set_stage && exchange_is_at_last_message())
+        take_cancel_after_work();
+    if (may_last || IsA(statement, PrepareStmt))
+        cancels_note_lasting_effect();
+}
+
 /* What only sets the stage never takes the cancel. Its statement may still be on the way. */
 void cancels_before_utility(Node *statement)
 {
@@ -180,8 +207,10 @@ void cancels_before_utility(Node *statement)
         is_in_block |= kind == TRANS_STMT_BEGIN || kind == TRANS_STMT_START;
     } else if (IsA(statement, VariableSetStmt)) {
         cancels_note_setting();
-    } else if (!IsA(statement, DiscardStmt) && !IsA(statement, DeallocateStmt)) {
-        before_statement();
+    } else if (IsA(statement, DiscardStmt) || IsA(statement, DeallocateStmt)) {
+        cancels_note_lasting_effect();
+    } else {
+        before_command(statement);
     }
 }
 

@@ -130,6 +130,12 @@ int exchange_requests_in_hand(bool is_running)
     return count;
 }
 
+/* Whether nothing but a Sync follows in this request. */
+bool exchange_is_at_last_message(void)
+{
+    return ends_request(handed_type) || (input.cursor < input.len && input.data[input.cursor] == 'S');
+}
+
 /* Returns false if too little of the next message has arrived. */
 static bool begin_message(void)
 {

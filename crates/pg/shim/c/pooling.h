@@ -153,6 +153,7 @@ void notifications_begin(void);
 
 /* exchange.c */
 struct ssl_st *exchange_tls(void);
+bool exchange_is_at_last_message(void);
 bool exchange_is_mid_request(void);
 bool exchange_has_decrypted_input(void);
 int exchange_requests_in_hand(bool is_running);
@@ -165,6 +166,7 @@ void cancels_owe_requests_in_hand(void);
 void cancels_between_messages(void);
 void cancels_note_reply(char type);
 void cancels_note_setting(void);
+void cancels_note_lasting_effect(void);
 void cancels_forget(void);
 void cancels_before_utility(struct Node *statement);
 

@@ -92,6 +92,9 @@ void session_note_function(Oid function)
         caches_drop_foreign();
         cancels_note_setting();
         break;
+    case F_PG_ADVISORY_LOCK_INT8 ... F_PG_ADVISORY_UNLOCK_ALL:
+        cancels_note_lasting_effect();
+        break;
     case F_LASTVAL:
     case F_SETVAL_REGCLASS_INT8:
     case F_SETVAL_REGCLASS_INT8_BOOL:
