@@ -68,10 +68,12 @@ test-release: package
 	scripts/try-release
 
 # The scripts of the bugs that were mended since 2422e60, each of which must pass. They need root.
+# CI has time for MENDED=guards: the starred ones, the losses, the wrong answers and the holes.
+MENDED ?= mended
 .PHONY: test-mended
 test-mended: build
 	@scripts/install-dependencies --faults
-	JOBS=$${JOBS:-$$(($$(nproc) / 2 + 1))} tests/bugs/run target/release/tidemark mended
+	JOBS=$${JOBS:-$$(($$(nproc) / 3 + 2))} tests/bugs/run target/release/tidemark $(MENDED)
 
 # The scripts of the bugs that are still open, each of which is expected to fail. They need root.
 .PHONY: test-known-issues
