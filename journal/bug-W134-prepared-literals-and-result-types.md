@@ -4,7 +4,7 @@
 
 | How it showed | Outcome |
 |---|---|
-| After two labels of an enum were exchanged, other rows came | A statement remembers what each label meant, and is refused if that changes |
+| After two labels of an enum were exchanged, other rows came | A statement remembers what each label meant, and is refused once if that changes. Refusing it for good left drivers stuck until they reconnected |
 | It ran after a column's collation or domain had changed | Those are compared with the rest of its description |
 | `'now'` was read at each run | Unchanged. The script now shows PostgreSQL giving that answer after an `ANALYZE` |
 

@@ -69,8 +69,10 @@ impl LastAnalysis {
             last.has_lost_labels =
                 labels.iter().any(|(it, now)| last.labels.get(it).is_some_and(|then| then != now));
             if last.has_lost_labels {
+                // Only once, since a driver never prepares it again. PostgreSQL too goes on with the new ones after an `ANALYZE`.
+                last.labels = labels.clone();
                 return Err(Error::unsupported(
-                    "an enum's label that has passed to another value since its statement was prepared (prepare it again),",
+                    "an enum's label that has passed to another value since its statement was prepared (run it again),",
                 ));
             }
         }
