@@ -12,4 +12,4 @@ That format has since got a migration, so these copies are now made, and have th
 
 **Cost.** Two reads.
 
-**Test.** `admitted/backup_skips_its_check_of_the_format.sh` and `operator/restore_to_copies_a_format_that_it_cannot_read.sh`, in `tests/bugs`. Both failed before the fix.
+**Test.** `admitted/backup_skips_its_check_of_the_format.sh` and `operator/restore_to_copies_a_format_that_it_cannot_read.sh`, in `tests/bugs`. Both failed before the fix, and so does `tools/copies_of_a_later_format_are_refused.sh`, which tests the refusal.
