@@ -1,0 +1,9 @@
+# S33: a former owner counts a table's past rows
+
+**Found by** independent testing of rights in the past, at d792f16. It was seen once.
+
+**How it shows.** A former owner with no grant counts a table's rows in the past, once any column has been dropped.
+
+**Cause, by reading.** What is dropped is open to its owner (`olap/query/src/rights.rs`), and one open column suffices for a count.
+
+**Open.** No fix was tried, and it has no script.
