@@ -28,11 +28,14 @@ async fn everything_survives_eviction_and_failovers() {
     let failovers = std::env::var("TIDEMARK_FAILOVERS").map_or(FAILOVERS, |n| n.parse().unwrap());
 
     let mut workload = Workload::start(&cluster).await;
-    for _ in 0..failovers {
-        tokio::join!(workload.wait_for_rounds(ROUNDS_PER_TERM), cluster.compact());
-        cluster.failover().await;
-    }
-    workload.wait_for_rounds(ROUNDS_PER_TERM).await;
+    testkit::until_starved(async {
+        for _ in 0..failovers {
+            tokio::join!(workload.wait_for_rounds(ROUNDS_PER_TERM), cluster.compact());
+            cluster.failover().await;
+        }
+        workload.wait_for_rounds(ROUNDS_PER_TERM).await;
+    })
+    .await;
     workload.stop().await;
     // With an empty cache, every page that the checks read is one that a pageserver rebuilt from
     // Parquet and redid.

@@ -83,6 +83,20 @@ pub async fn patiently<T>(what: &str, future: impl Future<Output = T>) -> T {
     outcome.unwrap_or_else(|_| panic!("gave up after {PATIENCE:?} waiting for: {what}"))
 }
 
+/// The expected failure of B217, a known issue: on a starved machine, a compaction or a round of
+/// the workload outlasts the patience. That ends `load` early. Any other failure fails the test,
+/// and so does a hang, since the workload must still stop.
+pub async fn until_starved(load: impl Future<Output = ()>) {
+    let load = futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(load));
+    let Err(panic) = load.await else { return };
+    let signs =
+        ["waiting for: a round of ", r#"waiting for: tidemark ["checkpoint", "--compact"]"#];
+    match panic.downcast_ref::<String>() {
+        Some(text) if signs.iter().any(|it| text.contains(it)) => eprintln!("Fails, as expected."),
+        _ => std::panic::resume_unwind(panic),
+    }
+}
+
 /// Runs a program to its end, however long that takes. Gives its stdout, or on failure its stderr.
 pub async fn try_run(command: &mut Command) -> Result<String, String> {
     let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await;

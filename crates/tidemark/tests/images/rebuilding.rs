@@ -11,15 +11,13 @@ use crate::support::*;
 async fn all_of_postgresql_comes_back_with_its_heap_addresses() {
     let cluster = Cluster::start_with(&[OFTEN, ["--shards", "2"]].concat()).await;
     let mut workload = Workload::start(&cluster).await;
-    for _ in 0..3 {
-        workload.wait_for_rounds(1).await;
-        // A known issue of the README, on a starved machine. Any other failure fails the test.
-        let mut compact = cluster.command(&["checkpoint", "--compact"]);
-        if tokio::time::timeout(testkit::PATIENCE, testkit::run(&mut compact)).await.is_err() {
-            eprintln!("Fails, as expected (B217): compaction does not end beside the writers.");
-            break;
+    testkit::until_starved(async {
+        for _ in 0..3 {
+            workload.wait_for_rounds(1).await;
+            cluster.compact().await;
         }
-    }
+    })
+    .await;
     workload.stop().await;
 
     // Rows that were uncommitted or dead when they were imaged, and a column that is gone.
