@@ -10,8 +10,20 @@ Those marked so were checked independently, by reading.
 | Chaos's route for a split's addresses | Checked: as strict, but one-sided partitions are not tried on that route |
 | `an_image_that_differs_from_the_lake_is_not_published` | Checked: weaker in one point, since nothing asserted that the earlier cut keeps the wrong rows. It does again |
 | `other_engines_compare_json_as_text.sh` | Checked: weaker, since any `ConversionException` counted as a refusal. It is again as it was at 2422e60 |
-| `Cluster::down_unsaved` in ten places, `is_listed`, `interrupted_command` | Not checked yet |
-| `paused_cutover_sets_sequences_back.sh` | Not checked yet. A cutover now ends just after it lets writers in, so the second pause can come too late. That no longer counts as a failed set-up |
+| `Cluster::down_unsaved` in ten places, `is_listed`, `interrupted_command` | Checked: as strict. The last records that a second `down` may fail |
+| `paused_cutover_sets_sequences_back.sh` | Checked: weaker, since a round counted even if its second pause came too late. Such a round no longer counts |
+| The kit's `failover()` is warm | Checked: weaker for the tests that need an empty cache. Those now use `cold_failover()` |
+| The kit has the fallback on | Checked: weaker where the engine is compared with the rows, since its refusal passes unseen. The tests of exactness, scattering, row security and temporary tables have the engine alone again. **Chaos, the test of `bench` and the promise check under faults keep the fallback on**, as the product ships, so their readers can compare the row store with itself |
+| `a_replica_stands_in_for_many_layers_beside_a_busy_uploader` | Checked: weaker, since it passed if the uploader mended from the log while the follower starved. **Still to mend** |
+| `withstands` in `analytic/hostile.rs` | Checked: slightly weaker, since it no longer asked with the fallback off. **Not mended yet** |
+| `prepared_literals_are_read_anew.sh` | Checked: **its check of `'now'` is dropped.** That half only shows that PostgreSQL gives our answer after `ANALYZE`. The label's half is as strict |
+| `restore_to_a_time_omits_an_older_releases_setting.sh` | Checked: it takes a refusal where it required success, which is L70's cost. It is as strict against a wrong copy |
+| `ConsumedLogIsAdopted`, planted alone in chaos | **Not restored.** Only the simulation's mutation has it alone |
+| The three scripts on 47bbd8f's format | Checked: as strict. They have since stopped taking a refusal, as that format is migrated |
+| `fork.patch` | Checked: it proves the checker as before, but no longer that a drawn fault finds the fork |
+| The two scripts of deployed upgrades, the gateway's tests of signals, waiting and cores, `cancel_hits_a_later_statement.sh`, the tests of importing and following, the other two in `losses.rs`, `exactness/outside.py`, `analytic/access.rs`, `cache/extensions.rs`, the users of `left_to_the_row_store`, chaos's `trial.rs`, `try-upgrade`, `s3.py` | Checked: as strict, or stricter |
+| The scripts of B45 and B73 | Checked: as strict. They now pass by the row store's answer, which is the default |
+| All changes after 14e1b6a6: the mends above, [B217's expected failures](bug-B217-compaction-starves-beside-writers.md), and the keys of `operating/following` | Not checked |
 | The older bugs' scripts now have the fallback on | Not run again as a whole |
 
 ## Failures that were seen once
