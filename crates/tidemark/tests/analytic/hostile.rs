@@ -53,14 +53,16 @@ async fn withstands(limit_bytes: u64) {
 
     let lines =
         include_str!("hostile.txt").lines().filter(|it| !it.is_empty() && !it.starts_with('#'));
-    let attack = async |line: &str| {
+    let attack = async |line: &str, falls_back: bool| {
         let (session, sql) = (cluster.connect_olap().await, expand(line));
+        answer(&session, &format!("SET tidemark.fallback = {falls_back}")).await;
         answer(&session, "SET statement_timeout = '1s'").await;
         // One whose message alone is too much for it loses its session.
         if let Err(error) = patiently(line, session.batch_execute(&sql)).await
             && let Some(code) = error.code().map(|code| code.code())
             && !["0A", "22", "53", "54", "57"].contains(&&code[..2])
         {
+            assert!(falls_back, "{line}: {error:?}");
             let expected = cluster.connect().await.batch_execute(&sql).await.expect_err(line);
             assert_eq!(error.code(), expected.code(), "{line}: {error:?}");
         }
@@ -70,7 +72,11 @@ async fn withstands(limit_bytes: u64) {
             "beside: {line}"
         );
     };
-    stream::iter(lines).for_each_concurrent(SESSIONS, attack).await;
+    for falls_back in [false, true] {
+        stream::iter(lines.clone())
+            .for_each_concurrent(SESSIONS, |it| attack(it, falls_back))
+            .await;
+    }
 
     wait_until("all their work to stop", async || !has_busy_sql_thread(pid)).await;
     assert!(peak_bytes(pid) <= limit_bytes, "it had {} bytes", peak_bytes(pid));
