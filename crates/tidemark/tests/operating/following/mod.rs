@@ -24,7 +24,7 @@ const ROUND: &str = r#"SET ROLE app;
     TRUNCATE cart; INSERT INTO cart SELECT id, id FROM item; UPDATE cart SET id = -id;
     UPDATE item SET n = n + 1; DELETE FROM item WHERE id = (SELECT min(id) FROM item);
     UPDATE item SET id = DEFAULT WHERE id = (SELECT min(id) FROM item);
-    INSERT INTO code SELECT letter || pg_current_xact_id() FROM unnest('{a,A}'::text[]) letter; DELETE FROM code WHERE ascii(s) = 97;
+    INSERT INTO code SELECT letter || (SELECT gen_random_uuid()) FROM unnest('{a,A}'::text[]) letter; DELETE FROM code WHERE ascii(s) = 97;
     BEGIN; DELETE FROM item; ROLLBACK;
     UPDATE event SET is_new = false WHERE ctid = (SELECT min(ctid) FROM event WHERE is_new);
     DELETE FROM event WHERE ctid = (SELECT min(ctid) FROM event WHERE is_new IS NULL);
