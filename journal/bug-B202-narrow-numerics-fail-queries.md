@@ -4,14 +4,17 @@
 
 **How it showed.** On a `numeric` with no precision DuckDB overflowed in a product, and both it and pyiceberg refused a bound far above the values. 2422e60 answered all of these.
 
-**Cause.** One narrow decimal was served to all engines, though only Spark needs it. DuckDB multiplies decimals of up to 18 digits in 64 bits.
+**Cause.** One narrow decimal was served to all engines. DuckDB multiplies decimals of up to 18 digits in 64 bits.
 
-**Fix.** The files have at least 10 whole digits, and 18 digits in all where that allows it, so that they still hold a `long`. The catalog tells DuckDB of 18 whole digits, and Spark of fewer (`lake/src/rest/decimals.rs`).
+**Fix, for pyiceberg.** The files have at least 10 whole digits, and 18 digits in all where that allows it, so that they still hold a `long`. The catalog still tells other engines of a narrow type (`lake/src/rest/decimals.rs`).
+
+**Open for DuckDB.** With 18 whole digits the script passed. But a product then claims 38 digits, and `CASE … THEN price * pieces ELSE price * pieces * (1 - cut) END` gave 55.02 for 55.022475.
+DuckDB multiplies in 128 bits only from 19 digits on, and two such factors claim 38 already. An error is better, so that was undone.
 
 **A failed attempt** kept the narrow files, and only widened the schema. pyiceberg binds a filter to each file's own type, and still refused.
 
 **Not covered.** A bound beyond the file's digits, 10^16 for a price, is still an error in pyiceberg.
 
-**Cost.** A table that has the narrow form is written anew once. In return, one whose values grow seldom is. Java's client reads a file by a narrower type than it has, which Iceberg's specification does not provide for. It was tried with Spark 3.5.7 alone.
+**Cost.** A table that has the narrow form is written anew once. In return, one whose values grow seldom is. Engines read a file by a narrower type than it has, which Iceberg's specification does not provide for. That was tried with DuckDB 1.5.5 and Spark 3.5.7 alone.
 
-**Tests.** `tests/bugs/again/narrow_numerics_fail_plain_queries.sh`, which fails without the fix, and `exactness comparisons::a_numeric_has_room_for_products_and_its_whole_numbers_round_no_sum`.
+**Tests.** `tests/bugs/again/narrow_numerics_fail_plain_queries.sh` is expected to fail, for DuckDB alone. `exactness comparisons::a_product_of_numerics_is_not_rounded_beside_another` guards against the attempt.

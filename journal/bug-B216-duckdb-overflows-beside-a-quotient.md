@@ -4,8 +4,8 @@
 
 **How it shows.** The product of two `numeric` columns with 2,000 and 1,800,000 fails, if another column of the table has 20 places.
 
-**Cause.** DuckDB gets the whole numbers of such a table as `int`.
+**Cause.** DuckDB got the whole numbers of such a table as `int`.
 
-**Open.** Both other types were run, and give a wrong answer where this gives an error: a `long` rounds the quotient, and a decimal the sums.
+**Fix.** That change was undone, and they are decimals again.
 
-**Test.** `tests/bugs/lake/duckdb_overflows_on_small_whole_numerics.sh`, expected to fail.
+**Test.** `tests/bugs/lake/duckdb_overflows_on_small_whole_numerics.sh`, which failed with it.

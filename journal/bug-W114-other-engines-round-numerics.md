@@ -26,4 +26,4 @@ DuckDB multiplies decimals of up to 18 digits in 64 bits, so a product can now f
 **Tests.** `exactness comparisons::a_numeric_is_not_rounded_beside_one_of_another_scale`, and `older_lake` on a lake that 2422e60 wrote. `tests/bugs/outside/duckdb_rounds_numerics_with_no_precision.sh` fails on 2422e60.
 `scripts/try-upgrade` from 2422e60 passed as `rolling` and as `merged`, which reads past positions.
 
-**Since then** the narrow type has proved too narrow, and each engine gets its own: [B202](bug-B202-narrow-numerics-fail-queries.md), [W145](bug-W145-sums-of-whole-numerics-round-others.md) and [W146](bug-W146-spark-gives-null.md). The last two show why no type ends all rounding.
+**Since then** wider types and integers were tried, and undone: [B202](bug-B202-narrow-numerics-fail-queries.md), [W145](bug-W145-sums-of-whole-numerics-round-others.md) and [W146](bug-W146-spark-gives-null.md). The last two show why no type ends all rounding.

@@ -6,18 +6,13 @@
 
 **Cause.** DuckDB's sum of a `decimal(p, s)` is a `decimal(38, s)` whatever p is, and where that meets another decimal the smaller scale wins.
 
-**Fix, for the sums.** DuckDB is told that such a column is a `long` (`lake/src/rest/decimals.rs`). The sum of integers takes the other side's scale.
-A first form failed `a_numeric_is_not_rounded_beside_one_of_another_scale`: a `long` claims 19 digits, so a quotient lost its 20th place. In a table that has a quotient the column is therefore an `int`, if its values fit.
-
-| Tried or weighed, for the rest | Result |
+| Tried or weighed | Result |
 |---|---|
 | A greater scale in DuckDB's schema, over the same files | Tried on DuckDB 1.5.5, with Parquet files of three precisions. It rounds a filter's constant to the file's scale, so even the unquoted `offer = 10.4` found 10 |
 | A greater scale in the files | Not built. A literal with one more place is rounded all the same, and `sum(x * x)` has twice the scale of `sum(x)`. `id::text` would be `10.0000`, and pyiceberg's bounds must have the column's very scale |
+| Telling DuckDB that such a column is a `long` | Built, and undone. The sums were right. But a `long` claims 19 digits, so a quotient beside it lost its 20th place, and independent testing found that `floor` went through a double |
+| An `int`, in a table that has a quotient | Built, and undone. 2,000 times 1,800,000 overflowed |
 
-**Open.** DuckDB rounds a quoted literal to the column's scale, and a sum beside one of a smaller scale that is not 0. It does so for declared precisions too, and no one type avoids it.
-A quotient of another table now loses its 20th place beside such a `long`.
+**Open.** Each type that was tried makes another answer wrong. DuckDB does the same for declared precisions.
 
-**Cost.** A product of two such columns fails beyond 2^63, or 2^31 for an `int`, and needs a cast. Independent testing met the second in a plain query. It stays, since a `long` there would round the quotient, and a decimal the sums.
-It also found that DuckDB's `floor` of an integer is a double, so a column with over 15 digits stays a decimal.
-
-**Tests.** `exactness comparisons::a_numeric_has_room_for_products_and_its_whole_numbers_round_no_sum`. `tests/bugs/again/duckdb_rounds_sums_of_numerics.sh` is expected to fail, now for its quoted literal alone.
+**Test.** `tests/bugs/again/duckdb_rounds_sums_of_numerics.sh`, expected to fail.

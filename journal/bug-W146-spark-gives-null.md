@@ -6,9 +6,9 @@
 
 **Cause.** The column had four whole digits. Spark casts the default to the column's type, and by default makes null of what does not fit.
 
-**Fix.** Iceberg's Java client is told of at least 10 whole digits, which hold any `int`, unless a value has four places or more (`lake/src/rest/decimals.rs`).
+**An attempt, built and undone.** With at least 10 whole digits for columns of under four places, any `int` was a right default. But products of three and four columns, which had been exact, were rounded.
 
 **Open, since no type is right for all.** Spark gives a product one digit more than its factors claim together, and beyond 38 drops places down to six. A price, a tax and an exchange rate have 12 places, so they are exact only with at most 8 whole digits each.
-A default of 999999999 needs nine. So counts and amounts get the room, and rates keep their places. A default beyond that is still null, and a product of four columns can be rounded where it was not before.
+A default of 999999999 needs nine.
 
 **Test.** None here, since the project does not install Spark. It was run by hand on Spark 3.5.7 with Iceberg 1.10.2.

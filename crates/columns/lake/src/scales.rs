@@ -29,13 +29,13 @@ const SCALE_STEP: u8 = 4;
 const ORDINARY_SCALE_MAX: u8 = 20;
 
 /// The most whole digits that fit beside a quotient's places.
-pub const ORDINARY_WHOLE_MAX: u8 = DECIMAL_DIGITS - ORDINARY_SCALE_MAX;
+const ORDINARY_WHOLE_MAX: u8 = DECIMAL_DIGITS - ORDINARY_SCALE_MAX;
 
 /// A file holds a decimal of so many digits as a `long`.
-pub const LONG_DIGITS: u8 = 18;
+const LONG_DIGITS: u8 = 18;
 
 /// Those of any `int`. pyiceberg refuses a filter whose bound a file's decimal cannot hold.
-pub const WHOLE_MIN: u8 = 10;
+const WHOLE_MIN: u8 = 10;
 
 /// The whole digits of a decimal for numbers that have so many.
 fn with_room(whole: u8, scale: u8) -> u8 {
@@ -48,7 +48,7 @@ fn with_room(whole: u8, scale: u8) -> u8 {
 pub struct Digits {
     pub(crate) whole: u8,
     /// Without zeros at the end.
-    pub(crate) fraction: u8,
+    fraction: u8,
     /// With them.
     shown: u8,
 }

@@ -84,21 +84,15 @@ async fn a_numeric_is_not_rounded_beside_one_of_another_scale() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_numeric_has_room_for_products_and_its_whole_numbers_round_no_sum() {
+async fn a_product_of_numerics_is_not_rounded_beside_another() {
     let cluster = Cluster::start_with(&OFTEN).await;
-    let setup = "
-        CREATE TABLE sale (price numeric, pieces numeric, tax numeric, fx numeric, sizes numeric[]);
-        INSERT INTO sale VALUES (19.99, 10, 0.0825, 1.084512, '{3}'), (24999.25, -11, 0.0825, 151.372001, '{}')";
-    cluster.psql(setup).await;
+    cluster
+        .psql("CREATE TABLE sale AS SELECT 19.99 AS price, 3::numeric AS pieces, 0.0825 AS cut")
+        .await;
     cluster.checkpoint().await;
     let queries = [
-        "SELECT sum(price * pieces * (1 + tax) * fx), sum(price * price * price) FROM sale",
-        "SELECT count(*) FROM sale WHERE price < '999999999999' AND pieces < '999999999999'",
-        "SELECT lead(price, 1, 9999999999) OVER (ORDER BY price) FROM sale ORDER BY 1",
-        "SELECT sum(price) FROM sale UNION ALL SELECT sum(pieces) FROM sale ORDER BY 1",
-        "SELECT greatest(sum(price), sum(pieces), sum(sizes[1])) FROM sale",
-        "SELECT count(*) FROM sale WHERE pieces >= 10.4",
-        "SELECT pieces::text FROM sale WHERE pieces < 10.4 ORDER BY pieces",
+        "SELECT CASE WHEN pieces > 5 THEN price * pieces ELSE price * pieces * (1 - cut) END FROM sale",
+        "SELECT pieces::text FROM sale WHERE pieces < 3.4 AND price < 999999999",
     ];
     ask(&cluster, &queries).await;
 }

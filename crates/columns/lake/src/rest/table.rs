@@ -40,7 +40,7 @@ const NO_STAND_IN: &str = "is not served under its name, and this engine could t
 const MISFIT: &str = "its partitions or heirs cannot be one Iceberg table; read each of them";
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Client {
+enum Client {
     DuckDb,
     PyIceberg,
     /// Iceberg's own library, which Spark uses.
@@ -183,14 +183,12 @@ async fn load(
     if !in_dollars {
         snapshot.schema.rename_money(&found.columns);
     }
-    let scales = snapshot.schema.fields.iter().map(|it| decimals::scale_of(&it.kind));
-    let scale_max = scales.max().unwrap_or(0);
     for (column, field) in found.columns.iter().zip(&mut snapshot.schema.fields) {
-        if Form::of(column, Default::default).decimal().is_some() {
+        if client != Client::PyIceberg && Form::of(column, Default::default).decimal().is_some() {
             let written = members.iter().filter_map(|it| source.tables.get(&it.id));
             let digits = written.map(|it| it.digits.get(&column.number).copied());
-            let digits = digits.fold(None, Digits::of_both).unwrap_or_default();
-            field.kind = decimals::for_client(&field.kind, digits, scale_max, client);
+            let digits = digits.fold(None, Digits::of_both);
+            field.kind = decimals::narrowed(&field.kind, digits);
         }
     }
     let mut metadata =
