@@ -117,7 +117,11 @@ impl Transcoder {
 
     async fn in_log(&self, oldest: Lsn) -> Result<Vec<Path>> {
         let runs = archive::list(self.shard.bucket.store()).await?.into_iter();
-        let is_garbage = |run: &archive::Run| run.range.is_empty() || run.range.end <= oldest;
+        // The genesis's log may be a run of its own. Stock tools need it, as the first segment's beginning.
+        let is_first =
+            |run: &archive::Run| run.range == (pgformat::wal::segment_start(oldest)..oldest);
+        let is_garbage =
+            |run: &archive::Run| run.range.is_empty() || run.range.end <= oldest && !is_first(run);
         let mut garbage = Vec::from_iter(runs.filter(is_garbage).map(|run| run.path));
         if !garbage.is_empty() {
             garbage.extend(restore::note_expiry(&self.shard, oldest).await?);
