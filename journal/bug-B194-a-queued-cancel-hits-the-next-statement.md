@@ -7,7 +7,8 @@
 **Cause, by reading.** `count_requests` and `before_statement` pass over any earlier request of under a second.
 
 **Fix.** The cancel is for the first request that does work. A statement's text does not tell work from `SELECT set_config(...)` or a function that calls it, so an earlier request runs, and is judged by what it did.
-It fails before it commits, or at a statement's end inside a block, unless it has changed a setting and written nothing. One that goes on to `BEGIN` never commits, and passes the cancel on.
+It fails before it commits, or at a statement's end inside a block, unless it has changed a setting.
+At first a write made it fail all the same. Independent testing showed that this undid a `SET ROLE`, and the next request ran as the login role. One that goes on to `BEGIN` never commits, and passes the cancel on.
 A request that fails by itself uses the cancel up.
 
 **Not taken.** Failing the first write at once. A cancelled `SELECT` would still fail the write behind it, and `INSERT ...; BEGIN` would let the next write out.

@@ -121,8 +121,7 @@ static void take_cancel(void)
 
 static void take_cancel_after_work(void)
 {
-    if (requests_left > 0 && is_at_work && !has_lasting_effect &&
-        (!has_set_stage || TransactionIdIsValid(GetTopTransactionIdIfAny())))
+    if (requests_left > 0 && is_at_work && !has_lasting_effect && !has_set_stage)
         take_cancel();
 }
 
@@ -191,7 +190,7 @@ static void before_command(Node *statement)
     const bool may_last = !is_at_work && !IsTransactionBlock() && !runs_other_statements(statement);
 
     before_statement();
-    if (may_last && is_at_work && !has_set_stage && exchange_is_at_last_message())
+    if (may_last && exchange_is_at_last_message())
         take_cancel_after_work();
     if (may_last || IsA(statement, PrepareStmt))
         cancels_note_lasting_effect();

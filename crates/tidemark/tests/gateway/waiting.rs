@@ -92,6 +92,7 @@ async fn a_cancel_passes_over_what_a_driver_puts_before_the_statement() {
         (&["Q SELECT set_config('app.tenant', '1', false)", write], 1, 2),
         (&["Q SELECT 1; BEGIN", write], 1, 2),
         (&["Q SELECT 1; COMMIT; BEGIN", write], 1, 2),
+        (&["Q SET app.tenant = 1; INSERT INTO other DEFAULT VALUES", write], 1, 2),
         (&[short, short], 0, 2),
         (&["P _ SELECT 1", "B _", "E", "S", short], 0, 2),
         (&["Q BEGIN", short, "Q COMMIT", short], 1, 4),
