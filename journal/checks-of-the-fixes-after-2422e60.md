@@ -29,7 +29,7 @@ Those marked so were checked independently, by reading.
 ## Failures that were seen once
 
 - `stock_recovery` failed at a load of several hundred, because the oracle's directory lacked the log's first segment. Either the directory was deleted under it, or
-  `restore_segments` found a gap in the archived log, which would be a bug. Not traced.
+  `restore_segments` found a gap in the archived log, which would be a bug. That run was not traced, but a later failure like it was [B223](bug-B223-the-first-run-was-swept.md).
 - In the same minutes three tests failed with "cannot start threads", and `a_rollback_with_one_witness` lost a primary. Several suites ran at once on a machine with 32,768 process ids.
 - `signals::a_signal_reaches_the_session_that_it_names_and_no_other` failed once at a load of 150, and not in 400 more runs. Its message was lost.
 - SeaweedFS once did not start within 120 s, at a load of 130.
