@@ -19,8 +19,11 @@ trials = [(Client(url, timeout=60), behind, *case) for behind in (0, 1) for case
 old, probe = Client(url, timeout=60), Client(url, timeout=60)
 old.ask(query("BEGIN; SELECT 1")); probe.socket.settimeout(0.5)
 handover = subprocess.Popen([program, "handover", "--dir", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-while "HANGS" not in probe.ask(query("SELECT 1")):
+while "HANGS" not in probe.ask(query("BEGIN; SELECT 1")):
     if handover.poll() is not None: sys.exit(2)
+    # It may begin late, and waits only for a transaction of under 3 s.
+    old.socket.settimeout(60); old.ask(query("COMMIT"))
+    old, probe = probe, old; probe.socket.settimeout(0.5)
 for client, behind, sql, _ in trials: client.send(query(sql) + query("SELECT 1") * behind)
 time.sleep(0.3)
 for client, *_ in trials: client.cancel()
