@@ -10,4 +10,6 @@ That run had ten of the bugs' scripts and several builds beside the suite.
 
 **Left to try.** Run a compaction that somebody waits for at normal priority, and measure what that costs commits.
 
-**Test.** Those two, under contention and with their old limit. These timeouts are their expected failure (`until_starved`). After one, the test stops the writers and still makes all its other checks, but has had fewer failovers or compactions. That change has not been checked independently.
+**Test.** Those two, under contention and with their old limit. These timeouts are their expected failure (`until_starved`). After one, the test stops the writers and still makes all its other checks, but has had fewer failovers or compactions.
+`target/long-waits.tsv` shows when it happened. An independent check found the first form too wide: it took any activity's timeout, on an idle machine too, and a compaction could hang unseen.
+It now needs a load above the cores and one of three waits, and a compaction must end afterwards. It can still hide a stall that ends with the writers, and leave no failover under load.

@@ -39,3 +39,18 @@ Those marked so were checked independently, by reading.
 A patch against 3e9e43c7 made seven scripts of `tests/bugs/again` pass once each: those of B192, B193, W141, S28, C61, B198 and B200. It was not applied, since the gateway's and the analytic tests had not been run on it.
 It still refused `IN (SELECT …)` in a temporary table's `CASE`, and by reading a filtered aggregate in a subquery still let the removed member read. Later fixes replaced it, and each bug's own file has its fix.
 The test of signals now waits until an ended session's id is forgotten, as that patch had it. Not waiting was the likely cause of the failure above.
+
+## Tests changed from 14e1b6a6 to b8d0887d
+
+Checked independently, by reading. The others are as strict or stricter. These are **still to mend**:
+
+| Test | Weaker in |
+|---|---|
+| `until_starved` | See [B217](bug-B217-compaction-starves-beside-writers.md) |
+| `analytic/fallback.rs` | 1ba3593b dropped its joined `unnest`, with no reason given |
+| `exactness/comparisons.rs` | The `lead` default, the array element's sum and the negative value went with an undone fix, and no expected failure has them |
+| `lost_commits_stop_no_writes.sh` | Stricter, but its witness is no longer restarted from disk |
+| `paused_cutover_sets_sequences_back.sh` | It passes with one counted round of eight |
+| `importing/values.rs` | It no longer shows that the auditor is refused for nested `xml` |
+| `savepoints_over_many_partitions_fail_every_query.sh` | Any lost connection counts as B154, a crash too. Why the primary stops there is not traced |
+| CI's choice of scripts | It runs 175 of 290 mended cases: not the unstarred ones of classes C and B, nor those of K. Nor does it run U13's |

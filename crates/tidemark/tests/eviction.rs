@@ -28,7 +28,7 @@ async fn everything_survives_eviction_and_failovers() {
     let failovers = std::env::var("TIDEMARK_FAILOVERS").map_or(FAILOVERS, |n| n.parse().unwrap());
 
     let mut workload = Workload::start(&cluster).await;
-    testkit::until_starved(async {
+    let has_starved = testkit::until_starved(async {
         for _ in 0..failovers {
             tokio::join!(workload.wait_for_rounds(ROUNDS_PER_TERM), cluster.compact());
             cluster.failover().await;
@@ -37,6 +37,9 @@ async fn everything_survives_eviction_and_failovers() {
     })
     .await;
     workload.stop().await;
+    if has_starved {
+        cluster.compact().await;
+    }
     // With an empty cache, every page that the checks read is one that a pageserver rebuilt from
     // Parquet and redid.
     cluster.rebuild_pageservers().await;

@@ -83,18 +83,22 @@ pub async fn patiently<T>(what: &str, future: impl Future<Output = T>) -> T {
     outcome.unwrap_or_else(|_| panic!("gave up after {PATIENCE:?} waiting for: {what}"))
 }
 
-/// The expected failure of B217, a known issue: on a starved machine, a compaction or a round of
-/// the workload outlasts the patience. That ends `load` early. Any other failure fails the test,
-/// and so does a hang, since the workload must still stop.
-pub async fn until_starved(load: impl Future<Output = ()>) {
+/// The expected failure of a known issue: on a machine whose load exceeds its cores, a compaction or
+/// the workload's upkeep outlasts the patience. That ends `load` early, and gives true.
+pub async fn until_starved(load: impl Future<Output = ()>) -> bool {
     let load = futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(load));
-    let Err(panic) = load.await else { return };
-    let signs =
-        ["waiting for: a round of ", r#"waiting for: tidemark ["checkpoint", "--compact"]"#];
-    match panic.downcast_ref::<String>() {
-        Some(text) if signs.iter().any(|it| text.contains(it)) => eprintln!("Fails, as expected."),
-        _ => std::panic::resume_unwind(panic),
+    let Err(panic) = load.await else { return false };
+    let averages = std::fs::read_to_string("/proc/loadavg").expect("Linux has it");
+    let average: f64 = averages.split(' ').next().and_then(|it| it.parse().ok()).expect("a number");
+    let cores = std::thread::available_parallelism().expect("Linux knows them").get();
+    let waits =
+        ["a round of maintenance", "a round of indexes", r#"tidemark ["checkpoint", "--compact"]"#];
+    let is_known =
+        |text: &String| waits.iter().any(|it| text.ends_with(&format!("waiting for: {it}")));
+    if average <= cores as f64 || !panic.downcast_ref().is_some_and(is_known) {
+        std::panic::resume_unwind(panic);
     }
+    true
 }
 
 /// Runs a program to its end, however long that takes. Gives its stdout, or on failure its stderr.
