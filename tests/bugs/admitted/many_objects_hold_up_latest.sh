@@ -1,4 +1,5 @@
 #!/bin/bash
+# Race: it shows by a wait, whose length depends on the machine.
 . "$(dirname "$0")/../lib.sh"
 # What is left of U6. The catalogs are read inside the one step that `latest` and logins wait for, and no bound holds for a role's small objects
 # together. Renaming their schema writes one row, and has them all made again. ROUNDS=1 is the control.

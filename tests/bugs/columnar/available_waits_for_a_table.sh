@@ -1,4 +1,5 @@
 #!/bin/bash
+# Race: it shows by a wait, whose length depends on the machine.
 . "$(dirname "$0")/../lib.sh"
 # `available` "does not wait". But a block has one position, and a session never goes back. So a statement waits, and fails after `max_wait`,
 # for a table that is still taking in a large change at the position that an earlier one has read. A new session is the control.

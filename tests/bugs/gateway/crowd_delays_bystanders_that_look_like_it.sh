@@ -1,4 +1,5 @@
 #!/bin/bash
+# Race: it shows by a wait, whose length depends on the machine.
 . "$(dirname "$0")/../lib.sh"
 # What is left of B6. As crowd_delays_bystanders.sh, but the bystanders have the crowd's role, have just logged in as it has, and begin with
 # the same BEGIN. Until the next statement has run they cannot be told from it, and wait for up to 5 s.

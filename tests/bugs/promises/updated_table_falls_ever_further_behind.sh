@@ -1,4 +1,5 @@
 #!/bin/bash
+# Race: it depends on the load, and has been seen to pass.
 . "$(dirname "$0")/../lib.sh"
 # B55. The pages of an updated table need layers that the disk has no room to keep, while six sessions read its past. Within 120 s of the last update `latest` must give the table (P7).
 # Seed 290603 of the promise check takes six minutes and over 1 GB of layers to get there, on a store of 2 to 5 s. This has a fifth of those layers.
