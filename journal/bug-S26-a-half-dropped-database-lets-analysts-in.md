@@ -8,7 +8,20 @@
 
 **Fix.** Such a database allows no connections.
 
-**What is left.** The mark is set with no commit, so it is seen only at the next change of a catalog in any database. Until then those who could log in before still can.
-Counting that record as a change was dropped: catalogs' versions are a counter, on which replicas of two releases must agree.
-
 **Test.** `tests/bugs/ddl/half_dropped_database_lets_analysts_in.sh`, which fails at d792f16.
+
+## With no later DDL
+
+**Cause.** The mark is set in place, with no commit, so it was seen only at the next change of a catalog in any database.
+
+**Fix.** When a `DROP DATABASE` that got that far is cancelled or terminated, the shim logs a record which counts as a change of the shared catalogs. For one that dies with its primary, they are read again after each boot.
+
+**Dropped.**
+
+- Counting PostgreSQL's own record. Catalogs' versions are a counter, and replicas of two releases would disagree at every `DROP DATABASE`. Only an upgraded primary writes the new one.
+- Logging `postgresql.auto.conf` again, which every release counts. A primary that has set the stored settings aside would erase them.
+- Looking at `pg_database`'s pages in every step, which is a request to another shard on the way of each `latest`.
+
+**Not covered, by reading.** A primary that dies in the drop while a transaction is prepared since before its own boot. And analysts can log in while the drop still runs, where PostgreSQL has them wait.
+
+**Test.** `tests/bugs/ddl/half_dropped_database_stays_open_until_ddl.sh`. All three of its ways fail at 1669b5b.

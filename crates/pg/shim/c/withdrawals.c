@@ -13,16 +13,20 @@
 #include "access/htup_details.h"
 #include "access/xact.h"
 #include "access/xlog.h"
+#include "access/xloginsert.h"
 #include "catalog/dependency.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_authid.h"
 #include "catalog/pg_class.h"
+#include "catalog/pg_control.h"
+#include "catalog/pg_database.h"
 #include "catalog/pg_policy.h"
 #include "catalog/pg_proc.h"
 #include "executor/executor.h"
 #include "storage/lock.h"
 #include "storage/procsignal.h"
 #include "tcop/tcopprot.h"
+#include "utils/catcache.h"
 #include "utils/lsyscache.h"
 #include "utils/resowner.h"
 #include "utils/syscache.h"
@@ -33,7 +37,9 @@
 static ExecutorCheckPerms_hook_type next_permissions_hook;
 static object_access_hook_type next_access_hook;
 
-static bool withdraws;
+static const char OVERWRITTEN_TAG[] = "tidemark.overwritten";
+
+static bool withdraws, drops_database;
 static XLogRecPtr awaited;
 
 /* A prepared transaction that withdraws holds this lock, since its locks outlast its session and a failover. */
@@ -178,14 +184,25 @@ static bool can_be_read(Oid relation)
            get_rel_persistence(relation) == RELPERSISTENCE_PERMANENT;
 }
 
+/* Of all who read a table without a grant, only these may not read it in the past once it is dropped. */
+static bool some_role_reads_all(void)
+{
+    CatCList *members = SearchSysCacheList1(AUTHMEMROLEMEM, ObjectIdGetDatum(ROLE_PG_READ_ALL_DATA));
+    bool has_some = members->n_members > 0;
+
+    ReleaseSysCacheList(members);
+    return has_some;
+}
+
 /* Grants go with what is dropped, also a column, and by whatever statement that cascades to it. */
 static void on_object_access(ObjectAccessType access, Oid class, Oid object, int part, void *argument)
 {
     if (next_access_hook)
         next_access_hook(access, class, object, part, argument);
+    drops_database |= access == OAT_DROP && class == DatabaseRelationId;
     if (access == OAT_DROP && !withdraws && !(((ObjectAccessDrop *) argument)->dropflags & PERFORM_DELETION_INTERNAL))
-        withdraws = class == PolicyRelationId || (class == ProcedureRelationId && is_definer(object)) ||
-                    (class == RelationRelationId && can_be_read(object) && was_granted(object));
+        withdraws = drops_database || class == PolicyRelationId || (class == ProcedureRelationId && is_definer(object)) ||
+                    (class == RelationRelationId && can_be_read(object) && (was_granted(object) || some_role_reads_all()));
 }
 
 /* For ALTER SYSTEM, which has no commit record, and must work when no transaction can get an id. */
@@ -210,6 +227,16 @@ static bool on_permissions(PERMISSIONS_PARAMETERS)
     return next_permissions_hook == NULL || next_permissions_hook(PERMISSIONS_ARGUMENTS);
 }
 
+/* DROP DATABASE first closes the database in place, which no abort undoes and no commit announces. */
+static void log_overwritten(void)
+{
+    XLogBeginInsert();
+    XLogRegisterData((char *) OVERWRITTEN_TAG, sizeof(OVERWRITTEN_TAG));
+    XLogFlush(XLogInsert(RM_XLOG_ID, XLOG_NOOP));
+    XactLastRecEnd = InvalidXLogRecPtr;
+    ring_publish();
+}
+
 static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
 {
     LOCKTAG tag = prepared_tag();
@@ -225,7 +252,10 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
     } else {
         if (event == XACT_EVENT_COMMIT && !channel->read_only)
             awaited = XactLastCommitEnd;
-        withdraws = false;
+        /* Deleting its row, which is the next step, gives it an id. A drop that is refused has none. */
+        if (event == XACT_EVENT_ABORT && drops_database && GetTopTransactionIdIfAny() != InvalidTransactionId)
+            log_overwritten();
+        withdraws = drops_database = false;
     }
 }
 

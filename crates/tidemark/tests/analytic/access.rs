@@ -349,16 +349,22 @@ async fn only_withdrawals_wait_for_a_silent_node_and_they_do_after_a_failover_to
         let session = cluster.connect().await;
         waiting.push(tokio::spawn(async move { answer(&session, sql).await }));
     }
-    let all_wait = async || {
+    let all_wait = async |waiting: &[tokio::task::JoinHandle<String>]| {
         assert!(!waiting.iter().any(|it| it.is_finished()));
         answer(&admin, WAITING).await == waiting.len().to_string()
     };
-    testkit::wait_until("all to wait", all_wait).await;
+    testkit::wait_until("all to wait", async || all_wait(&waiting).await).await;
     // They hold no locks meanwhile.
     answer(&admin, "CREATE ROLE flo; GRANT SELECT ON a TO flo; DROP TABLE b, c").await;
     answer(&admin, "BEGIN; REVOKE ALL ON a FROM flo; ROLLBACK; INSERT INTO a DEFAULT VALUES").await;
-    answer(&admin, "DROP DATABASE spare").await;
-    assert!(all_wait().await);
+    // It waits as they do only once each of them has closed its files.
+    let session = cluster.connect().await;
+    waiting.push(tokio::spawn(async move { answer(&session, "DROP DATABASE spare").await }));
+    testkit::wait_until("that to wait too", async || all_wait(&waiting).await).await;
+    assert_eq!(
+        answer(&admin, "SELECT count(*) FROM pg_database WHERE datname = 'spare'").await,
+        "0"
+    );
 
     // Nobody waits for a node that is surely gone.
     cluster.kill("query-1").await;

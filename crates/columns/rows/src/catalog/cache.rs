@@ -31,7 +31,7 @@ pub struct CatalogCache {
 #[derive(Default)]
 struct Entry {
     at: Lsn,
-    version: (CatalogVersion, u64),
+    version: (CatalogVersion, [u64; 2]),
     shared: Shared,
     databases: BTreeMap<Oid, (CatalogVersion, Reading)>,
     catalog: Arc<Catalog>,
@@ -77,10 +77,14 @@ impl CatalogCache {
     }
 }
 
-/// That of the shared catalogs, which changes whenever any other does, and the oldest transaction. No commit
-/// marks a database as half dropped, and that must be seen before its rows' transactions are forgotten.
-fn version_of_all(state: &ClusterState) -> (CatalogVersion, u64) {
-    (state.catalog_version(SHARED), state.next_xid().0 - state.xid_age())
+/// That of the shared catalogs, which changes whenever any other does, and the oldest transactions that are known and
+/// open. No commit marks a database as half dropped. That must be seen after the death of the primary that
+/// was dropping it, and before its rows' transactions are forgotten.
+fn version_of_all(state: &ClusterState) -> (CatalogVersion, [u64; 2]) {
+    (
+        state.catalog_version(SHARED),
+        [state.next_xid().0 - state.xid_age(), state.abandoned_before().0],
+    )
 }
 
 /// The gaps between entries grow with their age. So a reader who is some way behind, as the publisher

@@ -15,6 +15,8 @@ use crate::relation::Oid;
 
 /// A no-op record whose data starts with this carries the whole of `postgresql.auto.conf` after it.
 pub const AUTO_CONF_TAG: &[u8] = b"tidemark.auto.conf\0";
+/// A `DROP DATABASE` has failed, and may have overwritten its row with no commit.
+const OVERWRITTEN_TAG: &[u8] = b"tidemark.overwritten\0";
 const CONTESTED_TAG: &[u8] = b"tidemark.contested\0";
 pub(crate) const SAFE_TAG: &[u8] = b"tidemark.safe\0";
 
@@ -105,10 +107,15 @@ impl StateChange {
     pub(super) fn of(
         record: &Record,
         transactions: &Transactions,
+        auto_conf: &Bytes,
     ) -> Result<Option<StateChange>, StateError> {
         let mut xids = Mentions { transactions, next: transactions.next };
         xids.mention(record.xid);
-        let effect = effect(record, &mut xids).map_err(|problem| problem.in_record(record))?;
+        let mut effect = effect(record, &mut xids).map_err(|problem| problem.in_record(record))?;
+        if record.rmgr == Rmgr::Xlog && record.main_data == OVERWRITTEN_TAG {
+            // That changes nothing but the version of the shared catalogs.
+            effect = effect.or(Some(Effect::AutoConf(auto_conf.clone())));
+        }
         let changes = effect.is_some() || xids.next != transactions.next;
         Ok(changes.then_some(StateChange { next_xid: xids.next, effect }))
     }

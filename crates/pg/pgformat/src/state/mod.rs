@@ -93,7 +93,7 @@ impl ClusterState {
     /// Applies the log's next record, of whatever kind, and returns what it changed, if anything.
     /// After an error the state is as it was.
     pub fn follow(&mut self, record: &Record) -> Result<Option<StateChange>, StateError> {
-        let change = StateChange::of(record, &self.transactions)?;
+        let change = StateChange::of(record, &self.transactions, &self.auto_conf)?;
         Ok(change.inspect(|change| self.apply(change)))
     }
 
@@ -201,6 +201,11 @@ impl ClusterState {
     /// Whether a transaction, if it is undecided, is known to have been lost with its primary.
     pub fn is_abandoned(&self, xid: Xid) -> bool {
         xid < self.transactions.abandoned_before
+    }
+
+    /// It moves when a primary boots, unless an older transaction is prepared.
+    pub fn abandoned_before(&self) -> Xid {
+        self.transactions.abandoned_before
     }
 
     /// Whether it may still commit.
