@@ -10,7 +10,9 @@ The transaction that made the table would not do as a sign, since a table can ge
 
 **Cost.** Each difference makes one pass over the ledger's files, in memory. It was not measured.
 
-**What remains.** A lake that already has such rows keeps them until the table is rewritten.
+**What remains.** A lake that 2422e60 or earlier gave such rows keeps them until the table is next imaged, which finds the difference and has it written anew. `tidemark checkpoint --compact` does that at once, also for an empty table.
+`tests/bugs/history/earlier_lake_keeps_a_dropped_tables_rows.sh` is expected to fail, and passes with `COMPACT=1`.
+Nothing in a cut tells such a table from a sound one, and the ledger forgets a reused number with the retention. So only comparing every table with its pages would find it, and an upgrade would have to refuse all queries meanwhile.
 
 **Tests.** `empty_table_inherits_a_dropped_tables_rows.sh` and `dropped_tables_rows_come_back_under_its_oid.sh` in `tests/bugs/history`, which fail at 2422e60.
 
@@ -21,6 +23,6 @@ While the new table was held back, the Iceberg catalog served the dropped one's 
 The publisher now notes that a cut shows what a reset table lacks, so the catalog answers 503 until that is written (`publisher/src/ties.rs`).
 A first attempt left out the tables that the catalog counts as altered, and failed: this one is among them, though it is equal.
 
-By reading, a table that is replaced so while it is already held back is still missed, since the cut's difference passes it over.
+A table that was replaced while it was already held back was still missed, since the cut's difference passed it over. A difference now names it as reset even to a reader that has it behind.
 
-**Test.** `tests/bugs/history/held_back_table_is_served_with_a_dropped_ones_rows.sh`, which fails without this.
+**Test.** `tests/bugs/history/held_back_table_is_served_with_a_dropped_ones_rows.sh`, which fails without this. Its case `EARLY=1` fails at 1669b5b.

@@ -48,7 +48,7 @@ pub struct Patience {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Outline {
     pub position: Lsn,
-    /// For these the reader must forget all that it has. All their rows follow, if there are any.
+    /// For these the reader must forget all that it has. All their rows follow, unless it has them behind.
     pub reset: BTreeSet<TableId>,
     /// Foreseen transactions that have committed. What the reader holds of them takes effect first,
     /// and the pieces go on from there.

@@ -72,10 +72,8 @@ impl Plan {
         scope: &Scope,
         changed_blocks: impl FnOnce(&(dyn Fn(RelFile) -> bool + Sync)) -> Result<ChangedBlocks, E>,
     ) -> Result<Plan, E> {
-        let is_wanted = |id: &TableId| {
-            !cursor.behind().contains_key(id)
-                && scope.only.as_ref().is_none_or(|it| it.contains(id))
-        };
+        let is_in_scope = |id: &TableId| scope.only.as_ref().is_none_or(|it| it.contains(id));
+        let is_wanted = |id: &TableId| is_in_scope(id) && !cursor.behind().contains_key(id);
         let stored = |id: &TableId| {
             let table = after.catalog.table(*id).filter(|_| is_wanted(id))?;
             Some((table, table.storage.as_ref()?))
@@ -89,9 +87,10 @@ impl Plan {
         };
         let mut reset: BTreeSet<_> = altered.into_iter().filter(is_reset).collect();
         // Once the oids have wrapped around, a table in a new file can be equal in both catalogs.
+        // Nothing else tells a reader of that, so it is told even of one that it has behind.
         let reused = before.into_iter().flat_map(|it| after.ledger.files_reused_since(it.position));
         let renewed = reused.filter_map(|file| Some(after.catalog.table_in(file)?.id));
-        reset.extend(renewed.filter(|id| stored(id).is_some()));
+        reset.extend(renewed.filter(is_in_scope));
 
         let owner = |file| {
             let table = after.catalog.table_in(file)?.id;
