@@ -180,11 +180,34 @@ impl Contents {
             .try_for_each(visit);
     }
 
-    /// Each change in (after, up_to].
-    pub fn changes(&self, after: Lsn, up_to: Lsn) -> impl Iterator<Item = Entry<'_>> {
+    /// The wanted pages on which a record in (after, up_to] may have changed a row. Some come more than once.
+    ///
+    /// Each of a thousand partitions may ask this of the same million records. So it goes by the pages, if those are fewer.
+    pub fn changed_pages(
+        &self,
+        after: Lsn,
+        up_to: Lsn,
+        is_wanted: impl Fn(&PageId) -> bool,
+    ) -> Vec<PageId> {
         let [first, end] =
             [after, up_to].map(|at| self.links.partition_point(|it| it.key.lsn <= at));
-        (first..end).map(|number| self.entry(number))
+        let counts = |number: &usize| self.entry(*number).may_change_rows();
+        if (first..end).len() > self.heads.len() {
+            let has_changed = |head: &Head| {
+                let chain = self.chain(Some(head.link)).take_while(|number| *number >= first);
+                chain.filter(|number| *number < end).any(|number| counts(&number))
+            };
+            let changed = self.heads.iter().filter(|it| is_wanted(it.0) && has_changed(it.1));
+            return changed.map(|(page, _)| *page).collect();
+        }
+        let mut pages = Vec::new();
+        for number in first..end {
+            let page = self.links[number].key.page;
+            if pages.last() != Some(&page) && is_wanted(&page) && counts(&number) {
+                pages.push(page);
+            }
+        }
+        pages
     }
 
     pub fn write_to(&self, writer: &mut LayerWriter) -> io::Result<()> {

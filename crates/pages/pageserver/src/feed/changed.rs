@@ -21,13 +21,11 @@ pub fn blocks(
     up_to: Lsn,
 ) -> Result<ChangedBlocks, ReadError> {
     let is_wanted = |page: &PageId| page.relation.fork == Fork::Main && matters(page.relation.file);
-    let page_of = |entry: Entry| entry.may_change_rows().then_some(entry.key.page);
     let mut changed = ChangedBlocks::new();
     for table in view.tables.iter() {
         // They are copied out, so that ingest does not wait while they are sorted in.
-        let mut pages: Vec<_> = table.read().changes(after, up_to).filter_map(page_of).collect();
-        pages.dedup();
-        pages.into_iter().filter(is_wanted).for_each(|page| add(&mut changed, page));
+        let pages = table.read().changed_pages(after, up_to, is_wanted);
+        pages.into_iter().for_each(|page| add(&mut changed, page));
     }
 
     // The catalogs were last read when they last changed, which may be many large layers ago. All
