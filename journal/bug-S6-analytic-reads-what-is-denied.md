@@ -36,3 +36,5 @@ ignored, and so were those to operators and casts in a query on the catalogs at 
 **Its cost.** We deny also where PostgreSQL's plan drops the grouping, and more than it does on the catalogs at an earlier position (docs/security.md). No format changes, so a cut of an earlier version may lack `citext`'s rights
 until one of those functions, or of PostgreSQL's own, next changes.
 Checked independently, for wrong denials only: a few groupings, `DISTINCT`s and unions by a role that had lost no right ended as before. The rest was read only.
+
+**An older cut's rights.** A node that stood exactly at such a cut went by it. Since [W148](bug-W148-a-views-row-shifts-its-fields.md) no statement or login goes by an earlier release's catalog. No script shows that for `citext` itself.

@@ -69,8 +69,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let lake = Lake::open(store, cluster.identity(), &config.dir.join("cache"), cache)?;
     let space = Space::new(spill.clone(), limits);
     space.register_metrics()?;
-    let positions =
-        Arc::new(Positions::new(cluster, lake.clone(), space, vouched::Vouched::open(&config.dir)));
+    let positions = Arc::new(Positions::new(cluster, lake.clone(), space, &config.dir));
 
     let files = Files::new(lake.clone(), limits)?;
     let watched = positions.clone();
@@ -82,7 +81,13 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     };
     let (holding, grace) = (positions.clone(), limits.lake_grace);
     let hold = move |cut| holding.holder.grace(cut, grace);
-    let catalog = lake::rest::router(lake, cluster, catalog_token(cluster), hold);
+    let judge = positions.clone();
+    let vouch: lake::rest::Vouch = Box::new(move |cut| {
+        let (judge, deadline) =
+            (judge.clone(), tokio::time::Instant::now() + vouched::CATALOG_WAIT);
+        Box::pin(async move { judge.vouched.check_until(&cut, deadline).await })
+    });
+    let catalog = lake::rest::router(lake, cluster, catalog_token(cluster), hold, vouch);
     let routes = axum::Router::new().nest(CATALOG_PATH, catalog);
     let witness = positions.clone();
     let seen = move || witness.available().map(|it| it.position).unwrap_or_default();

@@ -29,6 +29,7 @@ use crate::cut::Cut;
 use crate::iceberg::Warehouse;
 use crate::reader::Lake;
 use served::ServedCuts;
+pub use served::Vouch;
 use table::table;
 
 const NAMESPACES: &str = "/v1/{prefix}/namespaces";
@@ -58,6 +59,7 @@ pub fn router(
     &ClusterConfig { ref store, retention, .. }: &ClusterConfig,
     token: String,
     hold: impl Fn(Lsn) + Send + Sync + 'static,
+    vouch: Vouch,
 ) -> Router {
     let Address { endpoint, region, is_path_style } = Address::of(store);
     let mut defaults = json!({"s3.region": region});
@@ -66,7 +68,7 @@ pub fn router(
         defaults["s3.path-style-access"] = is_path_style.to_string().into();
     }
     let (hold, warehouse) = (Box::new(hold), Warehouse::new(store));
-    let served = ServedCuts::start(lake.clone());
+    let served = ServedCuts::start(lake.clone(), vouch);
     let catalog = Arc::new(Catalog { lake, served, hold, warehouse, retention, token, defaults });
     let exists = |answer: Answer| answer.map(|_| StatusCode::NO_CONTENT);
     let routes = Router::new()

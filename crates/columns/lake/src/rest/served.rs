@@ -8,10 +8,12 @@
 //! published, so a transaction that begins after a checkpoint still gets the checkpoint's cut.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::BoxFuture;
 use tokio::sync::Mutex;
 
 use crate::cut::{Cut, Stamp};
@@ -23,6 +25,9 @@ const KEPT_MAX: usize = 64;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Fails unless the cut is known to be of this cluster's history.
+pub type Vouch = Box<dyn Fn(Arc<Cut>) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+
 #[derive(Clone)]
 pub struct Served {
     pub newest: Arc<Cut>,
@@ -31,10 +36,12 @@ pub struct Served {
     pub since: Stamp,
     /// If this is before the next one's `since`, the node has missed cuts between them.
     pub until: Option<Stamp>,
+    is_vouched: Arc<AtomicBool>,
 }
 
 pub struct ServedCuts {
     lake: Arc<Lake>,
+    vouch: Vouch,
     state: Mutex<State>,
 }
 
@@ -51,14 +58,14 @@ impl Served {
             Some(lag) => lake.cut(&lag.served).await?,
             None => newest.clone(),
         };
-        Ok(Served { newest, cut, since, until: None })
+        Ok(Served { newest, cut, since, until: None, is_vouched: Arc::default() })
     }
 }
 
 impl ServedCuts {
-    pub fn start(lake: Arc<Lake>) -> Arc<ServedCuts> {
+    pub fn start(lake: Arc<Lake>, vouch: Vouch) -> Arc<ServedCuts> {
         let state = Mutex::new(State { cuts: VecDeque::new(), asked: Stamp::ago(Duration::ZERO) });
-        let cuts = Arc::new(ServedCuts { lake, state });
+        let cuts = Arc::new(ServedCuts { lake, vouch, state });
         tokio::spawn(follow(Arc::downgrade(&cuts)));
         cuts
     }
@@ -69,9 +76,16 @@ impl ServedCuts {
         let came = Stamp::ago(Duration::ZERO);
         self.lake.refresh().await?;
         let mut state = self.state.lock().await;
-        state.advance(&self.lake).await?;
+        state.advance(self).await?;
         state.asked = state.asked.max(came);
-        Ok(state.cuts.iter().cloned().collect())
+        let mut cuts = Vec::from_iter(state.cuts.iter().cloned());
+        drop(state);
+        if !cuts[0].is_vouched.load(Ordering::Relaxed) {
+            (self.vouch)(cuts[0].newest.clone()).await?;
+            cuts[0].is_vouched.store(true, Ordering::Relaxed);
+        }
+        cuts.retain(|served| served.is_vouched.load(Ordering::Relaxed));
+        Ok(cuts)
     }
 }
 
@@ -83,7 +97,7 @@ async fn follow(cuts: Weak<ServedCuts>) {
         let mut state = cuts.state.lock().await;
         let is_in_use = !state.cuts.is_empty() && state.asked >= Stamp::ago(KEPT_FOR);
         // After an error the next request tries again, and reports it.
-        if !is_in_use || state.advance(&cuts.lake).await.is_err() {
+        if !is_in_use || state.advance(&cuts).await.is_err() {
             state.cuts.clear();
         }
     }
@@ -91,7 +105,7 @@ async fn follow(cuts: Weak<ServedCuts>) {
 
 impl State {
     /// To the head that was last read.
-    async fn advance(&mut self, lake: &Lake) -> Result<()> {
+    async fn advance(&mut self, ServedCuts { lake, vouch, .. }: &ServedCuts) -> Result<()> {
         let entry = lake.find(|_| true).await?;
         let stamp = entry.as_ref().map_or(Stamp::default(), |entry| entry.stamp);
         if self.cuts.front().is_some_and(|last| last.newest.stamp == stamp) {
@@ -106,6 +120,9 @@ impl State {
         // The stamp is of the publisher's clock.
         let since = stamp.min(Stamp::ago(Duration::ZERO)).max(free);
         let served = Served::new(lake, newest, since).await?;
+        // A transaction may begin at this cut, and send its first request at the next.
+        let (vouching, is_vouched) = (vouch(served.newest.clone()), served.is_vouched.clone());
+        tokio::spawn(async move { is_vouched.fetch_or(vouching.await.is_ok(), Ordering::Relaxed) });
         if let Some(last) = self.cuts.front_mut() {
             let before = lake.find(|entry| entry.stamp < stamp).await.ok().flatten();
             let is_next = before.is_some_and(|before| before.stamp == last.newest.stamp);

@@ -4,6 +4,7 @@
 //! the position and the catalog move on whatever one table holds.
 
 mod bridges;
+mod cuts;
 mod laggard;
 
 use std::collections::BTreeMap;
@@ -18,14 +19,15 @@ use futures::future::join_all;
 use lake::Cut;
 use pageclient::Hold;
 use rows::{Scope, TableId};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::metrics::METRICS;
-use crate::positions::{COMPARISON_WAIT, Positions};
+use crate::positions::Positions;
 use crate::reading::View;
 use crate::snapshot::Snapshot;
 use bridges::Bridges;
+use cuts::{Cuts, vouched_cuts};
 pub use laggard::Laggard;
 
 /// From one step to the next while no query waits. A hot page is compared once in each step.
@@ -37,8 +39,6 @@ const QUICK_LEAP: Duration = Duration::from_millis(50);
 
 /// For laggards that have rested, and bridges that have failed.
 const TICK: Duration = Duration::from_millis(250);
-
-type Cuts = watch::Receiver<Option<Arc<Cut>>>;
 
 struct Follower {
     positions: Arc<Positions>,
@@ -54,9 +54,9 @@ struct Follower {
 }
 
 pub async fn follow(positions: Arc<Positions>) -> Result<()> {
-    let (standing, mut cuts) = (positions.holder.following(Lsn::ZERO), positions.lake.follow());
+    let (standing, mut cuts) =
+        (positions.holder.following(Lsn::ZERO), vouched_cuts(positions.clone()));
     let first = cuts.wait_for(Option::is_some).await?.clone().unwrap_or_default();
-    positions.compare(&first, COMPARISON_WAIT).await;
     let done = Arc::new(Notify::new());
     let mut follower = Follower {
         bridges: Bridges::new(positions.clone(), done.clone()),
@@ -134,7 +134,6 @@ impl Follower {
         loop {
             let cut = self.cuts.borrow_and_update().clone().unwrap_or_default();
             if cut.position > self.current.position {
-                positions.compare(&cut, COMPARISON_WAIT).await;
                 self.start_from(cut);
                 return Ok(None);
             }
@@ -183,7 +182,8 @@ impl Follower {
     fn open_step(&self) -> impl Future<Output = Result<Diff, feed::Error>> + use<> {
         let Snapshot { position, cursor, catalog, .. } = &*self.current;
         let Positions { patience, large_blocks, .. } = *self.positions;
-        let next = if cursor.has_more_to_foresee(large_blocks) { *position } else { *position + 1 };
+        let needs_no_log = cursor.has_more_to_foresee(large_blocks) || !catalog.is_whole();
+        let next = if needs_no_log { *position } else { *position + 1 };
         // Otherwise a slow replica could go on answering, with less than the other has.
         let to = ReadAt::at_least(next.max(*self.positions.wanted().borrow()));
         let scope = Scope { only: None, patience: Some(patience), foresees: Some(large_blocks) };

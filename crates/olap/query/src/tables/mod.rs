@@ -350,19 +350,7 @@ impl Tables {
         let is_barrier = view.is_security_barrier
             || matches!(now, Some(TableKind::View(it)) if it.is_security_barrier);
         self.hides_rows.fetch_or(is_barrier, Ordering::Relaxed);
-        Ok(Relation::View { sql: self.trusted(&view.sql).map_err(refusal)?, is_barrier })
-    }
-
-    /// An earlier release wrote a check of a text's length as a cast, which cuts the text short.
-    fn trusted(&self, sql: &Result<String, String>) -> Result<String, String> {
-        let has_length =
-            |sql: &str| ["\"varchar\"(", "\"bpchar\"("].iter().any(|it| sql.contains(it));
-        match sql {
-            Ok(sql) if !self.database.is_up_to_date && has_length(sql) => {
-                Err("what an earlier release has stored".to_owned())
-            }
-            _ => sql.clone(),
-        }
+        Ok(Relation::View { sql: view.sql.clone().map_err(refusal)?, is_barrier })
     }
 
     fn parts(
@@ -497,7 +485,7 @@ impl sql::Catalog for Tables {
         Vec::from_iter(table.virtual_columns.iter().enumerate().map(|(earlier, it)| {
             let place =
                 earlier + table.columns.partition_point(|own| own.number < it.column.number);
-            sql::VirtualColumn { column: declared(&it.column), place, sql: self.trusted(&it.sql) }
+            sql::VirtualColumn { column: declared(&it.column), place, sql: it.sql.clone() }
         }))
     }
 

@@ -1,13 +1,16 @@
 //! Chooses the position that a statement reads at, and says why when there is none.
 
+mod past;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use base::{Lsn, OtherHistory};
-use feed::{FeedClient, ReadAt};
+use feed::FeedClient;
 use futures::TryFutureExt;
-use lake::{Cut, Lake, Stamp};
+use lake::{Cut, Lake};
 use logclient::CommitRounds;
 use node::{ClusterConfig, State, Status};
 use pageclient::{Holder, PageClient};
@@ -15,7 +18,7 @@ use parking_lot::Mutex;
 use pgformat::state::Timestamp;
 use rows::{Patience, TableId};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use types::{Error, Result, SqlState};
 
 use crate::choice::Choice;
@@ -25,6 +28,7 @@ use crate::reading::{Reading, View};
 use crate::snapshot::Snapshot;
 use crate::tail::Space;
 use crate::vouched::Vouched;
+use past::in_the_past;
 
 /// How often the node checks, for its status, that it is current.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -48,16 +52,6 @@ const ASKED_LATELY: Duration = Duration::from_secs(600);
 /// A position in the past is kept for the next statements that ask for it. After that the
 /// pageservers decide again whether it is retained.
 const PAST_KEPT: Duration = Duration::from_secs(5);
-const PASTS_MAX: usize = 8;
-
-/// Reading the past may take many requests to a slow store, which `max_wait` is not meant for.
-const PAST_WAIT_MIN: Duration = Duration::from_secs(60);
-/// For all that a statement does to reach its tables there, unless `max_wait` is longer.
-const PAST_STATEMENT_WAIT_MIN: Duration = Duration::from_secs(90);
-const HORIZON_WAIT: Duration = Duration::from_millis(250);
-
-/// A cut that nobody can compare with the log by then is read on trust, but only after one that was [`Vouched`] for.
-pub const COMPARISON_WAIT: Duration = Duration::from_secs(1);
 
 const STEP_TIME_MAX: Duration = Duration::from_millis(200);
 
@@ -74,7 +68,7 @@ pub struct Positions {
     pages: PageClient,
     /// What is earlier is the history of the cluster that this one was restored from.
     earliest: Lsn,
-    rounds: CommitRounds,
+    rounds: Arc<CommitRounds>,
     /// It never goes back. `None` until the node has a catalog.
     newest: watch::Sender<Option<Arc<View>>>,
     /// The greatest committed position that anything has waited for.
@@ -87,7 +81,7 @@ pub struct Positions {
     /// The last that were asked for. Finding one takes as long as opening a past position.
     times: Mutex<VecDeque<(Timestamp, Lsn)>>,
     health: Mutex<Health>,
-    vouched: Vouched,
+    pub vouched: Vouched,
 }
 
 #[derive(Default)]
@@ -98,28 +92,25 @@ struct Health {
     staleness: Option<String>,
     /// Why the last step failed.
     problem: Option<String>,
-    /// The last cut that has been compared with the log, and whether it is of another history.
-    compared: Option<(Stamp, bool)>,
+    /// Why the bucket's newest cut is not followed.
+    doubt: Option<String>,
 }
 
 impl Positions {
-    pub fn new(
-        cluster: &ClusterConfig,
-        lake: Arc<Lake>,
-        space: Space,
-        vouched: Vouched,
-    ) -> Positions {
+    pub fn new(cluster: &ClusterConfig, lake: Arc<Lake>, space: Space, dir: &Path) -> Positions {
+        let (feed, rounds) = (FeedClient::new(cluster), Arc::new(CommitRounds::start(cluster)));
+        let vouched = Vouched::open(dir, feed.clone(), rounds.clone());
         Positions {
             lake,
             space,
-            feed: FeedClient::new(cluster),
+            feed,
             holder: Holder::start(cluster),
             lease: Lease::default(),
             patience: Patience { blocks: cluster.query.step_blocks, time: STEP_TIME_MAX },
             large_blocks: cluster.query.step_blocks.div_ceil(4),
             pages: PageClient::new(cluster),
             earliest: cluster.query.earliest_position.unwrap_or_default(),
-            rounds: CommitRounds::start(cluster),
+            rounds,
             newest: Default::default(),
             wanted: Default::default(),
             landmarks: Default::default(),
@@ -143,8 +134,7 @@ impl Positions {
             }
             Choice::Exactly(position) => self.exactly(position, deadline).await?,
         };
-        self.check_vouched(deadline).await?;
-        self.check_history()?;
+        self.check_vouched(&view, deadline).await?;
         Ok(Reading::new(view, &self.holder))
     }
 
@@ -158,70 +148,13 @@ impl Positions {
         self.read(Choice::Exactly(position), deadline).await
     }
 
-    /// Finds out whether a cut that this node's own steps have not reached was made from the log.
-    pub async fn compare(&self, cut: &Arc<Cut>, wait: Duration) {
-        let is_known = self.health.lock().compared.is_some_and(|(stamp, _)| stamp == cut.stamp);
-        if is_known || cut.cursor.fingerprint.is_none() {
-            return;
-        }
-        let ends_before = async { self.rounds.committed_position().await < cut.position };
-        let (target, other) = (Snapshot::of(cut.clone()).target(), other_history(cut).to_string());
-        let differs = async {
-            match self.feed.confirm(cut.cursor.clone(), &target).await {
-                Ok(()) => Some(false),
-                Err(error) => error.to_string().contains(&other).then_some(true),
-            }
-        };
-        let is_other = async {
-            tokio::select! {
-                true = ends_before => Some(true),
-                Some(differs) = differs => Some(differs),
-                else => None,
-            }
-        };
-        if let Ok(Some(is_other)) = timeout(wait, is_other).await {
-            let compared = &mut self.health.lock().compared;
-            *compared = Some((cut.stamp, is_other)).max(*compared);
-        }
-    }
-
-    /// A bucket cannot tell of itself that it is not a copy's, which went its own way.
-    async fn check_vouched(&self, deadline: Instant) -> Result<()> {
-        let view = self.available()?;
-        if self.is_vouched(&view) {
+    /// A pageserver has compared the cut of any view that it has taken a step to.
+    async fn check_vouched(&self, view: &View, deadline: Instant) -> Result<()> {
+        if view.position > view.start.cut.position {
             return Ok(());
         }
-        self.compare(&view.start.cut, deadline.saturating_duration_since(Instant::now())).await;
-        self.check_history()?;
-        self.is_vouched(&*self.available()?).then_some(()).ok_or_else(|| {
-            not_now(format!(
-                "this node has reached neither a pageserver nor the log since it started, and so \
-                 cannot tell whether the bucket's view at {} is of this cluster's history",
-                view.position
-            ))
-        })
-    }
-
-    fn is_vouched(&self, view: &View) -> bool {
-        self.health.lock().current_at.is_some()
-            || self.is_from_log(view)
-            || self.vouched.covers(&view.start.cut)
-    }
-
-    /// Whether a pageserver has said so of its cut.
-    fn is_from_log(&self, view: &View) -> bool {
-        let cut = &view.start.cut;
-        view.position > cut.position || self.health.lock().compared == Some((cut.stamp, false))
-    }
-
-    /// A later cut that could not be compared is no better than the last that could.
-    fn check_history(&self) -> Result<()> {
-        let view = self.available()?;
-        let is_other = self.health.lock().compared.is_some_and(|(_, is_other)| is_other);
-        match is_other && view.position == view.start.cut.position {
-            true => Err(not_now(other_history(&view.start.cut).to_string())),
-            false => Ok(()),
-        }
+        let checked = self.vouched.check_until(&view.start.cut, deadline).await;
+        checked.map_err(|error| not_now(format!("{error:#}")))
     }
 
     /// For a statement that has found some of its tables behind, and is not yet bound to `first`.
@@ -263,6 +196,7 @@ impl Positions {
         let has_them = |view: &Arc<View>| {
             let has_it = |id| view.catalog.table(id).is_none() || view.snapshot_for(id).is_some();
             view.position > Lsn::ZERO
+                && view.catalog.is_whole()
                 && view.position >= floor
                 && tables.iter().copied().all(has_it)
         };
@@ -420,133 +354,6 @@ impl Positions {
         not_now(format!("cannot read at the latest position: {distance}, and {age}{cause}"))
     }
 
-    async fn position_at(&self, time: Timestamp, deadline: Instant) -> Result<Lsn> {
-        if let Some((_, position)) = self.times.lock().iter().find(|(known, _)| *known == time) {
-            return Ok(*position);
-        }
-        let name = Choice::AtTime(time);
-        if time > SystemTime::now().into() {
-            return Err(not_now(format!("cannot read at {name}: that time has not come yet")));
-        }
-        let latest = self.latest(deadline).await?.position;
-        let found = timeout(PAST_WAIT_MIN, self.pages.position_at(time, latest)).await;
-        let found =
-            found.map_err(|_| not_now(format!("no pageserver gives the position at {name}")))?;
-        let position = found.map_err(|error| {
-            let is_old = matches!(error, pageclient::Error::TimeOutsideRetention { .. });
-            let code = if is_old { SqlState::SNAPSHOT_TOO_OLD } else { SqlState::IO_ERROR };
-            code.error(format!("cannot read at {name}: {error}"))
-        })?;
-        // Only a later commit settles it. Until then, one from before that time may be under way.
-        if position < latest {
-            let mut times = self.times.lock();
-            times.push_front((time, position));
-            times.truncate(PASTS_MAX);
-        }
-        Ok(position)
-    }
-
-    pub async fn first_safe_from(&self, position: Lsn) -> Result<Lsn> {
-        self.pages.first_safe(position).await.map_err(|error| self.explain(position, error.into()))
-    }
-
-    async fn exactly(&self, position: Lsn, deadline: Instant) -> Result<Arc<View>> {
-        if position < self.earliest {
-            let refusal = feed::Error::OutsideRetention { at: position, oldest: self.earliest };
-            return Err(self.explain(position, refusal.into()));
-        }
-        let Some(newest) = self.reach(position, deadline).await else {
-            let range = self.range(self.oldest().await);
-            let problem = "is not committed, or has not reached this node";
-            return Err(not_now(format!("position {position} {problem}; {range}")));
-        };
-        let kept = [&self.pasts, &self.recent].into_iter().find_map(|views| {
-            views.lock().iter().map(|it| &it.1).find(|it| it.position == position).cloned()
-        });
-        let known = kept.or_else(|| (newest.position == position).then(|| newest.clone()));
-        let view = match known.clone() {
-            Some(view) => view,
-            None => {
-                let deadline = deadline.max(Instant::now() + PAST_WAIT_MIN);
-                let silent =
-                    |_| not_now(format!("the store or the pageservers do not give {position}"));
-                let past = timeout_at(deadline, self.open_past(position, newest.clone()))
-                    .await
-                    .map_err(silent)?;
-                past.map_err(|error| self.explain(position, error))?.into()
-            }
-        };
-        // A later cut mends the present, but the cuts of the past stay as they are.
-        let past = match view.around(&self.lake.lost_of_tables(), &newest.start.cut, &self.holder) {
-            Some(detour) => detour.into(),
-            None if known.is_some() => return Ok(view),
-            None => view,
-        };
-        let mut pasts = self.pasts.lock();
-        pasts.push_front((Instant::now(), past.clone()));
-        pasts.truncate(PASTS_MAX);
-        Ok(past)
-    }
-
-    async fn open_past(&self, position: Lsn, newest: Arc<View>) -> anyhow::Result<View> {
-        let _hold = self.holder.lasting(position);
-        let landmarks = [&self.recent, &self.landmarks].map(|views| views.lock().clone());
-        let start = match landmarks.into_iter().flatten().find(|(_, it)| it.position <= position) {
-            Some((_, landmark)) => Ok(landmark),
-            None if newest.start.cut.position <= position => {
-                Ok(self.view_of(newest.start.cut.clone()))
-            }
-            None => {
-                let oldest = self.holder.confirm().await;
-                anyhow::ensure!(
-                    position >= oldest,
-                    feed::Error::OutsideRetention { at: position, oldest }
-                );
-                self.retained_cut(position, oldest).await.map(|cut| self.view_of(cut))
-            }
-        };
-        match async { start?.later(position, self).await }.await {
-            // The pages alone can say whether the position is retained, and give its rows if it is.
-            Err(_) => self.view_of(Arc::default()).later(position, self).await,
-            past => past,
-        }
-    }
-
-    /// The cut to read `position` from. It is the empty one if that has expired.
-    async fn retained_cut(&self, position: Lsn, oldest: Lsn) -> anyhow::Result<Arc<Cut>> {
-        let is_retained = self.lake.position_at_or_before(position).await? >= oldest;
-        if is_retained { self.lake.cut_at_or_before(position).await } else { Ok(Arc::default()) }
-    }
-
-    /// What a client is told when a position in the past cannot be read.
-    fn explain(&self, position: Lsn, error: anyhow::Error) -> Error {
-        match error.downcast_ref() {
-            Some(feed::Error::OutsideRetention { oldest, .. }) => SqlState::SNAPSHOT_TOO_OLD.error(
-                format!("position {position} is not retained; {}", self.range(Some(*oldest))),
-            ),
-            _ if error.is::<crate::spill::Full>() => {
-                SqlState::OUT_OF_MEMORY.error(error.to_string())
-            }
-            _ => SqlState::IO_ERROR.error(format!("cannot read position {position}: {error:#}")),
-        }
-    }
-
-    /// The pageservers name their oldest position when they refuse an older one.
-    async fn oldest(&self) -> Option<Lsn> {
-        match timeout(HORIZON_WAIT, self.feed.catalog(ReadAt::exactly(Lsn(1)))).await {
-            Ok(Err(feed::Error::OutsideRetention { oldest, .. })) => Some(oldest),
-            _ => None,
-        }
-    }
-
-    fn range(&self, oldest: Option<Lsn>) -> String {
-        let newest = self.available().map_or(Lsn::ZERO, |snapshot| snapshot.position);
-        match oldest {
-            Some(oldest) => format!("the readable range is {oldest} to {newest}"),
-            None => format!("the readable range ends at {newest}"),
-        }
-    }
-
     pub fn wanted(&self) -> watch::Receiver<Lsn> {
         self.wanted.subscribe()
     }
@@ -554,7 +361,8 @@ impl Positions {
     pub fn publish(&self, view: Arc<View>) {
         // Before the first cut comes one at 0, which has not even the roles.
         let least = self.available().map_or(Lsn(1), |newest| newest.position);
-        if view.position < least {
+        // An earlier release's catalog can lack rights, and have SQL that means something else.
+        if view.position < least || !view.catalog.is_whole() {
             return;
         }
         let before = self.newest.send_replace(Some(view.clone()));
@@ -596,26 +404,18 @@ impl Positions {
         }
     }
 
+    pub fn set_doubt(&self, doubt: Option<String>) {
+        self.health.lock().doubt = doubt;
+    }
+
     pub fn clear_problem(&self) {
         self.health.lock().problem = None;
     }
 
     /// Called again and again, it keeps the status true while no query asks.
     pub async fn probe(&self) {
-        let on_cut = self.available().ok().filter(|it| it.position == it.start.cut.position);
-        let compare = async {
-            if let Some(cut) = on_cut.map(|view| view.start.cut.clone()) {
-                self.compare(&cut, PROBE_WAIT).await;
-            }
-        };
-        let check = async {
-            if let Err(error) = self.latest(Instant::now() + PROBE_WAIT).await {
-                self.health.lock().staleness = Some(error.message);
-            }
-        };
-        tokio::join!(compare, check);
-        if let Some(view) = self.available().ok().filter(|it| self.is_from_log(it)) {
-            self.vouched.note(&view.start.cut).await;
+        if let Err(error) = self.latest(Instant::now() + PROBE_WAIT).await {
+            self.health.lock().staleness = Some(error.message);
         }
         self.pasts.lock().retain(|(at, _)| at.elapsed() < PAST_KEPT);
         self.recent.lock().retain(|(at, _)| at.elapsed() < RECENT_KEPT);
@@ -629,6 +429,7 @@ impl Positions {
             let (table, why) = laggards.find_map(|(id, it)| Some((*id, it.failure()?)))?;
             Some(format!("{} cannot be read fresh: {why}", view.catalog.name_of(table)))
         });
+        let problems = [&health.staleness, &health.problem, &health.doubt, &failing];
         Status {
             state: if health.current_at.is_some() { State::Up } else { State::CatchingUp },
             consumed: newest.as_ref().map(|snapshot| snapshot.position),
@@ -636,31 +437,10 @@ impl Positions {
                 .map(|view| view.start.cut.complete_through)
                 .filter(|it| *it > Lsn::ZERO),
             lost_objects: self.lake.lost(),
-            problem: health.staleness.clone().or(health.problem.clone()).or(failing),
+            problem: problems.into_iter().flatten().next().cloned(),
             ..Status::default()
         }
     }
-}
-
-/// The feed waits for as long as the pageservers are slow or away, and a client must not.
-async fn in_the_past<T>(
-    choice: Choice,
-    began: Instant,
-    deadline: Instant,
-    work: impl Future<Output = Result<T>>,
-) -> Result<T> {
-    let deadline = deadline.max(began + PAST_STATEMENT_WAIT_MIN);
-    timeout_at(deadline, work).await.unwrap_or_else(|_| {
-        Err(SqlState::IO_ERROR.error(format!(
-            "cannot read at {choice}: the store and the pageservers have not given all that it \
-             needs in {} s; set tidemark.max_wait higher than that to wait for longer",
-            (deadline - began).as_secs()
-        )))
-    })
-}
-
-fn other_history(cut: &Cut) -> OtherHistory {
-    OtherHistory { what: "the columnar view", position: cut.position }
 }
 
 fn not_now(message: String) -> Error {
