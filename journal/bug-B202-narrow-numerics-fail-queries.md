@@ -9,7 +9,7 @@
 **Fix, for pyiceberg.** The files have at least 10 whole digits, and 18 digits in all where that allows it, so that they still hold a `long`. The catalog still tells other engines of a narrow type (`lake/src/rest/decimals.rs`).
 
 **Open for DuckDB.** With 18 whole digits the script passed. But a product then claims 38 digits, and `CASE … THEN price * pieces ELSE price * pieces * (1 - cut) END` gave 55.02 for 55.022475.
-DuckDB multiplies in 128 bits only from 19 digits on, and two such factors claim 38 already. An error is better, so that was undone.
+DuckDB multiplies in 128 bits only from 19 digits on, and two such factors claim 38 already. An error is better, so that was undone. In [the matrix of all types](bug-W114-other-engines-round-numerics.md#no-declaration-is-right), each decimal of a price's scale fails a product of four or rounds it.
 
 **A failed attempt** kept the narrow files, and only widened the schema. pyiceberg binds a filter to each file's own type, and still refused.
 

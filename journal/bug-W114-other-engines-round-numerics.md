@@ -27,3 +27,29 @@ DuckDB multiplies decimals of up to 18 digits in 64 bits, so a product can now f
 `scripts/try-upgrade` from 2422e60 passed as `rolling` and as `merged`, which reads past positions.
 
 **Since then** wider types and integers were tried, and undone: [B202](bug-B202-narrow-numerics-fail-queries.md), [W145](bug-W145-sums-of-whole-numerics-round-others.md) and [W146](bug-W146-spark-gives-null.md). The last two show why no type ends all rounding.
+
+## No declaration is right
+
+All that the catalog can tell an engine of a column is its name and its type. `tests/bugs/outside/declarations` serves the numbers 10 and 1801 as `int`, `long`, `double`, `string` and 62 decimals, from a real cluster,
+and holds ten queries against PostgreSQL's answers for a `numeric`. It was run with DuckDB 1.5.5, Spark 3.5.7 and pyiceberg 0.12. Below, w is a decimal's digits before the point.
+
+| Query | Wrong in DuckDB | Wrong in Spark |
+|---|---|---|
+| `sum(x), max(x) WHERE x > 5` | None, but `string` fails | `string` |
+| `x` cast to text | `double`, every scale but 0 | The same |
+| `x >= '10.4'` | Integers, scale 0 | Integers |
+| The same with 35 places | All but `string` | All but `string` |
+| `least(sum(x), sum(price))` | `double`, a scale below the price's | `double`, `string` |
+| `coalesce(quotient, x)` | `double`, w > 18 | `double`, `string` |
+| `x * quotient` | `double`. A scale of 20 fails | `long`, `double`, `string`, w > 13 |
+| A product of three beside one of four | `double`, and from 19 digits at scales up to 2. `int` and most with a scale from 2 fail | `int`, `double`, `string`, w > 5 |
+| `lead(x, 1, 99999)` | `string`. w < 5 fails | `string`, w < 5 |
+| The same with 18 digits | `double`, `string`. w < 18 fails | `int`, `double`, `string`, w < 18 |
+
+Each type is wrong somewhere in each engine, and the decimals that were not tried cannot escape. The cast to text needs scale 0, at which DuckDB rounds `'10.4'`. In Spark the product needs few digits, and the default many.
+pyiceberg computes nothing. It was wrong only for integers, and for a decimal it refuses a bound of another scale or too many digits.
+
+What is left is to serve no number under the column's name, as for an enum. Then `sum(price)` fails on every `numeric` with no precision, which is how most schemas declare a price.
+The engines do all of this to a declared `numeric(p, s)` too, which is how the matrix is served. So the type stays as it is.
+
+`tests/bugs/outside/other_engines_round_beyond_38_digits.sh` is expected to fail. The script that first showed this bug in Spark was run again with the narrow types, and passes.

@@ -38,3 +38,23 @@ A transaction older than that can no longer begin to read a table that has not c
 A checkpoint waits until every table has reached *its* position. A table that takes over 10 s gets there while later cuts have moved the others on, and is served as held back, as the manual says.
 With one table held for 25 s on 2422e60, `checkpoint` returned 0/200C060 with `wide` at that position and `narrow` at 0/200C458.
 So the test's set-up assumed more than is promised. It now holds the transcoder at a cut that holds no table back. Its checks are unchanged.
+
+## Why no catalog can mend the rest
+
+**Spark.** A proxy gave it `cache-enabled=false` and an expiry of 0 among the catalog's overrides, which are meant to win over a client's settings. Spark 3.5.7 with Iceberg 1.10.2 ignored both.
+For a statement on `debit` and `credit` it sent one request, for `credit`, and answered 1 and 2.
+
+That request is also what it sends for a statement on `credit` alone. pyiceberg's is the same, whether or not the program still holds `debit`. There are three answers to it:
+
+| Answer | One statement on both | A later statement on `credit` alone |
+|---|---|---|
+| The new cut | Half a transaction | Right |
+| The cut that this client got for `debit` | Right | Misses a checkpoint, and no session ever sees a new row |
+| An error | Allowed | Fails, in any session that is older than one cut |
+
+Naming the session, by the prefix that the catalog hands out, would allow the last two, and would not tell the columns apart.
+Moving a session on when it asks for a table a second time is worse than today: a join of a new table and a known one would then mix cuts every time.
+
+**DuckDB with a clock that is ahead.** A failing snapshot for all times after each answer would make it exact for any clock. But every read would then fail for a client that is a few milliseconds ahead, so it was not built.
+
+`tests/bugs/outside/other_engines_mix_cuts.sh` is expected to fail. `ENGINE=spark` runs it on Spark.

@@ -44,3 +44,21 @@ That was chosen because `SELECT *` is in every first look at a table, while the 
 `tests/bugs/lake/renamed_column_is_taken_for_its_table_or_the_user.sh` shows it. A table's alias is still open, like any other.
 
 **Test.** `exactness comparisons::all_columns_are_read_at_once_if_no_other_has_a_name_that_they_gave_up`. `other_engines_compare_json_as_text.sh` is again as it was at 2422e60.
+
+## Each thing that the name could be
+
+A proxy changed the schema of a real table with an enum `level`, for DuckDB 1.5.5 and Spark 3.5.7. pyiceberg has no subqueries, so a free name is right for it.
+
+| `level` is | `SELECT *` | In a subquery, under an alias `level` | `max(level)` | `count(level)` |
+|---|---|---|---|---|
+| No field, as today | Right | **Wrong** | Fails | Fails |
+| The label, as a `string` | Right | Right | **Wrong** | Right |
+| The label, as `binary` | Bytes. Spark fails | Right. Spark fails | **Wrong**. Spark fails | Right |
+| A field that no file has | **Null** | **Wrong** | **Wrong** | **Wrong** |
+| Iceberg's `unknown`, or a stand-in | Fails | Fails | Fails | Fails |
+| Two fields, `level` and `LEVEL`, in DuckDB | Fails | Fails | Fails | Fails |
+| The same in Spark | **Null**, beside the label | Fails | Fails | Fails |
+
+The last comes nearest, since Spark finds the name ambiguous and `*` does not go by names. But its rows then have a `level` that is null, which a program or an export takes for the value.
+
+For DuckDB no other type can do. What `*` can read can be cast to text, and has a `max`. For the cast to be right the value must be the label, and then its `max` goes by the alphabet.

@@ -28,3 +28,6 @@ By pyiceberg 0.12's source:
 | `kind != 2` | Skips no file by its counts of nulls. For a file that lacks the column it compares the field's default. A default would have to equal every literal, and the rows would then read as that |
 
 And an Iceberg string has no collation, so DuckDB cannot be told that `'ab'` and `'ab  '` are equal. [The manual](../docs/iceberg.md#an-engines-own-rules) has all four.
+
+**Shown without Tidemark.** `tests/bugs/answers/engines_own_rules_need_no_tidemark.sh` has pyiceberg write a table of its own, and gets the same three answers. It also has DuckDB declare a `char(4)` of its own, for which no stored string equals both literals.
+Only `!=` on an added column could be changed by what is served: writing the table anew for each new column, which the manual promises not to do.

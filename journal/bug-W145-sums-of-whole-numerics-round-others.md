@@ -13,6 +13,6 @@
 | Telling DuckDB that such a column is a `long` | Built, and undone. The sums were right. But a `long` claims 19 digits, so a quotient beside it lost its 20th place, and independent testing found that `floor` went through a double |
 | An `int`, in a table that has a quotient | Built, and undone. 2,000 times 1,800,000 overflowed |
 
-**Open.** Each type that was tried makes another answer wrong. DuckDB does the same for declared precisions.
+**Open.** Each type makes another answer wrong, as [the matrix of all types](bug-W114-other-engines-round-numerics.md#no-declaration-is-right) shows. DuckDB does the same for declared precisions.
 
 **Test.** `tests/bugs/again/duckdb_rounds_sums_of_numerics.sh`, expected to fail.

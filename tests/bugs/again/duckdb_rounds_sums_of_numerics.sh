@@ -4,8 +4,8 @@
 # another sum is rounded. A quoted literal is rounded to that scale too. The control has the same numbers, with 10 written as 10.00.
 . "$(dirname "$0")/../lib.sh"
 up
-q "$OLTP" -c "CREATE TABLE item (price numeric, offer numeric); INSERT INTO item VALUES (9.99, NULL), (24.50, 10);
-    CREATE TABLE control (price numeric, offer numeric); INSERT INTO control VALUES (9.99, NULL), (24.50, 10.00)" || exit 2
+q "$OLTP" -c "CREATE TABLE item (price numeric, offer numeric, sizes numeric[], debt numeric); INSERT INTO item VALUES (9.99, NULL, '{}', NULL), (24.50, 10, '{3}', -11);
+    CREATE TABLE control (price numeric, offer numeric, sizes numeric[], debt numeric); INSERT INTO control VALUES (9.99, NULL, '{}', NULL), (24.50, 10.00, '{3.00}', -11.00)" || exit 2
 tm checkpoint >/dev/null 2>&1 && tm status --json >"$DIR/status.json" || exit 2
 PYTHONPATH=$(dirname "$0") "$PY" - "$DIR/status.json" <<'PYTHON'
 import sys
@@ -14,6 +14,7 @@ it = Engines(sys.argv[1])
 QUERIES = ["SELECT sum(price) FROM {0} UNION ALL SELECT sum(offer) FROM {0} ORDER BY 1",
            "SELECT greatest(sum(price), sum(offer)) FROM {0}",
            "SELECT coalesce(sum(offer), sum(price)) FROM {0} WHERE offer IS NULL",
+           "SELECT greatest(sum(price), sum(sizes[1])), least(-sum(price), sum(debt)) FROM {0}",
            "SELECT count(*) FROM {0} WHERE offer >= '10.4'"]
 if not all([it.duckdb(sql.format("control")) for sql in QUERIES]): sys.exit(2)
 for sql in QUERIES: it.duckdb(sql.format("item"))

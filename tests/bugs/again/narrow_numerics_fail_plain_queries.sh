@@ -12,6 +12,7 @@ from engines import Engines
 it = Engines(sys.argv[1])
 def is_answered(table):
     return all([it.duckdb(f"SELECT sum(price * (1 + tax) * fx) FROM {table}"), it.duckdb(f"SELECT count(*) FROM {table} WHERE price < '999999999'"),
+                it.duckdb(f"SELECT lead(price, 1, 9999999999) OVER (ORDER BY price) FROM {table} ORDER BY 1"),
                 it.pyiceberg(table, "price < 999999999.00")])
 sys.exit(2 if not is_answered("control") else 0 if is_answered("sale") else 10)
 PYTHON
