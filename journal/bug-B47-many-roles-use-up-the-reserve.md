@@ -7,3 +7,4 @@
 **Why it is kept.** Before, the same role filled the query nodes, and others' queries failed. Now queries and writes go on, and a superuser can drop the objects or raise the limit.
 
 **No fix was tried.** Any bound on the whole can be reached by one who makes roles at will. They would have to count as their maker's, whom PostgreSQL 15 does not record.
+Where it is recorded, one administrator has usually made all roles, so none would be small and the reserve would be of use to nobody. And on 15 such a role can join any other that is no superuser, and drop its tables.

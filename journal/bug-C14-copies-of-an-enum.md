@@ -89,5 +89,13 @@ Read only: a role with over 32 MB does not wait, and where no worker is ever fre
 **The wait was checked independently**, beside a locked database that had never been counted. A cancel, `statement_timeout` and `pg_terminate_backend` each ended it at once. It gave 53400's error after 30 s, or went on when the lock ended.
 A superuser made and dropped a database meanwhile. Copies of the session's own database, and three loops of copying and dropping, took under a second each, with no deadlock. In a transaction block, where the statement can only fail, it waits first.
 
-**Still open.** For roles that have little, such a database is still empty. One who may create roles and databases so gets 27.5 MB where 26 are allowed: `columnar/small_roles_define_beside_a_locked_database`.
-Refusing them too would let any owner of a database stop everyone's definitions after a failover. Many roles can also use up the last half share: [B47](bug-B47-many-roles-use-up-the-reserve.md).
+## Small roles beside such a database
+
+**How it showed.** For roles that have little, it was still empty. One who may create roles and databases so got 27.5 MB where 26 are allowed, and could have got twice the limit.
+
+**Fix.** Refusing them too would let any owner of a database stop everyone's definitions after a failover. So the primary notes what the other databases have when it first cannot count one, and lets them grow from there by the reserve alone.
+
+**Test.** `columnar/small_roles_define_beside_a_locked_database`, which fails at 1669b5b.
+
+**Not covered, by reading.** If the reserve was in use before the failover, the whole can pass the limit by as much, up to a quarter for each failover at which a database stays locked.
+Many roles can also use up the last half share: [B47](bug-B47-many-roles-use-up-the-reserve.md).

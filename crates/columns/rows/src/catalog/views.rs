@@ -24,7 +24,7 @@ pub const PSEUDO_TYPE: u8 = b'p';
 const TREE_BYTES_PER_BYTE: usize = 2;
 /// An expression's text is copied into each one around it.
 const COPIES_PER_BYTE: usize = 16;
-/// What the primary counts for an expression's constants of users' types (`definitions.c`). A change
+/// What the primary counts for an expression's constants of users' types (`census.c`). A change
 /// to a type can make them print longer.
 const CONSTANTS_BYTES: usize = 64 << 10;
 const PRINTED_BYTES_PER_BYTE: usize = 32;
