@@ -11,12 +11,18 @@
 **Two attempts that were not enough.** Beginning with the cheapest tables did not pass the first script without the spare turns. The bound on all tables did not pass the third by itself.
 By reading, it is applied only as a difference begins, and a table that is behind has a cursor of its own.
 
-**The third is still open.** In its last run no query got 53200, but two of eight got 57P03, with the node 17 MB behind, at a load of 130. That was not traced.
-In two other runs the primary stopped during the load, which was not traced either.
+**The third had another cause too.** On a busy machine other tables' queries still got 57P03, with the node 30 to 90 s behind. Holding the whole cluster to one core showed it in two runs of two.
+A profile had a third of the time in decoding heap records. Each partition that is behind asks for a difference of its own, and for each the pageserver decoded every record in memory, of all tables, to see whether it only tidies.
+It now picks the table's pages first, and goes by the pages where those are fewer than the records. On one core the script then passed, with a longest wait of 4.9 s.
 
-**Not covered.** Two loads into different parents can take both spare streams. A table whose columns hash to the partitions' spare turn, one in 64, still queues.
+**Two loads** into different parents took both spare streams, and a bystander queued behind all their partitions. Now only one member of a family queues at a time, so families take turns. `streams::tests` has that.
+
+**The primary that stopped** in two early runs left no log. It did not recur in nine runs that kept theirs, at loads up to 320, on one core, and with the pageservers alone starved: no term ended.
+The script had taken any lost connection for this bug, and no longer does. By reading, a starved machine can end a term in two intended ways: a lapse of the lease, or pageservers that answer the leader later than the other primary.
+
+**Not covered.** A bystander can wait for one partition of each load. A table whose columns hash to the partitions' spare turn, one in 64, still queues.
 
 **Cost.** Up to 64 more leaps on a query node, and 8 more tasks for each step. A commit in a merged entry has up to 4 blocks read again. Not measured.
 
 **Tests.** `load_of_many_partitions_fails_other_tables_latest.sh` and `load_of_partitions_keeps_other_tables_from_the_lake.sh` in `tests/bugs/lake`, which fail without the fixes.
-`savepoints_over_many_partitions_fail_every_query.sh` is expected to fail.
+`savepoints_over_many_partitions_fail_every_query.sh` fails at 1669b5b under `taskset -c 0`.

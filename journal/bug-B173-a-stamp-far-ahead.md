@@ -10,3 +10,6 @@
 Telling the two apart takes a second clock. The pageservers note theirs only at the end of each layer.
 
 **Test.** `tests/bugs/answers/one_stamp_ahead_closes_all_later_times.sh`, expected to fail.
+
+**A second clock was weighed, and would not do.** The step could be passed over while its stamp is still in the reader's future. But so is that of a primary whose clock ran an hour ahead for days and was then put right.
+A time that a user read from `now()` before a mistake would then be answered from its second coming, with the mistake. A refusal that names both positions is better than that.

@@ -1,7 +1,7 @@
 //! Bounds how many tables read a difference of their own at once.
 //!
-//! A load into many partitions queues for all the turns. So each [family](crate::rounds) may also take
-//! one of those that are otherwise for a crowd of tables, and no family keeps another waiting.
+//! A load into many partitions takes all the turns. So [families](crate::rounds) get them in rotation, and
+//! each may also take one of those that are otherwise for a crowd of tables.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,8 +15,13 @@ const OF_MANY: usize = 2;
 pub struct Streams {
     usual: Arc<Semaphore>,
     of_many: Arc<Semaphore>,
-    /// Each family's right to one of those.
-    rights: BTreeMap<TableId, Arc<Semaphore>>,
+    rights: BTreeMap<TableId, Arc<Rights>>,
+}
+
+/// One member of a family at a time has each.
+struct Rights {
+    to_queue: Semaphore,
+    to_a_spare: Arc<Semaphore>,
 }
 
 impl Streams {
@@ -36,15 +41,53 @@ impl Streams {
         lane: Lane,
     ) -> impl Future<Output: Send> + Send + use<> {
         let (usual, of_many) = (self.usual.clone(), self.of_many.clone());
-        let right = self.rights.entry(family).or_insert_with(|| Semaphore::new(1).into()).clone();
+        let new = || Rights { to_queue: Semaphore::new(1), to_a_spare: Semaphore::new(1).into() };
+        let rights = self.rights.entry(family).or_insert_with(|| new().into()).clone();
         async move {
+            let in_rotation = async {
+                let _place = rights.to_queue.acquire().await;
+                usual.acquire_owned().await
+            };
+            let right = rights.to_a_spare.clone();
             let spare =
                 async { (Some(right.acquire_owned().await), of_many.acquire_owned().await) };
-            tokio::select! {
+            let turn = tokio::select! {
                 biased;
-                turn = usual.acquire_owned(), if !matches!(lane, Lane::Many) => (None, turn),
+                turn = in_rotation, if !matches!(lane, Lane::Many) => (None, turn),
                 turn = spare => turn,
+            };
+            (turn, rights)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Poll;
+
+    use futures::poll;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_table_waits_for_one_partition_of_each_load_and_not_for_all() {
+        let (mut streams, mut running, mut waiting) = (Streams::new(2), Vec::new(), Vec::new());
+        for oid in [[1; 20], [2; 20]].concat().into_iter().chain([3]) {
+            waiting.push((oid, Box::pin(streams.turn(TableId { database: 5, oid }, Lane::Large))));
+        }
+        let mut order = Vec::new();
+        while !order.contains(&3) {
+            running.clear();
+            for (oid, mut turn) in std::mem::take(&mut waiting) {
+                match poll!(tokio::task::unconstrained(turn.as_mut())) {
+                    Poll::Ready(turn) => {
+                        running.push(turn);
+                        order.push(oid);
+                    }
+                    Poll::Pending => waiting.push((oid, turn)),
+                }
             }
         }
+        assert!(order.len() <= 12, "{order:?}");
     }
 }
