@@ -1,5 +1,6 @@
 //! The `tidemark` command: its arguments, and which module answers each.
 
+mod arguments;
 mod backup;
 mod bench;
 mod cluster_dir;
@@ -81,9 +82,12 @@ enum Command {
     },
     /// Show the cluster's address and each node's state
     Status {
-        /// Print one JSON object
+        /// Print one JSON object, which has the password, the tokens and the bucket's keys
         #[arg(long)]
         json: bool,
+        /// Show the password and the dashboard's token in the URLs
+        #[arg(long)]
+        secrets: bool,
     },
     /// Start or stop one node
     #[command(subcommand)]
@@ -212,6 +216,9 @@ struct FaultOptions {
 fn main() -> ExitCode {
     abort_on_panic();
     let outcome = parse_arguments().and_then(|arguments| {
+        if let Err(error) = arguments::hide_passwords() {
+            progress(format_args!("The password stays in this process's arguments: {error:#}."));
+        }
         // A write past the limit on a file's size then fails, as on a full disk. Threads inherit this.
         SigSet::from(Signal::SIGXFSZ).thread_block().context("cannot block SIGXFSZ")?;
         if let Command::Worker = arguments.command {
@@ -262,7 +269,7 @@ async fn run(arguments: Arguments) -> Result<()> {
             let _bars = if now { None } else { Some(unlogged.check_stop(&dir()?, None).await?) };
             nodes::down(&dir()?, now).await
         }
-        Command::Status { json } => status::print(&dir()?, json).await,
+        Command::Status { json, secrets } => status::print(&dir()?, json, secrets).await,
         Command::Node(NodeCommand::Start { name }) => nodes::start(&dir()?, &name).await,
         Command::Node(NodeCommand::Stop { name, unlogged }) => {
             let _bars = unlogged.check_stop(&dir()?, Some(&name)).await?;

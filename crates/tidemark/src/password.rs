@@ -27,7 +27,7 @@ pub async fn reset(dir: &ClusterDir, options: ClusterOptions) -> Result<()> {
     );
     set(&cluster).await?;
     let superuser = &cluster.postgres.superuser;
-    output(format_args!("{superuser} has the password that \"tidemark status\" shows."))
+    output(format_args!("{superuser} has the password that \"tidemark status --secrets\" shows."))
 }
 
 /// Gives the superuser the password in the configuration.

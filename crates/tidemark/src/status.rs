@@ -60,8 +60,11 @@ struct NodeReport {
     url: Option<String>,
 }
 
-pub async fn print(dir: &ClusterDir, json: bool) -> Result<()> {
-    let report = Report::gather(dir, &dir.load()?).await?;
+pub async fn print(dir: &ClusterDir, json: bool, secrets: bool) -> Result<()> {
+    let mut report = Report::gather(dir, &dir.load()?).await?;
+    if !json && !secrets {
+        report.hide_secrets();
+    }
     crate::output(if json { serde_json::to_string_pretty(&report)? } else { report.to_string() })
 }
 
@@ -196,6 +199,20 @@ impl fmt::Display for Report {
 }
 
 impl Report {
+    /// Of what is printed as text, which ends up in logs and tickets.
+    fn hide_secrets(&mut self) {
+        let urls = [&mut self.olap_url, &mut self.analysts_url, &mut self.dashboard_url];
+        for text in urls.into_iter().flatten().chain([&mut self.oltp_url]) {
+            let bare = url::Url::parse(text).map(|mut url| {
+                let _ = url.set_password(None);
+                url.set_query(None);
+                url.set_fragment(None);
+                url.into()
+            });
+            *text = bare.unwrap_or_default();
+        }
+    }
+
     fn write_nodes(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let heading = ["NODE", "STATE", "ADDRESS", "POSITION", "BEHIND", "PIDS"].map(String::from);
         let rows: Vec<_> =

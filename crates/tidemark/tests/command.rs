@@ -85,7 +85,7 @@ async fn status_describes_the_default_cluster() {
             "postgres|0"
         );
     }
-    assert!(cluster.tidemark(&["status"]).await.contains(&status.oltp_url));
+    assert!(cluster.tidemark(&["status", "--secrets"]).await.contains(&status.oltp_url));
 }
 
 #[tokio::test]

@@ -194,7 +194,7 @@ async fn make_cluster(
     if cluster.postgres.password.reveal().is_empty() {
         cluster.postgres.password = Secret::generate();
         write_private(&dir.new_password_file(), b"")?;
-        progress("The superuser gets a new password, which \"tidemark status\" shows.");
+        progress("The superuser gets a new password, which \"tidemark status --secrets\" shows.");
     } else if let Some(place) = &source.backup
         && backup::had_another_password(place, &cluster.postgres.password).await?
     {

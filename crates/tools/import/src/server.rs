@@ -51,6 +51,8 @@ pub struct Server {
     url: Url,
     /// A password file without a name, which ends with this process.
     password: Option<Arc<File>>,
+    /// A service file of that kind, which alone can give libpq the password of a client's key.
+    service: Option<Arc<File>>,
     pub encoding: &'static str,
     programs: PathBuf,
 }
@@ -62,11 +64,16 @@ impl Server {
             url.with_context(|| format!("{title} must be a URL like postgresql://user@host/name"))?;
         let mut password = url.password().map(decoded);
         let _ = url.set_password(None);
-        let mut parameters = Vec::new();
+        let (mut parameters, mut service) = (Vec::new(), None);
+        let has_service = url.query_pairs().any(|(name, _)| name == "service")
+            || std::env::var_os("PGSERVICE").is_some();
         for parameter in url.query().into_iter().flat_map(|query| query.split('&')) {
-            match parameter.strip_prefix("password=") {
-                Some(given) => password = Some(decoded(given)),
-                None => parameters.push(parameter),
+            match parameter.split_once('=') {
+                Some(("password", given)) => password = Some(decoded(given)),
+                Some(("sslpassword", given)) if !has_service => {
+                    service = Some(private_file(&format!("[tidemark]\nsslpassword={}", decoded(given)))?)
+                }
+                _ => parameters.push(parameter),
             }
         }
         let query = parameters.join("&");
@@ -75,6 +82,7 @@ impl Server {
             title,
             url,
             password: password.as_deref().map(password_file).transpose()?,
+            service,
             encoding: "UTF8",
             programs: Postgres::with_version(programs)?.program(""),
         })
@@ -95,11 +103,15 @@ impl Server {
         self.with_options(&PRINTING.map(|(name, value)| format!("-c {name}={value}")).join(" "))
     }
 
-    pub fn with_options(&self, options: &str) -> Server {
+    /// Those that its sessions log in with.
+    pub fn options(&self) -> String {
         let mut parameters = self.url.query().unwrap_or_default().rsplit('&');
         let given = parameters.find_map(|parameter| parameter.strip_prefix("options="));
-        let given = given.map(decoded).or_else(|| std::env::var("PGOPTIONS").ok());
-        self.with_parameter("options", &format!("{} {options}", given.unwrap_or_default()))
+        given.map(decoded).or_else(|| std::env::var("PGOPTIONS").ok()).unwrap_or_default()
+    }
+
+    pub fn with_options(&self, options: &str) -> Server {
+        self.with_parameter("options", &format!("{} {options}", self.options()))
     }
 
     pub fn with_parameter(&self, name: &str, value: &str) -> Server {
@@ -138,9 +150,12 @@ impl Server {
         command.args(["--no-password", "--dbname", self.url.as_str()]);
         command.env("PGCLIENTENCODING", self.encoding).env("PGCONNECT_TIMEOUT", "30");
         command.env_remove("PGTZ").env_remove("PGDATESTYLE");
+        let path = |file: &File| format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
         if let Some(file) = &self.password {
-            let path = format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
-            command.env_remove("PGPASSWORD").env("PGPASSFILE", path);
+            command.env_remove("PGPASSWORD").env("PGPASSFILE", path(file));
+        }
+        if let Some(file) = &self.service {
+            command.env("PGSERVICE", "tidemark").env("PGSERVICEFILE", path(file));
         }
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         command.kill_on_drop(true);
@@ -196,9 +211,13 @@ fn decoded(text: &str) -> String {
 }
 
 fn password_file(password: &str) -> Result<Arc<File>> {
+    private_file(&format!("*:*:*:*:{}", password.replace('\\', "\\\\").replace(':', "\\:")))
+}
+
+fn private_file(text: &str) -> Result<Arc<File>> {
     let mut file = tempfile::tempfile()?;
     file.set_permissions(PermissionsExt::from_mode(0o600))?;
-    writeln!(file, "*:*:*:*:{}", password.replace('\\', "\\\\").replace(':', "\\:"))?;
+    writeln!(file, "{text}")?;
     Ok(Arc::new(file))
 }
 

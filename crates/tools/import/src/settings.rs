@@ -10,7 +10,7 @@ use serde::Deserialize;
 
 use crate::Name;
 use crate::draft::require_empty;
-use crate::server::{Server, literals};
+use crate::server::{Server, literal, literals};
 
 /// The settings that decide how a value is converted, and lend nobody any rights.
 pub const CONVENTIONS: &str = "timezone|timezone_abbreviations|datestyle|intervalstyle|\
@@ -39,6 +39,24 @@ const IN_FILES: &str = r"
      FROM pg_file_settings WHERE error IS NULL ORDER BY seqno)
     UNION ALL SELECT replace(found[1], '-', '_'), NULL, 'file'
     FROM regexp_matches(pg_read_file('postmaster.opts'), '(?:\x22-c *|\x22--|\x22)([\w.-]+)=', 'g') found";
+
+/// The names of an application's own settings that the database's definitions have as constants. No catalog lists such settings.
+///
+/// A stored tree has a constant as its bytes. Printing the tree would wait for its table's lock.
+pub const NAMED: &str = r"
+    SELECT lower(found[1]) AS name FROM pg_proc, regexp_matches(CASE prosrc WHEN '' THEN pg_get_functiondef(oid) ELSE prosrc END,
+        '(?:''|\mshow\s+)([a-z_]\w*(?:\.[a-z_]\w*)+)', 'gi') found WHERE oid >= 16384
+    UNION SELECT lower(name) FROM (
+        SELECT ev_action::text FROM pg_rewrite WHERE oid >= 16384 UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy
+        UNION ALL SELECT adbin::text FROM pg_attrdef UNION ALL SELECT conbin::text FROM pg_constraint
+        UNION ALL SELECT tgqual::text FROM pg_trigger) trees (tree),
+        regexp_matches(tree, ':constvalue \d\d? \[ (?:-?\d+ ){4}((?:[1-9]\d+ )+)\]', 'g') found,
+        LATERAL (SELECT string_agg(chr(least(byte, 127)), '') FROM unnest(string_to_array(rtrim(found[1]), ' ')::int[]) byte) its (name)
+    WHERE name ~* '^[a-z_]\w*(\.[a-z_]\w*)+$'";
+
+const OF_READER: &str = "
+    SELECT lower(split_part(entry, '=', 1)) AS name FROM pg_db_role_setting, unnest(setconfig) entry
+    WHERE pg_get_userbyid(setrole) = session_user AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))";
 
 /// A query for each stored setting, as the end of an `ALTER`. A list's elements must be given one by one.
 ///
@@ -79,6 +97,28 @@ pub async fn in_files(server: &Server) -> Result<Option<Vec<Setting>>> {
         "on" => server.query(IN_FILES).await.map(Some),
         _ => Ok(None),
     }
+}
+
+/// Those of these settings that are set. One that the user has set itself has no value here.
+async fn by_name(server: &Server, names: &[String]) -> Result<Vec<Setting>> {
+    // Some libraries' settings are only for superusers to see, so each is asked for by itself.
+    let ask = |name: &String| {
+        format!(
+            "SELECT json_build_object('name', {0}, 'value', value, 'source', 'file') FROM current_setting({0}, true) value WHERE value IS NOT NULL;\n",
+            literal(name)
+        )
+    };
+    let script = String::from_iter(names.iter().map(ask));
+    let answers = server.execute(&format!("\\set ON_ERROR_STOP 0\n{script}")).await?;
+    let (own, options) = (server.query::<Name>(OF_READER).await?, server.options().to_lowercase());
+    let mut settings = Vec::new();
+    for setting in serde_json::Deserializer::from_slice(&answers).into_iter::<Setting>() {
+        let setting = setting?;
+        let is_own = own.iter().any(|it| it.name == setting.name)
+            || options.replace('-', "_").contains(&format!("{}=", setting.name));
+        settings.push(Setting { value: setting.value.filter(|_| !is_own), ..setting });
+    }
+    Ok(settings)
 }
 
 /// What one session can see of them.
@@ -158,15 +198,15 @@ impl Inherited {
         }
         // An application's own, which neither server knows.
         let known = || theirs.in_force.iter().chain(&theirs.stored).chain(&ours.in_force);
-        let in_files =
-            theirs.in_files.iter().flatten().map(|it| (it.name.to_lowercase(), &it.value));
-        for (name, value) in BTreeMap::from_iter(in_files) {
-            if name.contains('.')
-                && value.is_some()
-                && !known().any(|it| it.name.eq_ignore_ascii_case(&name))
-            {
-                inherited.add(&name, value.as_deref());
-            }
+        let in_files = theirs.in_files.as_deref().unwrap_or_default();
+        let filed = BTreeMap::from_iter(in_files.iter().map(|it| (it.name.to_lowercase(), &it.value)));
+        let mut names = Vec::from_iter(filed.keys().cloned());
+        if theirs.in_files.is_none() {
+            names.extend(source.query::<Name>(NAMED).await?.into_iter().map(|it| it.name));
+        }
+        names.retain(|name| name.contains('.') && !known().any(|it| it.name.eq_ignore_ascii_case(name)));
+        for Setting { name, value, .. } in by_name(source, &names).await? {
+            inherited.add(&name, value.as_deref().or_else(|| filed.get(&name)?.as_deref()));
         }
         for Setting { name, value, source, .. } in
             theirs.in_force.iter().filter(|it| is_carried(&it.name))

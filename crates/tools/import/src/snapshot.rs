@@ -257,7 +257,7 @@ impl Snapshot {
         let (holder, tables) = ask::<Table>(holder, &as_json(&listing)).await?;
         let (tables, extensions_tables): (Vec<_>, _) = tables.into_iter().partition(is_users);
         let (holder, sequences) = ask(holder, &as_json(sequences::LISTING)).await?;
-        let (holder, indexes) = ask(holder, &as_json(indexes::LISTING)).await?;
+        let (holder, indexes) = ask(holder, &as_json(&indexes::listing())).await?;
         let (holder, parts) = ask(holder, &as_json(&values::listing(version))).await?;
         let (holder, heirs) = ask(holder, &as_json(heirs::LISTING)).await?;
         let (holder, moulds) = ask(holder, &as_json(&heirs::moulds(version, cluster))).await?;

@@ -136,7 +136,7 @@ impl Import<'_> {
         let sides = self.sides().await?;
         let slot = &sides.slot;
         if sides.progress().await?.is_some() {
-            return Ok(());
+            return Progress::keep_private(&sides.copy).await;
         }
         ensure!(!slot.is_opened().await?, Taken);
         sides.giving_way(async |it| tables::require_followable(&it.slot.source).await).await?;

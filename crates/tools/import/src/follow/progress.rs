@@ -37,6 +37,14 @@ const KEEP_WRITERS_OUT: &str = r#"
                    EXECUTE FUNCTION tidemark_import.refuse_rows()', oid::regclass)
     FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND oid >= 16384 \gexec"#;
 
+/// The source's default privileges apply to what is made here. No grant stays, whoever has it.
+const KEEP_PRIVATE: &str = r"
+    SELECT DISTINCT format('REVOKE ALL ON %s FROM %s CASCADE', what, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC')) FROM (
+        SELECT 'SCHEMA ' || nspname, oid, nspowner, nspacl FROM pg_namespace
+        UNION ALL SELECT 'TABLE ' || oid::regclass, relnamespace, relowner, relacl FROM pg_class
+    ) objects (what, schema, owner, acl), aclexplode(acl) WHERE schema = 'tidemark_import'::regnamespace AND grantee <> owner \gexec
+";
+
 #[derive(Deserialize)]
 pub struct Progress {
     /// The end of the source's last transaction that the copy has.
@@ -101,9 +109,9 @@ impl Origin {
              CREATE TABLE tidemark_import.origin (shape text, labels text, schema json, rights json);
              INSERT INTO tidemark_import.origin VALUES ({}, {}, {}, {});
              CREATE TABLE tidemark_import.progress (applied text NOT NULL, changes bigint, is_cut_over bool);
-             INSERT INTO tidemark_import.progress VALUES ('{start}', 0, false); {KEEP_WRITERS_OUT}",
+             INSERT INTO tidemark_import.progress VALUES ('{start}', 0, false); {KEEP_PRIVATE} {KEEP_WRITERS_OUT}",
             literal(&self.shape.tables),
- literal(&self.shape.labels),
+            literal(&self.shape.labels),
             literal(&serde_json::to_string(&self.schema)?),
             literal(&serde_json::to_string(&self.rights)?)
         );
@@ -114,6 +122,11 @@ impl Origin {
 impl Progress {
     pub async fn of(copy: &Server) -> Result<Option<Progress>> {
         row_of("progress", copy).await
+    }
+
+    /// For a copy that an earlier release made.
+    pub async fn keep_private(copy: &Server) -> Result<()> {
+        copy.execute(&format!("{AS_REPLICA} {KEEP_PRIVATE}")).await.map(drop)
     }
 
     /// A statement that fails unless the copy still stands at `from`.
@@ -136,10 +149,10 @@ impl Progress {
              WHERE CASE WHEN changes <> {} THEN 'the source is still being written' END::int > 0;
              UPDATE tidemark_import.progress SET is_cut_over = true;
              CREATE TABLE tidemark_import.comparison (database text, tables bigint, rows bigint, unfollowed json, is_final bool);
-             INSERT INTO tidemark_import.comparison VALUES ({}, {tables}, {rows}, {}, false);",
+             INSERT INTO tidemark_import.comparison VALUES ({}, {tables}, {rows}, {}, false); {KEEP_PRIVATE}",
             self.changes,
             literal(database),
- literal(&serde_json::to_string(unfollowed)?)
+            literal(&serde_json::to_string(unfollowed)?)
         ))
     }
 

@@ -6,6 +6,8 @@
 //! Where no lookup can tell, the copy's keys must come out the same under the other settings that a writer may have had.
 
 mod surroundings;
+mod texts;
+mod words;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,16 +16,17 @@ use serde::Deserialize;
 use crate::server::{Server, literal};
 use crate::snapshot::{Snapshot, Table, decide_as};
 use surroundings::Surroundings;
+use texts::{READING, Reading};
+use words::CONFIGURATIONS;
 
 /// The lookup has a branch for each way in which the keys can be null.
 const NULLABLE_KEYS_MAX: usize = 6;
-/// The rows that are tried under settings of which the source shows no sign.
-const SAMPLE_ROWS: &str = "10000";
 
 /// The indexes that call a function which is neither built in nor an extension's compiled one.
 ///
 /// Rows are grouped as the type that their operator class takes. `IS NULL` cannot look a composite up.
-pub const LISTING: &str = r"
+pub fn listing() -> String {
+    format!(r"
     WITH users_functions AS (
         SELECT p.oid FROM pg_proc p JOIN pg_language l ON l.oid = prolang
         WHERE p.oid >= 16384 AND NOT (lanname IN ('c', 'internal') AND EXISTS (
@@ -56,19 +59,23 @@ pub const LISTING: &str = r"
                JOIN pg_roles keeper ON keeper.oid = CASE WHEN pg_get_userbyid(nspowner) <> 'pg_database_owner' THEN nspowner
                    ELSE (SELECT datdba FROM pg_database WHERE datname = current_database()) END
                WHERE classid = 'pg_class'::regclass AND objid = indexrelid
-                 AND NOT rolsuper AND keeper.oid <> relowner AND rolname <> session_user) AS has_firm_names
+                 AND NOT rolsuper AND keeper.oid <> relowner AND rolname <> session_user) AS has_firm_names,
+           (SELECT format('(%s)', pg_get_indexdef(indexrelid, 1, false)) FROM pg_opclass class JOIN pg_am method ON method.oid = opcmethod
+            WHERE class.oid = indclass[0] AND class.oid < 16384 AND indnatts = 1 AND (amname, opcname) = ('gin', 'tsvector_ops')) AS words,
+           (SELECT to_jsonb(reading) FROM {READING}) AS reading
     FROM pg_index JOIN pg_class c ON c.oid = indrelid
     WHERE indisvalid AND (indclass::oid[] && array(TABLE users_classes) OR EXISTS (
         SELECT FROM regexp_matches(concat(indexprs, indpred), ':(?:op)?funcid (\d+)', 'g') called
         WHERE called[1]::oid IN (TABLE users_functions)))
-    ORDER BY name";
+    ORDER BY name")
+}
 
 /// Scans of the table are then left to what no index can answer, and those of the index are counted here.
 const BY_INDEX: &str = "SET enable_seqscan = off; SET enable_bitmapscan = off;
     SELECT FROM pg_settings WHERE CASE WHEN name IN ('jit', 'max_parallel_workers_per_gather')
                                        THEN set_config(name, '0', false) = '' END";
 
-/// Each session then reads the same rows first.
+/// The keys are then computed, and not read from an index.
 const IN_ORDER: &str =
     "SET enable_indexscan = off; SET enable_indexonlyscan = off; SET enable_bitmapscan = off;
     SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0;";
@@ -87,6 +94,12 @@ pub struct Index {
     keys: Option<Vec<Key>>,
     /// No third role could put something of its own under a name that the comparison uses.
     has_firm_names: bool,
+    /// The one key of a GIN index on a `tsvector`.
+    words: Option<String>,
+    reading: Reading,
+    /// It has the words that the copy's text search configuration gives.
+    #[serde(skip)]
+    has_right_words: bool,
 }
 
 #[derive(Clone, Deserialize)]
@@ -121,7 +134,11 @@ pub async fn compare(
         indexes.iter().zip(&outcomes).filter(move |(_, it)| **it == wanted).map(|(it, _)| it.0)
     };
     require_none_differs(with(Some(false)))?;
-    Ok(Unproven(Some((with(None).cloned().collect(), surroundings))))
+    // Its words can depend on other settings too.
+    let of_words = with(Some(true)).filter(|it| it.words.is_some());
+    let of_words = of_words.map(|it| Index { has_right_words: true, ..it.clone() });
+    let unproven = Vec::from_iter(with(None).cloned().chain(of_words));
+    Ok(Unproven(Some((unproven, surroundings))))
 }
 
 fn require_none_differs<'a>(differing: impl Iterator<Item = &'a Index>) -> Result<()> {
@@ -166,26 +183,26 @@ impl Index {
         surroundings: &Surroundings,
         form: &str,
     ) -> Result<bool> {
+        if self.reading.is_opaque {
+            return Ok(false);
+        }
         let Surroundings { of_restore, stored } = surroundings;
         let table = format!("{}::regclass", literal(&self.table_name));
         let enter = format!(
             "UPDATE pg_class SET relforcerowsecurity = false WHERE oid = {table} AND relforcerowsecurity;
-             UPDATE pg_event_trigger SET evtenabled = 'D' WHERE evtenabled IN ('A', 'R') AND coalesce(evttags::text ~ 'FUNCTION', true)"
+             UPDATE pg_event_trigger SET evtenabled = 'D' WHERE evtenabled IN ('A', 'R') AND coalesce(evttags::text ~ 'FUNCTION', true);
+             {}",
+            surroundings::make_stand_ins(&table, &self.reading.names)
         );
-        let query = format!(
-            "SELECT concat(sum(hashtext(md5(entry)))) FROM (
-                 SELECT {form}(ROW(ctid, {})) FROM ONLY {} WHERE {} LIMIT {}) entries (entry)",
-            self.expressions.as_deref().unwrap_or("true"),
-            self.table_name,
-            self.predicate.as_deref().unwrap_or("true"),
-            if stored.is_empty() { SAMPLE_ROWS } else { "ALL" }
-        );
+        let query = self.digest(form);
         let digest = async |other: &str| {
             let settings = format!("{of_restore} {IN_ORDER} {other}");
             decide_as(Some(&self.owner), copy, &enter, &settings, &query).await
         };
         let built = digest("").await?;
-        for other in stored.iter().chain(&surroundings::of_clients(&table)) {
+        let of_clients = surroundings::of_clients(&table);
+        let configurations = CONFIGURATIONS.into_iter().filter(|_| !self.has_right_words);
+        for other in stored.iter().chain(&of_clients).map(String::as_str).chain(configurations) {
             if digest(other).await? != built {
                 return Ok(false);
             }
@@ -193,14 +210,38 @@ impl Index {
         Ok(true)
     }
 
+    /// A query for a digest of its entries, as they would be computed now.
+    fn digest(&self, form: &str) -> String {
+        format!(
+            "SELECT pg_catalog.concat(pg_catalog.sum(pg_catalog.hashtext(pg_catalog.md5(pg_catalog.{form}(ROW(ctid, {}))))))
+             FROM ONLY {} WHERE {}",
+            self.expressions.as_deref().unwrap_or("true"),
+            self.table_name,
+            self.predicate.as_deref().unwrap_or("true"),
+        )
+    }
+
     async fn is_same(&self, source: &Snapshot, table: &Table, settings: &str) -> Result<bool> {
-        let Some(keys) = &self.keys else {
-            anyhow::bail!("it is not a B-tree, or has a composite or a user's operator class")
-        };
         ensure!(
             table.is_safe_to_plan && self.has_firm_names,
             "that could run one role's code with another's rights"
         );
+        if let Some(words) = &self.words {
+            let digest = async |other: &str| {
+                let settings = format!("{settings}; {IN_ORDER} SET enable_seqscan = on; {other}");
+                source.decide(table, &settings, &self.digest("record_send")).await
+            };
+            let built = digest("").await?;
+            for other in CONFIGURATIONS {
+                if digest(other).await? != built {
+                    return self.has_same_words(words, source, table, settings).await;
+                }
+            }
+            return Ok(true);
+        }
+        let Some(keys) = &self.keys else {
+            anyhow::bail!("it is not a B-tree, or has a composite or a user's operator class")
+        };
         let nullable = Vec::from_iter((0..keys.len()).filter(|&place| keys[place].is_nullable));
         ensure!(nullable.len() <= NULLABLE_KEYS_MAX, "too many of its keys can be null");
         let query = self.comparison(table, keys, &nullable);

@@ -6,10 +6,13 @@ use anyhow::Result;
 use serde::Deserialize;
 
 use crate::server::{Server, literal, literals};
-use crate::settings::{self, CONVENTIONS, plain};
+use crate::settings::{self, CONVENTIONS, NAMED, plain};
 
 /// A function that gives the same under this many values of a setting is taken not to read it.
 const VALUES_MAX: usize = 8;
+
+/// An expression for the name of the schema that [`make_stand_ins`] makes. Checks run side by side.
+const STAND_INS: &str = "('tidemark_' || pg_current_xact_id())";
 
 #[derive(Deserialize)]
 struct Setting {
@@ -53,21 +56,67 @@ impl Surroundings {
     }
 }
 
-/// What a client may have set for its session alone: the time zones at both ends, Rails's intervals, and a path with the extensions'
-/// operators. That path has no schema with a function, operator or type of anyone but the `table`'s owner and superusers.
+/// A query for the schemas that have a function, operator or type of anyone but the `table`'s owner and superusers.
+fn mixed_schemas(table: &str) -> String {
+    format!(
+        "SELECT schema FROM (
+             SELECT pronamespace, proowner FROM pg_proc UNION SELECT oprnamespace, oprowner FROM pg_operator
+             UNION SELECT typnamespace, typowner FROM pg_type) owned (schema, owner) WHERE owner NOT IN ({})",
+        trusted(table)
+    )
+}
+
+fn trusted(table: &str) -> String {
+    format!("SELECT oid FROM pg_roles WHERE rolsuper UNION SELECT relowner FROM pg_class WHERE oid = {table}")
+}
+
+/// A mixed schema must not be in the path, or a third role's code would run as the `table`'s owner. These statements, which
+/// are never committed, make one that can take its place. It has a twin of each function and operator of these `names`.
+/// A third role's is a procedure or a shell, so a statement that would choose it fails as it is parsed.
+pub fn make_stand_ins(table: &str, names: &[String]) -> String {
+    let (mixed, trusted, names) = (mixed_schemas(table), trusted(table), literals(names));
+    let twins = |catalog: &str, prefix: &str, arguments: &str, disarm: &str| {
+        format!(
+            "DO {};",
+            literal(&format!(
+                "DECLARE it {catalog}; BEGIN
+                 FOR it IN SELECT DISTINCT ON ({prefix}name, {arguments}) * FROM {catalog}
+                           WHERE {prefix}name = ANY ({names}) AND {prefix}namespace IN ({mixed}) AND
+                                 has_schema_privilege((SELECT relowner FROM pg_class WHERE oid = {table}), {prefix}namespace, 'USAGE')
+                           ORDER BY {prefix}name, {arguments}, {prefix}owner IN ({trusted})
+                 LOOP
+                     IF it.{prefix}owner NOT IN ({trusted}) THEN it.{disarm}; END IF;
+                     it.oid := pg_nextoid('{catalog}', 'oid', '{catalog}_oid_index');
+                     it.{prefix}namespace := {STAND_INS}::regnamespace;
+                     INSERT INTO {catalog} SELECT it.*;
+                 END LOOP; END"
+            ))
+        )
+    };
+    format!(
+        "INSERT INTO pg_namespace SELECT pg_nextoid('pg_namespace', 'oid', 'pg_namespace_oid_index'), {STAND_INS}, 10,
+                                         ARRAY[makeaclitem(0, 10, 'USAGE', false)]; {} {}",
+        twins("pg_proc", "pro", "proargtypes", "prokind := 'p'"),
+        twins("pg_operator", "opr", "oprleft, oprright", "oprcode := 0")
+    )
+}
+
+/// What a client may have set for its session alone: other values of every convention, and a path with all schemas.
 pub fn of_clients(table: &str) -> [String; 2] {
     let path = format!(
         "SELECT WHERE set_config('search_path', array_to_string(array(
-             SELECT extnamespace::regnamespace::text FROM pg_extension
-             EXCEPT SELECT schema::regnamespace::text FROM (
-                 SELECT pronamespace, proowner FROM pg_proc UNION SELECT oprnamespace, oprowner FROM pg_operator
-                 UNION SELECT typnamespace, typowner FROM pg_type) owned (schema, owner)
-             JOIN pg_roles r ON r.oid = owner JOIN pg_class c ON c.oid = {table} WHERE NOT rolsuper AND owner <> relowner
-             ), ','), false) IS NULL;"
+             SELECT quote_ident(nspname) FROM pg_namespace
+             WHERE nspname !~ '^(pg_|information_schema$)' AND oid NOT IN ({}) ORDER BY oid), ','), false) IS NULL;",
+        mixed_schemas(table)
     );
     [
-        format!("SET TimeZone = 13.75; {path}"),
-        "SET TimeZone = -12; SET IntervalStyle = iso_8601;".to_owned(),
+        format!(
+            "SET TimeZone = 13.75; SET DateStyle = 'ISO, MDY'; SET IntervalStyle = postgres; SET extra_float_digits = 1;
+             SET bytea_output = hex; SET xmlbinary = base64; SET timezone_abbreviations = 'Default'; {path}"
+        ),
+        "SET TimeZone = -12; SET DateStyle = 'SQL, DMY'; SET IntervalStyle = iso_8601; SET extra_float_digits = 0;
+         SET bytea_output = escape; SET xmlbinary = hex; SET timezone_abbreviations = 'Australia';"
+            .to_owned(),
     ]
 }
 
@@ -77,7 +126,7 @@ fn set((name, value): (&String, &String)) -> String {
 
 /// A query for the conventions that roles have stored, and for an application's own settings.
 ///
-/// No catalog lists the latter, and only a superuser reads the files. So the functions' texts are searched for names too.
+/// No catalog lists the latter, and only a superuser reads the files. So the definitions are searched for names too.
 async fn stored(source: &Server) -> Result<String> {
     let in_files = settings::in_files(source).await?.into_iter().flatten();
     Ok(format!(
@@ -87,8 +136,7 @@ async fn stored(source: &Server) -> Result<String> {
               WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
               UNION SELECT name, current_setting(name, true), false FROM (
                   SELECT unnest({})
-                  UNION SELECT found[1] FROM pg_proc, regexp_matches(CASE prosrc WHEN '' THEN pg_get_functiondef(oid) ELSE prosrc END,
-                      'current_setting\W+(\w+\.[\w.]+)', 'gi') found WHERE oid >= 16384) named (name)
+                  UNION {NAMED}) named (name)
           ) settings (name, value, is_roles)
           WHERE value <> '' AND (is_roles AND name ~* '^({CONVENTIONS})$'
                                  OR name LIKE '%.%' AND lower(name) NOT IN (SELECT lower(name) FROM pg_settings) AND name !~* '^plpgsql\.')",

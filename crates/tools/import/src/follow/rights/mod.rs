@@ -174,7 +174,13 @@ impl Rights {
         let copied =
             BTreeSet::from_iter(theirs.keys().chain(theirs_before.keys()).map(|it| &it.role));
         let reach = |role: &Option<String>| cluster.roles.get(role.as_ref()?);
-        let was_brought = |it: &Reach| self.origin.has_brought(&it.role, it.origin.as_deref());
+        let namesakes = Vec::from_iter(copied.difference(&operators).filter_map(|it| reach(it)));
+        let brought = cluster.roles.values().filter(|it| {
+            self.origin.has_brought(&it.role, it.origin.as_deref())
+                || it.is_here && namesakes.iter().any(|other| it.came_with(other))
+        });
+        let brought = BTreeSet::from_iter(brought.map(|it| &it.role));
+        let was_brought = |it: &Reach| brought.contains(&it.role);
         let hidden = Vec::from_iter(
             self.inherited
                 .hidden

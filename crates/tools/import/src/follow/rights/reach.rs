@@ -9,6 +9,8 @@ pub struct Reach {
     pub role: String,
     /// See [`ORIGINS`].
     pub origin: Option<String>,
+    /// The transactions that last wrote its row and its memberships.
+    written_by: Vec<String>,
     /// It can get at something in this database.
     pub is_here: bool,
     /// It, or a role that it can become, owns or was granted something in another database.
@@ -24,6 +26,13 @@ pub struct Reach {
 }
 
 impl Reach {
+    /// An earlier release left no note, but it made all of an import's roles and memberships in one transaction.
+    pub fn came_with(&self, other: &Reach) -> bool {
+        self.origin.is_none()
+            && other.origin.is_none()
+            && self.written_by.first().is_some_and(|it| other.written_by.contains(it))
+    }
+
     fn can_write(&self) -> bool {
         self.is_let_in && self.ways.contains(&true)
     }
@@ -44,6 +53,10 @@ impl Reach {
 /// A query for each [`Reach`].
 pub fn query(reads_passwords: bool) -> String {
     let roles = if reads_passwords { "pg_authid" } else { "pg_roles" };
+    let written_by = match reads_passwords {
+        true => "r.xmin::text || array(SELECT m.xmin::text FROM pg_auth_members m WHERE member = r.oid)",
+        false => "'{}'::text[]",
+    };
     let [own_way, public_way] = ["whom", "'public'"].map(|it| {
         format!("(has_any_column_privilege({it}, t.oid, 'INSERT, UPDATE') OR has_table_privilege({it}, t.oid, 'DELETE, TRUNCATE'))")
     });
@@ -66,6 +79,7 @@ pub fn query(reads_passwords: bool) -> String {
          definers AS (SELECT oid FROM pg_proc WHERE prosecdef AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
                       AND (tableoid, oid) NOT IN (TABLE members))
          SELECT rolname AS role, (SELECT description FROM pg_shdescription WHERE (objoid, classoid) = (r.oid, {ORIGINS})) AS origin,
+                {written_by} AS written_by,
                 is_named_here OR has_powers OR connects AND (
                     EXISTS (SELECT FROM tables WHERE has_any_column_privilege('public', oid, 'SELECT, INSERT, UPDATE')
                                                   OR has_table_privilege('public', oid, 'DELETE, TRUNCATE'))

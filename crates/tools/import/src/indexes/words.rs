@@ -1,0 +1,55 @@
+//! Looks up a GIN index of words whose function goes by the writer's text search configuration.
+
+use anyhow::Result;
+
+use super::Index;
+use crate::server::literal;
+use crate::snapshot::{Snapshot, Table};
+
+/// Whatever the copy's configuration is, one of these is another.
+pub const CONFIGURATIONS: [&str; 3] = [
+    "SET default_text_search_config = 'pg_catalog.simple';",
+    "SET default_text_search_config = 'pg_catalog.english';",
+    "SET default_text_search_config = 'pg_catalog.german';",
+];
+
+impl Index {
+    /// Whether the source's index has just the `words` that the `settings` give. Fails if that cannot be told.
+    ///
+    /// Another configuration makes other words of a text, or keeps some that this one drops. So those are looked up too.
+    pub(super) async fn has_same_words(
+        &self,
+        words: &str,
+        source: &Snapshot,
+        table: &Table,
+        settings: &str,
+    ) -> Result<bool> {
+        let (name, predicate) = (&table.name, self.predicate.as_deref().unwrap_or("true"));
+        let entries = format!(
+            "(SELECT ctid AS place, unnest(tsvector_to_array({words})) AS word FROM ONLY {name} WHERE coalesce({predicate}, false)) entries"
+        );
+        let own = source
+            .decide(table, settings, "SELECT get_current_ts_config()::oid::text")
+            .await?
+            .parse::<u32>()?;
+        let dropped = format!(
+            "SELECT array(SELECT DISTINCT unnest(tsvector_to_array(to_tsvector(other.oid, word)))
+                          FROM (SELECT word FROM (SELECT DISTINCT word FROM {entries} OFFSET 0) seen
+                                WHERE length(to_tsvector({own}::oid, word)) = 0 OFFSET 0) dropped, pg_ts_config other)::text"
+        );
+        let unstemmed = format!("{settings}; {}", CONFIGURATIONS[0]);
+        let dropped = literal(&source.decide(table, &unstemmed, &dropped).await?);
+        let comparison = format!(
+            r"SELECT CASE WHEN differing > 0 THEN false WHEN pg_stat_get_xact_numscans({}) >= lookups THEN true END::text FROM (
+                  SELECT count(*) AS lookups, count(*) FILTER (WHERE digest IS DISTINCT FROM (
+                      SELECT sum(hashtext(ctid::text)) FROM ONLY {name} WHERE ({predicate}) AND {words} @@
+                          ('''' || regexp_replace(tidemark_keys.word, '[''\\]', '\&\&', 'g') || '''')::tsquery)) AS differing
+                  FROM (SELECT word, sum(hashtext(place::text)) AS digest
+                        FROM (SELECT * FROM {entries} UNION ALL SELECT NULL, unnest({dropped}::text[])) sought GROUP BY word) tidemark_keys) totals",
+            self.oid
+        );
+        // A bitmap that has run out of room holds only pages, whose rows' words are then computed anew.
+        let by_bitmap = format!("{settings}; SET enable_bitmapscan = on; SET work_mem = '256MB';");
+        Ok(source.decide(table, &by_bitmap, &comparison).await?.parse()?)
+    }
+}
