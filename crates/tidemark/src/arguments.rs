@@ -14,7 +14,8 @@ pub fn hide_passwords() -> Result<()> {
     for argument in std::env::args_os() {
         if may_have_password(&argument.to_string_lossy()) {
             let stat = fs::read_to_string("/proc/self/stat")?;
-            let start = stat.rsplit(')').next().and_then(|it| it.split_whitespace().nth(ARGUMENTS_FIELD));
+            let start =
+                stat.rsplit(')').next().and_then(|it| it.split_whitespace().nth(ARGUMENTS_FIELD));
             let start: u64 = start.context("the kernel does not say where they are")?.parse()?;
             let memory = File::options().write(true).open("/proc/self/mem")?;
             memory.write_all_at(&vec![b'*'; argument.len()], start + offset)?;
@@ -26,5 +27,6 @@ pub fn hide_passwords() -> Result<()> {
 
 fn may_have_password(argument: &str) -> bool {
     let login = argument.split_once("://").and_then(|(_, rest)| rest.rsplit_once('@'));
-    login.is_some_and(|(login, _)| login.contains(':')) || argument.replace(' ', "").contains("password=")
+    login.is_some_and(|(login, _)| login.contains(':'))
+        || argument.replace(' ', "").contains("password=")
 }

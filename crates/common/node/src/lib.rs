@@ -25,4 +25,4 @@ pub mod worker;
 pub use admin::{State, Status};
 pub use config::{ClusterConfig, Member, NodeConfig, Role};
 pub use shards::Shards;
-pub use wire::{Secret, Stream, Tls, lobby, tls};
+pub use wire::{Secret, Stream, Tls, guesses, lobby, tls};

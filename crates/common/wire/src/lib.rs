@@ -4,10 +4,12 @@
 //! each protocol's business.
 
 mod frame;
+pub mod guesses;
 mod handshake;
 pub mod lobby;
 mod stream;
 pub mod tls;
+pub mod unverified;
 
 use std::fmt;
 use std::io;

@@ -220,7 +220,7 @@ pub fn is_loopback(address: &str) -> bool {
     deprecated,
     reason = "it lacks post-quantum key exchange, but the other needs CMake to build"
 )]
-fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+pub(crate) fn provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 

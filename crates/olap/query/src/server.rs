@@ -111,8 +111,9 @@ impl Server {
                     Ok::<_, Error>(None)
                 }
                 Request::Startup(parameters) => {
-                    let (identity, settings) =
-                        self.log_in(parameters, &mut input, &mut output).await?;
+                    let (identity, settings) = self
+                        .log_in(visitor.address().ip(), parameters, &mut input, &mut output)
+                        .await?;
                     let limits = Limits::of(&identity, &self.positions.available()?.catalog);
                     Result::Ok(Some((
                         self.sessions.take_seat(identity, limits, visitor.address())?,
@@ -138,6 +139,7 @@ impl Server {
 
     async fn log_in(
         &self,
+        address: std::net::IpAddr,
         mut parameters: BTreeMap<String, String>,
         input: &mut Input,
         output: &mut Output,
@@ -147,6 +149,8 @@ impl Server {
         let database =
             parameters.remove("database").filter(|it| !it.is_empty()).unwrap_or(user.clone());
 
+        let account = node::guesses::Account::of(address, user.as_bytes());
+        account.wait_out_debt().await;
         let (snapshot, staleness) = self.roles_for(&user).await?;
         let is_too_old = staleness.is_some() && !self.positions.lease.is_held();
         // The lease may have been renewed since, for a later catalog.
@@ -164,6 +168,7 @@ impl Server {
         let decoy = || Verifier::decoy(&user, self.cluster.secret.reveal().as_bytes());
         let is_proven = authenticate(input, output, verifier.unwrap_or_else(decoy)).await?;
         let role = role.filter(|_| is_proven).ok_or_else(|| {
+            account.note_wrong_password();
             let message = format!("password authentication failed for user \"{user}\"");
             let hint = if is_too_old { ", and takes only the cluster's secret for it" } else { "" };
             let stale = || {

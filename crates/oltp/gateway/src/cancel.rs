@@ -49,6 +49,8 @@ struct Sessions {
     by_id: FxHashMap<ProcessId, Option<(RoleId, CancelKey)>>,
     /// Those that are pooled, until they are told to end.
     listed: FxHashMap<ProcessId, Arc<Mutex<Listing>>>,
+    /// Those that have left for the heir, which may not have them yet.
+    departed: FxHashMap<ProcessId, Arc<Mutex<Listing>>>,
     counts: FxHashMap<Limited, u32>,
 }
 
@@ -87,6 +89,13 @@ impl Entry<'_> {
         let listing = self.listing.insert(Arc::new(Mutex::new(listing)));
         self.name.directory.sessions.lock().listed.insert(self.name.id, listing.clone());
         self.name.id
+    }
+
+    /// It stays listed, and can be found, for as long as this process answers.
+    pub fn note_departure(&self) {
+        let mut sessions = self.name.directory.sessions.lock();
+        let listing = sessions.listed.remove_entry(&self.name.id);
+        sessions.departed.extend(listing);
     }
 
     /// Called before the session leaves a backend.
@@ -152,6 +161,10 @@ impl Directory {
         *self.sessions.lock().by_id.get(&id)?
     }
 
+    pub fn role_of_departed(&self, id: ProcessId) -> Option<RoleId> {
+        Some(self.sessions.lock().departed.get(&id)?.lock().role)
+    }
+
     pub fn has(&self, key: &[u8]) -> bool {
         self.sessions.lock().by_key.get(key).is_some_and(|session| !session.is_closed())
     }
@@ -162,7 +175,8 @@ impl Directory {
 
     /// Appends the pooled sessions, in the form that the shim reads.
     pub fn list(&self, output: &mut BytesMut) {
-        for (id, listing) in &self.sessions.lock().listed {
+        let sessions = self.sessions.lock();
+        for (id, listing) in sessions.listed.iter().chain(&sessions.departed) {
             let listing = listing.lock();
             output.put_i32(id.0);
             output.put_u32(listing.role.0);

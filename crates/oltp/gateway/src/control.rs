@@ -69,6 +69,7 @@ pub async fn keep_connected(gateway: Arc<Gateway>, mut questions: mpsc::Receiver
             if let Some(leader) = leader
                 && let Some(link) = try_to_open(&gateway, &leader).await
             {
+                gateway.has_reached_primary.cancel();
                 let Err(error) = tokio::select! {
                     ended = converse(link, leader.term, &gateway, &mut questions) => ended,
                     never = probe_when_slow(&leader) => match never {},
@@ -179,10 +180,11 @@ async fn answer(gateway: &Gateway, term: Term, question: BytesMut) -> io::Result
             sessions.list(&mut list);
             (0, 0)
         }
+        (VERB_FIND, None) => (sessions.role_of_departed(ProcessId(id)).map_or(0, |it| it.0), 0),
         (_, None) => (0, 0),
         (VERB_CANCEL, Some((role, key))) => {
             sessions.cancel(&key).await;
-            (role.0, 0)
+            (sessions.role_of_departed(ProcessId(id)).map_or(role.0, |_| 0), 0)
         }
         (VERB_TERMINATE, Some((role, key))) => {
             match sessions.terminate(ProcessId(id), key).await {

@@ -191,7 +191,7 @@ impl Heir {
         self.gave_at.try_lock().is_none_or(|at| at.elapsed() < LULL_MAX)
     }
 
-    /// Deals with the cancel requests that it passes on, until it has been told that that is all.
+    /// Deals with the cancel requests that it passes on, until it has hung up.
     pub async fn take_cancels(&self, sessions: &Directory) {
         let sockets = stream::unfold(self.peer.clone(), async |peer| {
             spawn_blocking(|| Some((receive(&peer).ok()?.0, peer))).await.ok()?
@@ -206,8 +206,13 @@ impl Heir {
         sockets.for_each_concurrent(None, |socket| cancel(socket).map(drop)).await;
     }
 
+    /// It hangs up once the primary can find every session there.
     pub fn say_that_is_all(&self) {
         let _between_sessions = self.gave_at.lock();
+        self.peer.shutdown(Shutdown::Write).ok();
+    }
+
+    pub fn hang_up(&self) {
         self.peer.shutdown(Shutdown::Both).ok();
     }
 }

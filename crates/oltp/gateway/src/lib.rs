@@ -37,7 +37,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use nix::sys::resource::{Resource, getrlimit};
 use node::lobby::Lobby;
@@ -45,7 +45,7 @@ use node::{NodeConfig, Role, State, Status};
 use shim::pooling::{DRAIN_TIME_MAX, GATEWAY_SESSIONS_MAX};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::backend::Dialer;
@@ -70,6 +70,10 @@ const LISTEN_BACKLOG: u32 = 16_384;
 const PREDECESSOR_GONE_WITHIN: Duration = Duration::from_secs(30);
 /// For sessions that keep leaving for an heir. Logins wait meanwhile.
 const MOVING_TIME_MAX: Duration = Duration::from_secs(30);
+/// For an heir to reach the primary. Until then its predecessor answers for the sessions that have moved.
+const REACHING_TIME_MAX: Duration = Duration::from_secs(2);
+/// For a question that the primary has put to the heir, and has yet to put to its predecessor.
+const LAST_QUESTION_WITHIN: Duration = Duration::from_millis(200);
 const STOP_LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// What all sessions share.
@@ -91,6 +95,7 @@ struct Gateway {
     /// The addresses of the cluster's other gateways.
     others: Vec<String>,
     control: Control,
+    has_reached_primary: CancellationToken,
     sessions_numbered: AtomicU64,
     heir: OnceLock<Heir>,
     /// Until it has sent its last session.
@@ -168,6 +173,7 @@ pub async fn run(
         cancels: cancel::Directory::new(number.unwrap_or_default()),
         others: others.map(|it| it.address.clone()).collect(),
         control,
+        has_reached_primary: CancellationToken::new(),
         sessions_numbered: AtomicU64::new(0),
         heir: OnceLock::new(),
         predecessor: predecessor.as_ref().map(Arc::downgrade).unwrap_or_default(),
@@ -204,9 +210,19 @@ pub async fn run(
             {
                 let serving =
                     login::take_over(client, papers, gateway.clone(), worker.pool.clone());
+                let line = predecessor.clone();
+                let serving = async move {
+                    // By its first wait it is in the directory. The predecessor stays until then.
+                    let mut serving = std::pin::pin!(serving);
+                    let ended = serving.as_mut().now_or_never();
+                    drop(line);
+                    if let Some(outcome) = ended { outcome } else { serving.await }
+                };
                 spawn(number, serving.boxed());
                 count += 1;
             }
+            timeout(REACHING_TIME_MAX, gateway.has_reached_primary.cancelled()).await.ok();
+            drop(predecessor);
             let (since, admin_address) = (Instant::now(), &config.me()?.admin_address);
             while listen(admin_address).await.is_err() && since.elapsed() < PREDECESSOR_GONE_WITHIN
             {
@@ -231,9 +247,19 @@ pub async fn run(
         outcome = until_succeeded => outcome?,
     }
     drop(listener);
-    let take_cancels =
-        OptionFuture::from(gateway.heir.get().map(|it| it.take_cancels(&gateway.cancels)));
-    tokio::join!(see_sessions_off(&gateway, &connections, &cut_off), take_cancels);
+    let seeing_off = see_sessions_off(&gateway, &connections, &cut_off);
+    let Some(heir) = gateway.heir.get() else {
+        seeing_off.await;
+        return Ok(());
+    };
+    let until_heir_has_all = async {
+        tokio::select! {
+            () = heir.take_cancels(&gateway.cancels) => {}
+            () = cut_off.cancelled().then(|()| sleep(REACHING_TIME_MAX)) => heir.hang_up(),
+        }
+    };
+    tokio::join!(seeing_off, until_heir_has_all);
+    sleep(LAST_QUESTION_WITHIN).await;
     Ok(())
 }
 

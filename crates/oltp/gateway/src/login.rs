@@ -11,6 +11,7 @@ use bytes::BytesMut;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use node::Stream;
+use node::guesses::Account;
 use node::lobby::Visitor;
 use shim::pooling::{GATEWAY_FOR_LOGIN, LOGIN_SEED_BYTES};
 use tokio::io::AsyncWriteExt;
@@ -169,6 +170,10 @@ async fn run_session(
     gateway: &Gateway,
     pool: &Arc<Pool>,
 ) -> End {
+    let account = Account::of(visitor.address().ip(), protocol::user_of(&startup));
+    if visitor.clone().unless_thrown_out(account.wait_out_debt()).await.is_none() {
+        return took_too_long();
+    }
     gateway.takes_logins.cancelled().await;
     let Some(_slot) = take_slot(gateway).await else {
         metrics::REFUSED.inc();
@@ -184,7 +189,12 @@ async fn run_session(
         let particulars = format!(" {} {} {seed}", name.id.0, u8::from(own_backend.is_some()));
         let login = Box::pin(log_in(client, startup, particulars, visitor, gateway));
         let login = timeout(LOGIN_WITHIN, login);
-        let (backend, welcome) = login.await.map_err(|_| took_too_long())??;
+        let (backend, welcome) = login.await.map_err(|_| took_too_long())?.inspect_err(|end| {
+            if matches!(end, End::Saying(it) if protocol::is_error(it, protocol::INVALID_PASSWORD))
+            {
+                account.note_wrong_password();
+            }
+        })?;
         let newcomer = Newcomer { name, luggage, keeps_backend: own_backend.is_some() };
         Session::run(client, backend, welcome, newcomer, gateway, pool).await
     };

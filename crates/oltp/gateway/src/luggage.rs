@@ -108,6 +108,10 @@ impl Identity {
     const DATABASE_AT: usize = 13;
     const NAMES_AT: usize = 17;
 
+    fn is_superuser(&self) -> bool {
+        self.0[0] != 0
+    }
+
     pub fn role(&self) -> RoleId {
         RoleId((&self.0[Identity::ROLE_AT..]).get_u32())
     }
@@ -259,6 +263,13 @@ impl Luggage {
         self.crowding.note(report.has(FLAG_CONTENDED));
         furnishing.warm_for = (!report.has(FLAG_MIXED)).then_some(self.likeness);
         Ok(())
+    }
+
+    /// The origin's last byte keeps a backend from lending a superuser's power. An earlier release's primary did not set it.
+    pub fn note_powers_of(&mut self, login: &Identity) {
+        if let Some(is_ordinary) = self.origin.last_mut() {
+            *is_ordinary = (!login.is_superuser()).into();
+        }
     }
 
     /// Otherwise the backend must drop all its caches before it serves this session.

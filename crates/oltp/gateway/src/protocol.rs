@@ -22,6 +22,7 @@ pub const TERMINATE: &[u8] = b"X\0\0\0\x04";
 pub const ADMIN_SHUTDOWN: &str = "57P01";
 pub const CANNOT_CONNECT_NOW: &str = "57P03";
 pub const CONNECTION_FAILURE: &str = "08006";
+pub const INVALID_PASSWORD: &str = "28P01";
 pub const INVALID_AUTHORIZATION: &str = "28000";
 pub const OUTCOME_UNKNOWN: &str = "08007";
 pub const PROTOCOL_VIOLATION: &str = "08P01";
@@ -114,6 +115,13 @@ pub fn negotiate(startup: &Packet) -> (u32, BytesMut) {
         return (VERSION_3, BytesMut::new());
     }
     (VERSION_3, message(b'v', [VERSION_3, 0].map(u32::to_be_bytes).as_flattened())[..].into())
+}
+
+/// The role that a startup packet names. As in PostgreSQL, the last one counts.
+pub fn user_of(startup: &Packet) -> &[u8] {
+    let mut words = startup.body.split(|byte| *byte == 0);
+    let pairs = std::iter::from_fn(|| words.next().zip(words.next()));
+    pairs.filter(|(name, _)| *name == b"user").last().map_or(&[], |(_, value)| value)
 }
 
 pub fn message(kind: u8, body: &[u8]) -> BytesMut {

@@ -169,6 +169,7 @@ impl<'a> Session<'a> {
         pool: &Arc<Pool>,
     ) -> Result<Infallible, End> {
         self.luggage.process_id = self.cancels.list(&identity, origin);
+        self.luggage.note_powers_of(&identity);
         let mut seat = pool.join(identity);
         let mut visit = (self.gateway.next_session_number(), 0);
         let mut turn = None;
@@ -415,6 +416,7 @@ impl<'a> Session<'a> {
             self.cancels.key,
             self.luggage.report(identity, self.left_at_once == Some(false)),
         );
+        self.cancels.note_departure();
         End::Leaving(Box::new(Papers { id, key, report, input: Vec::new() }))
     }
 

@@ -139,19 +139,24 @@ static char *verifier_for(Port *port, const char **detail)
 }
 
 /* What PostgreSQL does for the method scram-sha-256. */
-static void check_password(Port *port, char *verifier, const char *detail)
+static void check_password(Port *port, char *verifier, const char *detail, bool is_direct)
 {
     pg_be_sasl_mech scram = pg_be_scram_mech;
     int status;
 
+    /* Only a gateway knows its clients' addresses. */
+    if (is_direct)
+        guesses_wait_out_debt();
     scram.exchange = seeded_exchange;
     status = CheckSASLAuth(&scram, port, verifier, &detail);
     if (status == STATUS_EOF)
         proc_exit(0);
-    if (status != STATUS_OK || verifier == NULL)
-        ereport(FATAL, errcode(ERRCODE_INVALID_PASSWORD),
-                errmsg("password authentication failed for user \"%s\"", port->user_name),
-                detail ? errdetail_log("%s", detail) : 0);
+    if (status == STATUS_OK && verifier != NULL)
+        return;
+    if (is_direct)
+        guesses_note_wrong_password();
+    ereport(FATAL, errcode(ERRCODE_INVALID_PASSWORD), errmsg("password authentication failed for user \"%s\"", port->user_name),
+            detail ? errdetail_log("%s", detail) : 0);
 }
 
 /* What 15 has no notion of. A pool's backend serves only sessions that have given its role's password. */
@@ -193,7 +198,7 @@ static void on_authentication(Port *port, int status)
     verifier = verifier_for(port, &detail);
     /* Only a private row store has a socket file, and whoever can reach that can read its pages. */
     if (!is_for_pool && port->raddr.addr.ss_family != AF_UNIX)
-        check_password(port, verifier, detail);
+        check_password(port, verifier, detail, purpose == NULL);
     lobby_admit();
     finish_login(port);
     if (!is_for_pool)
@@ -220,6 +225,7 @@ void admit_init(void)
     }
     lobby_init();
     control_init();
+    guesses_init();
     limits_init();
     passwords_init();
     tenants_init();

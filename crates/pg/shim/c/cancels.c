@@ -42,6 +42,9 @@ static bool has_lasting_effect;
 /* Since a BEGIN. A failure there lets nothing out, as the requests behind it fail too. */
 static bool is_in_block;
 
+/* The statement that ends this block begins the next. */
+static bool is_chaining;
+
 /* Analysis and planning wait for locks before any statement has begun. */
 static void on_long_run(void)
 {
@@ -127,7 +130,7 @@ static void take_cancel_after_work(void)
 
 static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
 {
-    is_in_block = false;
+    is_in_block = is_chaining;
     if (event == XACT_EVENT_PRE_COMMIT)
         take_cancel_after_work();
 }
@@ -145,6 +148,7 @@ void cancels_note_lasting_effect(void)
 
 void cancels_note_reply(char type)
 {
+    is_chaining &= type != 'C' && type != 'E';
     if (type == 'C' || type == 'Z')
         is_at_first_statement = type == 'Z';
     if ((type == 'C' || type == 's') && is_in_block)
@@ -202,8 +206,12 @@ void cancels_before_utility(Node *statement)
     if (IsA(statement, TransactionStmt)) {
         const TransactionStmtKind kind = castNode(TransactionStmt, statement)->kind;
 
-        is_at_work = false;
-        is_in_block |= kind == TRANS_STMT_BEGIN || kind == TRANS_STMT_START;
+        /* Work that came before a BEGIN fails once the block is open, so that the requests behind it fail too. */
+        if (kind == TRANS_STMT_BEGIN || kind == TRANS_STMT_START)
+            is_in_block = true;
+        else
+            take_cancel_after_work();
+        is_chaining = castNode(TransactionStmt, statement)->chain;
     } else if (IsA(statement, VariableSetStmt)) {
         cancels_note_setting();
     } else if (IsA(statement, DiscardStmt) || IsA(statement, DeallocateStmt)) {

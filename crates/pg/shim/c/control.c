@@ -138,6 +138,27 @@ void control_note_pooled(void)
     shared->has_met_pooled = true;
 }
 
+static int by_id_and_newest_first(const ListCell *first, const ListCell *second)
+{
+    const ListedSession *a = lfirst(first), *b = lfirst(second);
+
+    return a->id != b->id ? (a->id > b->id) - (a->id < b->id) : timestamp_cmp_internal(b->idle_since, a->idle_since);
+}
+
+/* In a gateway's restart, both of its processes list a session that has moved. */
+static List *each_once(List *sessions)
+{
+    List *distinct = NIL;
+    ListCell *cell;
+
+    list_sort(sessions, by_id_and_newest_first);
+    foreach (cell, sessions) {
+        if (distinct == NIL || ((ListedSession *) llast(distinct))->id != ((ListedSession *) lfirst(cell))->id)
+            distinct = lappend(distinct, lfirst(cell));
+    }
+    return distinct;
+}
+
 /* The pooled sessions of the gateways that answer. */
 List *control_list(void)
 {
@@ -158,7 +179,7 @@ List *control_list(void)
         session->application = pq_getmsgrawstring(answers);
         sessions = lappend(sessions, session);
     }
-    return sessions;
+    return each_once(sessions);
 }
 
 static void send_message(StringInfo message)

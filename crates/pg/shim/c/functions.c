@@ -3,19 +3,15 @@
  *
  * A backend of its own would compile each only once. Another backend compiles it by the settings of now,
  * so where those differ it is given the earlier ones, and the session stays with it.
- * The name that errors give a function depends on the search path of that time, and is put back for each session.
+ * The name that errors give a function depends on the search path and the names of that time, and is put back for each session.
  */
 #include "pooling.h"
 
 #include "access/htup_details.h"
-#include "catalog/pg_type.h"
 #include "common/hashfn.h"
 #include "parser/parser.h"
 #include "plpgsql.h"
-#include "utils/builtins.h"
-#include "utils/lsyscache.h"
 #include "utils/memutils.h"
-#include "utils/syscache.h"
 
 /* A session with more stays where it is. */
 #define FUNCTIONS_MAX 1024
@@ -30,9 +26,12 @@ typedef struct {
     bool has_old_escapes;
     /* One of its variables has a type or a collation that is not built in. */
     bool has_users_type;
-    /* A bit for each name in its signature that has a schema: its own, and then its arguments' types. */
-    uint64 qualified;
+    /* Only of the entry that ends a section. */
+    uint64 signatures_bytes;
 } Compilation;
+
+/* A section of this version ends with an entry that has no key, and then the signatures. The first version had neither. */
+#define SECTION_VERSION 2
 
 /* Lives in a function's memory. */
 typedef struct {
@@ -44,6 +43,9 @@ typedef struct {
 } Label;
 
 static Compilation known[FUNCTIONS_MAX];
+/* As errors give them. Empty for a function that the session first ran under an earlier release. */
+static const char *signatures[FUNCTIONS_MAX];
+static MemoryContext signatures_memory;
 static int known_count;
 static bool has_changed;
 
@@ -62,65 +64,22 @@ static Label *label_of(const PLpgSQL_function *function)
     return NULL;
 }
 
-/* The first of these characters that is not in quotes, or else the end. */
-static const char *find_unquoted(const char *text, const char *wanted)
+static void name_function(PLpgSQL_function *function, const Label *label, const char *wanted)
 {
-    for (bool is_quoted = false; *text != 0 && (is_quoted || strchr(wanted, *text) == NULL); text++)
-        is_quoted ^= *text == '"';
-    return text;
-}
-
-static uint64 qualified_in(const char *signature)
-{
-    uint64 qualified = 0, bit = 1;
-
-    for (const char *at = signature; *(at = find_unquoted(at, ".(,")) != 0; at++) {
-        if (*at == '.')
-            qualified |= bit;
-        else
-            bit <<= 1;
-    }
-    return qualified;
-}
-
-/* Of a name in the signature. NULL if it has been dropped. */
-static char *schema_of(const PLpgSQL_function *function, int place)
-{
-    Oid *types;
-    int count;
-
-    if (place == 0)
-        return get_namespace_name(get_func_namespace(function->fn_oid));
-    get_func_signature(function->fn_oid, &types, &count);
-    return get_namespace_name(GetSysCacheOid1(TYPEOID, Anum_pg_type_typnamespace, ObjectIdGetDatum(types[place - 1])));
-}
-
-static void qualify(PLpgSQL_function *function, const Label *label, uint64 wanted)
-{
-    const char *name = label->signature, *schema;
-    uint64 differing = wanted ^ label->compilation.qualified;
     char *last = function->fn_signature;
-    StringInfoData text;
 
-    function->fn_signature = label->signature;
+    if (strcmp(last, wanted) == 0)
+        return;
+    function->fn_signature = MemoryContextStrdup(function->fn_cxt, wanted);
     if (last != label->signature)
         pfree(last);
-    if (differing == 0)
-        return;
-    initStringInfo(&text);
-    for (int place = 0; differing != 0 && *name != 0; place++, differing >>= 1, wanted >>= 1) {
-        const char *next = find_unquoted(name, "(,)") + 1;
+}
 
-        if (differing & ~wanted & 1)
-            name = find_unquoted(name, ".") + 1;
-        else if ((differing & 1) && (schema = schema_of(function, place)) != NULL)
-            appendStringInfo(&text, "%s.", quote_identifier(schema));
-        appendBinaryStringInfo(&text, name, next - name);
-        name = next;
-    }
-    appendStringInfoString(&text, name);
-    function->fn_signature = MemoryContextStrdup(function->fn_cxt, text.data);
-    pfree(text.data);
+static char *keep_signature(const char *signature)
+{
+    if (signatures_memory == NULL)
+        signatures_memory = AllocSetContextCreate(TopMemoryContext, "tidemark signatures", ALLOCSET_DEFAULT_SIZES);
+    return MemoryContextStrdup(signatures_memory, signature);
 }
 
 void functions_note_compiled(PLpgSQL_function *function, HeapTuple row, const char *source, bool has_users_type)
@@ -138,7 +97,6 @@ void functions_note_compiled(PLpgSQL_function *function, HeapTuple row, const ch
     label->compilation.print_strict_params = function->print_strict_params;
     label->compilation.has_old_escapes = !standard_conforming_strings && strchr(source, '\\') != NULL;
     label->compilation.has_users_type = has_users_type;
-    label->compilation.qualified = qualified_in(function->fn_signature);
     label->signature = function->fn_signature;
     label->on_drop.func = on_drop;
     MemoryContextRegisterResetCallback(function->fn_cxt, &label->on_drop);
@@ -180,13 +138,14 @@ void functions_note_use(PLpgSQL_function *function)
     while (at < known_count && known[at].key != label->compilation.key)
         at++;
     is_known = at < known_count && known[at].version == label->compilation.version;
-    qualify(function, label, is_known ? known[at].qualified : label->compilation.qualified);
+    name_function(function, label, is_known && signatures[at][0] != 0 ? signatures[at] : label->signature);
     if (at == FUNCTIONS_MAX) {
         session_pin();
         caches_keep_what_follows();
     } else if (is_known) {
         restore(function, &label->compilation, &known[at]);
     } else {
+        signatures[at] = keep_signature(label->signature);
         known[at] = label->compilation;
         known_count = Max(known_count, at + 1);
         has_changed = true;
@@ -196,15 +155,39 @@ void functions_note_use(PLpgSQL_function *function)
 
 void functions_report(StringInfo report)
 {
-    if (has_changed)
-        add_section(report, SECTION_FUNCTIONS, known, known_count * sizeof(Compilation));
+    Compilation end = {.version = SECTION_VERSION};
+    StringInfoData section;
+
+    if (!has_changed)
+        return;
+    for (int i = 0; i < known_count; i++)
+        end.signatures_bytes += strlen(signatures[i]) + 1;
+    initStringInfo(&section);
+    appendBinaryStringInfo(&section, (char *) known, known_count * sizeof(Compilation));
+    appendBinaryStringInfo(&section, (char *) &end, sizeof(end));
+    for (int i = 0; i < known_count; i++)
+        appendBinaryStringInfo(&section, signatures[i], strlen(signatures[i]) + 1);
+    add_section(report, SECTION_FUNCTIONS, section.data, section.len);
+    pfree(section.data);
     has_changed = false;
 }
 
 void functions_resume(StringInfo section)
 {
-    known_count = Min(section->len / sizeof(Compilation), FUNCTIONS_MAX);
-    memcpy(known, section->data, known_count * sizeof(Compilation));
+    Compilation entry = {0};
+    bool has_signatures;
+
+    if (signatures_memory != NULL)
+        MemoryContextReset(signatures_memory);
+    for (known_count = 0; section->len - section->cursor >= (int) sizeof(entry); known[known_count++] = entry) {
+        pq_copymsgbytes(section, (char *) &entry, sizeof(entry));
+        if (entry.key == 0 || known_count == FUNCTIONS_MAX)
+            break;
+    }
+    /* An earlier release takes them for entries, and may have added to those. */
+    has_signatures = entry.key == 0 && entry.version == SECTION_VERSION && entry.signatures_bytes == (uint64) (section->len - section->cursor);
+    for (int i = 0; i < known_count; i++)
+        signatures[i] = has_signatures ? keep_signature(pq_getmsgrawstring(section)) : "";
     has_changed = false;
     session_number++;
 }

@@ -12,6 +12,8 @@
 #include "access/xact.h"
 #include "catalog/pg_authid.h"
 #include "catalog/pg_database.h"
+#include "commands/dbcommands.h"
+#include "commands/defrem.h"
 #include "libpq/libpq-be.h"
 #include "postmaster/postmaster.h"
 #include "storage/ipc.h"
@@ -107,6 +109,22 @@ void limits_check(Port *port, bool is_through_gateway)
                 errmsg("too many connections for database \"%s\"", port->database_name));
 }
 
+/* NULL if PostgreSQL has an earlier objection. */
+static const char *template_of(CreatedbStmt *statement)
+{
+    ListCell *cell;
+
+    if (!have_createdb_privilege() || IsTransactionBlock() || find_database(statement->dbname) != NULL)
+        return NULL;
+    foreach (cell, statement->options) {
+        DefElem *option = lfirst(cell);
+
+        if (strcmp(option->defname, "template") == 0 && option->arg != NULL)
+            return defGetString(option);
+    }
+    return "template1";
+}
+
 /* The only option of DROP DATABASE is FORCE. */
 static const char *database_to_vacate(Node *statement)
 {
@@ -114,29 +132,35 @@ static const char *database_to_vacate(Node *statement)
         return ((DropdbStmt *) statement)->dbname;
     if (IsA(statement, RenameStmt) && ((RenameStmt *) statement)->renameType == OBJECT_DATABASE)
         return ((RenameStmt *) statement)->subname;
+    if (IsA(statement, CreatedbStmt))
+        return template_of((CreatedbStmt *) statement);
     return NULL;
 }
 
-/* A database that is missing, is the user's current one, or is not the user's is left to PostgreSQL. */
+/* A database that is missing, or that the user may not drop, rename or copy, is left to PostgreSQL. */
 void limits_refuse_if_in_use(Node *statement)
 {
     const char *name = database_to_vacate(statement);
     HeapTuple found = name == NULL || XactReadOnly ? NULL : find_database(name);
     Form_pg_database database = found ? (Form_pg_database) GETSTRUCT(found) : NULL;
+    const bool is_copied = IsA(statement, CreatedbStmt);
     TimestampTz began;
-    int count;
+    int count, own;
 
-    if (database == NULL || database->oid == MyDatabaseId || !has_privs_of_role(GetUserId(), database->datdba) ||
+    if (database == NULL || (database->oid == MyDatabaseId && !is_copied) ||
+        !(has_privs_of_role(GetUserId(), database->datdba) || (is_copied && database->datistemplate)) ||
         (IsA(statement, DropdbStmt) && (database->datistemplate || IsTransactionBlock())))
         return;
+    own = database->oid == MyDatabaseId && !OidIsValid(shared->databases[number_of_process(MyProc)]);
     began = GetCurrentTimestamp();
-    while ((count = control_count(database->oid, VERB_COUNT_DATABASE)) != 0 &&
+    while ((count = control_count(database->oid, VERB_COUNT_DATABASE) - own) != 0 &&
            !TimestampDifferenceExceeds(began, GetCurrentTimestamp(), count < 0 ? ARRIVAL_MS_MAX : LEAVING_MS_MAX)) {
         CHECK_FOR_INTERRUPTS();
         pg_usleep(ASK_AGAIN_AFTER_US);
     }
     if (count > 0)
-        ereport(ERROR, errcode(ERRCODE_OBJECT_IN_USE), errmsg("database \"%s\" is being accessed by other users", name),
+        ereport(ERROR, errcode(ERRCODE_OBJECT_IN_USE),
+                errmsg("%sdatabase \"%s\" is being accessed by other users", is_copied ? "source " : "", name),
                 errdetail_plural("There is %d other session using the database.",
                                  "There are %d other sessions using the database.", count, count));
 }

@@ -50,8 +50,11 @@ typedef struct {
     } address;
     /* Zero without TLS. */
     int32 tls_bits;
-    char tls_version[16], tls_cipher[47];
-    /* Its role was no superuser then. */
+    char tls_version[15];
+    /* Its role was a superuser then. An earlier release's session may have neither this nor the other. */
+    bool is_superusers;
+    char tls_cipher[47];
+    /* Its role was none. The gateway sets this too, by the session's identity. */
     bool is_ordinary;
 } Origin;
 
@@ -101,6 +104,9 @@ void control_note_pooled(void);
 List *control_list(void);
 
 /* limits.c */
+void guesses_init(void);
+void guesses_wait_out_debt(void);
+void guesses_note_wrong_password(void);
 void limits_init(void);
 void limits_check(struct Port *port, bool is_through_gateway);
 void limits_leave_to_gateway(void);

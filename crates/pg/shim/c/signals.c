@@ -19,6 +19,9 @@
 /* For a user who is being thrown out, and may have many backends in a gateway that is stuck. */
 #define HURRIED_WITHIN_MS 100
 
+#define ARRIVAL_TRIES_MAX 300
+#define ARRIVAL_LOOK_EVERY_US 10000
+
 /* By PostgreSQL's rules for a backend of that role. */
 static void check_right(Oid role, const char *verb)
 {
@@ -37,6 +40,21 @@ static bool may_signal(int32 id, const char *verb)
     if (OidIsValid(role))
         check_right(role, verb);
     return OidIsValid(role);
+}
+
+/* A session that is on its way to its gateway's new process is found, but takes no signal until it is there. */
+static PooledSession signal_session(int32 id, char verb, const char *word)
+{
+    PooledSession session = {InvalidOid, 0};
+
+    for (int tries = 0; tries < ARRIVAL_TRIES_MAX && may_signal(id, word); tries++) {
+        session = control_ask(id, verb);
+        if (OidIsValid(session.role))
+            break;
+        CHECK_FOR_INTERRUPTS();
+        pg_usleep(ARRIVAL_LOOK_EVERY_US);
+    }
+    return session;
 }
 
 static bool is_known_by_pid(const Tenancy *it)
@@ -94,7 +112,7 @@ static bool end_backend(int32 pid, Datum timeout)
 
 static bool cancel_session(int32 id)
 {
-    return may_signal(id, "cancel") && OidIsValid(control_ask(id, VERB_CANCEL).role);
+    return OidIsValid(signal_session(id, VERB_CANCEL, "cancel").role);
 }
 
 static Datum cancel(PG_FUNCTION_ARGS)
@@ -125,7 +143,7 @@ static Datum terminate_session(PG_FUNCTION_ARGS)
 {
     int32 id = PG_GETARG_INT32(0);
     Datum timeout = PG_GETARG_DATUM(1);
-    PooledSession session = may_signal(id, "terminate") ? control_ask(id, VERB_TERMINATE) : (PooledSession) {InvalidOid, 0};
+    PooledSession session = signal_session(id, VERB_TERMINATE, "terminate");
     bool is_found = OidIsValid(session.role), has_ended = session.backend == 0 || end_backend(session.backend, timeout);
     Tenancy it;
 

@@ -88,6 +88,7 @@ void tenants_report_origin(StringInfo report)
     const PgBackendStatus *status = MyBEEntry;
     Origin origin = {.at = status->st_proc_start_timestamp, .is_ordinary = !GetAuthenticatedUserIsSuperuser()};
 
+    origin.is_superusers = !origin.is_ordinary;
     memcpy(&origin.address, &status->st_clientaddr.addr, sizeof(origin.address));
     if (status->st_ssl) {
         origin.tls_bits = status->st_sslstatus->ssl_bits;
@@ -111,6 +112,13 @@ static void limit_powers(const Origin *origin pg_attribute_unused())
 #endif
 }
 
+/* The setting is_superuser goes by the session's login. It lends no power. */
+static void show_powers(const Origin *origin)
+{
+    if (origin->is_superusers != origin->is_ordinary && origin->is_superusers != GetSessionUserIsSuperuser())
+        SetSessionAuthorization(GetSessionUserId(), origin->is_superusers);
+}
+
 /* A session has one backend_start, wherever it is. */
 void tenants_resume_origin(StringInfo section)
 {
@@ -122,6 +130,7 @@ void tenants_resume_origin(StringInfo section)
     status->st_proc_start_timestamp = origin.at;
     PGSTAT_END_WRITE_ACTIVITY(status);
     limit_powers(&origin);
+    show_powers(&origin);
 }
 
 void tenants_note_report(bool may_leave)

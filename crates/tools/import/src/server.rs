@@ -71,7 +71,8 @@ impl Server {
             match parameter.split_once('=') {
                 Some(("password", given)) => password = Some(decoded(given)),
                 Some(("sslpassword", given)) if !has_service => {
-                    service = Some(private_file(&format!("[tidemark]\nsslpassword={}", decoded(given)))?)
+                    service =
+                        Some(private_file(&format!("[tidemark]\nsslpassword={}", decoded(given)))?)
                 }
                 _ => parameters.push(parameter),
             }

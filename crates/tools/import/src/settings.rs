@@ -199,12 +199,15 @@ impl Inherited {
         // An application's own, which neither server knows.
         let known = || theirs.in_force.iter().chain(&theirs.stored).chain(&ours.in_force);
         let in_files = theirs.in_files.as_deref().unwrap_or_default();
-        let filed = BTreeMap::from_iter(in_files.iter().map(|it| (it.name.to_lowercase(), &it.value)));
+        let filed =
+            BTreeMap::from_iter(in_files.iter().map(|it| (it.name.to_lowercase(), &it.value)));
         let mut names = Vec::from_iter(filed.keys().cloned());
         if theirs.in_files.is_none() {
             names.extend(source.query::<Name>(NAMED).await?.into_iter().map(|it| it.name));
         }
-        names.retain(|name| name.contains('.') && !known().any(|it| it.name.eq_ignore_ascii_case(name)));
+        names.retain(|name| {
+            name.contains('.') && !known().any(|it| it.name.eq_ignore_ascii_case(name))
+        });
         for Setting { name, value, .. } in by_name(source, &names).await? {
             inherited.add(&name, value.as_deref().or_else(|| filed.get(&name)?.as_deref()));
         }

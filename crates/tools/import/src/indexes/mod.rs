@@ -26,7 +26,8 @@ const NULLABLE_KEYS_MAX: usize = 6;
 ///
 /// Rows are grouped as the type that their operator class takes. `IS NULL` cannot look a composite up.
 pub fn listing() -> String {
-    format!(r"
+    format!(
+        r"
     WITH users_functions AS (
         SELECT p.oid FROM pg_proc p JOIN pg_language l ON l.oid = prolang
         WHERE p.oid >= 16384 AND NOT (lanname IN ('c', 'internal') AND EXISTS (
@@ -67,7 +68,8 @@ pub fn listing() -> String {
     WHERE indisvalid AND (indclass::oid[] && array(TABLE users_classes) OR EXISTS (
         SELECT FROM regexp_matches(concat(indexprs, indpred), ':(?:op)?funcid (\d+)', 'g') called
         WHERE called[1]::oid IN (TABLE users_functions)))
-    ORDER BY name")
+    ORDER BY name"
+    )
 }
 
 /// Scans of the table are then left to what no index can answer, and those of the index are counted here.

@@ -67,7 +67,9 @@ fn mixed_schemas(table: &str) -> String {
 }
 
 fn trusted(table: &str) -> String {
-    format!("SELECT oid FROM pg_roles WHERE rolsuper UNION SELECT relowner FROM pg_class WHERE oid = {table}")
+    format!(
+        "SELECT oid FROM pg_roles WHERE rolsuper UNION SELECT relowner FROM pg_class WHERE oid = {table}"
+    )
 }
 
 /// A mixed schema must not be in the path, or a third role's code would run as the `table`'s owner. These statements, which

@@ -54,7 +54,9 @@ impl Reach {
 pub fn query(reads_passwords: bool) -> String {
     let roles = if reads_passwords { "pg_authid" } else { "pg_roles" };
     let written_by = match reads_passwords {
-        true => "r.xmin::text || array(SELECT m.xmin::text FROM pg_auth_members m WHERE member = r.oid)",
+        true => {
+            "r.xmin::text || array(SELECT m.xmin::text FROM pg_auth_members m WHERE member = r.oid)"
+        }
         false => "'{}'::text[]",
     };
     let [own_way, public_way] = ["whom", "'public'"].map(|it| {
