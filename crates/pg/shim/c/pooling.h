@@ -103,10 +103,12 @@ int control_count(uint32 subject, char verb);
 void control_note_pooled(void);
 List *control_list(void);
 
-/* limits.c */
+/* guesses.c */
 void guesses_init(void);
 void guesses_wait_out_debt(void);
 void guesses_note_wrong_password(void);
+
+/* limits.c */
 void limits_init(void);
 void limits_check(struct Port *port, bool is_through_gateway);
 void limits_leave_to_gateway(void);

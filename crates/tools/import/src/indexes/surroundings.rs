@@ -14,6 +14,13 @@ const VALUES_MAX: usize = 8;
 /// An expression for the name of the schema that [`make_stand_ins`] makes. Checks run side by side.
 const STAND_INS: &str = "('tidemark_' || pg_current_xact_id())";
 
+/// A twin's columns after its owner.
+const OF_FUNCTION: &str = "prolang, procost, prorows, provariadic, prosupport, CASE WHEN is_trusted THEN prokind ELSE 'p' END,
+    prosecdef, proleakproof, proisstrict, proretset, provolatile, proparallel, pronargs, pronargdefaults, prorettype, proargtypes,
+    proallargtypes, proargmodes, proargnames, proargdefaults, protrftypes, prosrc, probin, prosqlbody, proconfig, proacl";
+const OF_OPERATOR: &str = "oprkind, false, false, oprleft, oprright, oprresult, 0, 0,
+    CASE WHEN is_trusted THEN oprcode ELSE 0 END, oprrest, oprjoin";
+
 #[derive(Deserialize)]
 struct Setting {
     name: String,
@@ -77,29 +84,21 @@ fn trusted(table: &str) -> String {
 /// A third role's is a procedure or a shell, so a statement that would choose it fails as it is parsed.
 pub fn make_stand_ins(table: &str, names: &[String]) -> String {
     let (mixed, trusted, names) = (mixed_schemas(table), trusted(table), literals(names));
-    let twins = |catalog: &str, prefix: &str, arguments: &str, disarm: &str| {
+    let twins = |catalog: &str, prefix: &str, arguments: &str, other_columns: &str| {
         format!(
-            "DO {};",
-            literal(&format!(
-                "DECLARE it {catalog}; BEGIN
-                 FOR it IN SELECT DISTINCT ON ({prefix}name, {arguments}) * FROM {catalog}
-                           WHERE {prefix}name = ANY ({names}) AND {prefix}namespace IN ({mixed}) AND
-                                 has_schema_privilege((SELECT relowner FROM pg_class WHERE oid = {table}), {prefix}namespace, 'USAGE')
-                           ORDER BY {prefix}name, {arguments}, {prefix}owner IN ({trusted})
-                 LOOP
-                     IF it.{prefix}owner NOT IN ({trusted}) THEN it.{disarm}; END IF;
-                     it.oid := pg_nextoid('{catalog}', 'oid', '{catalog}_oid_index');
-                     it.{prefix}namespace := {STAND_INS}::regnamespace;
-                     INSERT INTO {catalog} SELECT it.*;
-                 END LOOP; END"
-            ))
+            "INSERT INTO {catalog}
+             SELECT pg_nextoid('{catalog}', 'oid', '{catalog}_oid_index'), {prefix}name, {STAND_INS}::regnamespace, {prefix}owner, {other_columns}
+             FROM (SELECT DISTINCT ON ({prefix}name, {arguments}) *, {prefix}owner IN ({trusted}) AS is_trusted FROM {catalog}
+                   WHERE {prefix}name = ANY ({names}) AND {prefix}namespace IN ({mixed})
+                     AND has_schema_privilege((SELECT relowner FROM pg_class WHERE oid = {table}), {prefix}namespace, 'USAGE')
+                   ORDER BY {prefix}name, {arguments}, is_trusted) originals;"
         )
     };
     format!(
         "INSERT INTO pg_namespace SELECT pg_nextoid('pg_namespace', 'oid', 'pg_namespace_oid_index'), {STAND_INS}, 10,
                                          ARRAY[makeaclitem(0, 10, 'USAGE', false)]; {} {}",
-        twins("pg_proc", "pro", "proargtypes", "prokind := 'p'"),
-        twins("pg_operator", "opr", "oprleft, oprright", "oprcode := 0")
+        twins("pg_proc", "pro", "proargtypes", OF_FUNCTION),
+        twins("pg_operator", "opr", "oprleft, oprright", OF_OPERATOR)
     )
 }
 
