@@ -22,3 +22,6 @@ this queue; that was not tried on a6a0212.
 
 **Checked independently** (this fix). Clients whose every message was held for 2.5 s, and 400 at once at 0.4 s, all logged in with TLS and channel binding required. A wrong password and a missing role were refused
 as usual after such pauses. The test that was replaced is stricter than the old one. A gateway of this version refuses a primary of a6a0212 with a clear error. Nothing was found.
+
+**What stays open** was not tried. A flood cannot be told from a crowd of clients until each has been given its chance to prove a password, and at PostgreSQL's own port each chance is a process, as on a stock server.
+`tests/bugs/security/strangers_hold_the_primarys_processes.sh` shows the latter.

@@ -16,3 +16,5 @@ The test is `tests/bugs/import/follow_locks_a_quiet_sources_tables.sh`. The test
 
 **Left.** The look must come within the source's `deadlock_timeout`. A `NOWAIT` can still meet the first copy, the cutover, and a dump after a change of the catalogs.
 A published table whose key is dropped cannot be updated. That is PostgreSQL's rule for every publication that sends updates. `REPLICA IDENTITY FULL` on all tables would avoid it, but would change the source and multiply its WAL.
+
+`tests/bugs/import/follow_stops_updates_once_a_key_is_dropped.sh` shows that, and is expected to fail.

@@ -11,3 +11,6 @@
 **Cost.** Such a statement is copied to the gateway, and parsed again in the next backend.
 
 **Test.** `tests/bugs/drivers/idle_session_after_a_large_insert_is_cut.sh`.
+
+**Open above a megabyte**, and not tried: `tests/bugs/gateway/idle_session_after_a_huge_statement_is_cut.sh`. A client may bind the unnamed statement again, so it cannot be dropped. A higher bound would let a few sessions
+use up the gateway's 256 MB, after which others keep their backends for good. A real fix would fetch the statement only when a stop is planned, which takes a new message of the pooling protocol.

@@ -8,6 +8,9 @@
 
 **Fix.** A cancel waits up to a second for its session to arrive.
 
-**Open.** The view, and signals, can still miss one. No fix for that has been tried.
+The old process goes on listing a session that has left, and stays until the new one has read them all and has reached the primary. The shim shows each id once. A signal for a session that is found but has left is tried again.
+Making the new process hold its answers until all had moved was considered: whoever asks may be in a transaction in the old one, and would wait for itself.
 
-**Test.** `tests/bugs/moves/restart_loses_sight_of_sessions_on_their_way.sh`, expected to fail.
+**Cost.** Logins wait 0.2 s longer in a `restart`. A session that moves and then ends is listed until the old process goes.
+
+**Test.** `tests/bugs/moves/restart_loses_sight_of_sessions_on_their_way.sh`. No test signals a session on its way.

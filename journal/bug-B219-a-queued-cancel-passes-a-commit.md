@@ -12,4 +12,8 @@
 
 **Cause, by reading.** `cancels_before_utility` clears `is_at_work` for any statement that controls a transaction, and `is_in_block` ignores the chain.
 
-**Open.** No fix was tried, and it has no script.
+**Fix.** A write that came earlier in a request takes the cancel before any statement that controls the transaction, but `BEGIN`. There it fails once the block is open: failing sooner would let the
+requests behind it run outside their transaction, which was W113. A chained block counts as a block.
+At first a read took it too, and the suite showed that a driver's `SELECT 1; BEGIN` must pass it on.
+
+**Test.** `tests/bugs/gateway/queued_cancel_passes_a_commit.sh`, which fails on 1669b5b.

@@ -47,3 +47,6 @@ naming every domain of the database, which now goes for a superuser's relations 
 
 **Checked independently, a fifth time.** A sequence and an extension's table ran a user's code at the source: [S15](bug-S15-a-table-takes-a-sequences-name.md) and [S16](bug-S16-a-table-takes-an-extensions-tables-name.md).
 The copying of roles was only read.
+
+**Whom it still trusts** is as in PostgreSQL. A copy that equals its source has the source's superusers, with their passwords and their `SECURITY DEFINER` functions, and before 16 `CREATEROLE` leads to the same.
+What the URL's role owns goes to its namesake, which may be a superuser here. `tests/bugs/import/sources_superuser_is_trusted_as_by_stock.sh` shows that `pg_dumpall` and `psql` give each the same powers in a stock server.

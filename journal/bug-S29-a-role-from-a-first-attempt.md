@@ -10,6 +10,10 @@
 The note is a row of `pg_shdescription` under a class that nothing else uses. A comment, setting or membership would make the role differ from the source's, a security label would break `pg_dumpall`'s restore,
 and a table would go with the dropped copy. Without a note, a dropped superuser cannot be told from one of the cluster's own.
 
-**Left.** Roles that an earlier release imported have no note. A plain `import` leaves the cluster's roles as they are.
+**Roles that an earlier release imported** have no note. But an import made all its roles and memberships in one transaction. So a role counts as imported if its row or a membership has the `xmin` of a role that
+the source has, and it can reach the copy. If the operator made both in one transaction, the cutover stops needlessly, until that role is altered or made anew.
 
-**Test.** `tests/bugs/again/cutover_brings_back_a_role_from_a_first_attempt.sh`.
+**Open: no fix is known** if no such pair of rows is left, as when the role has been altered in the cluster and has no membership. Its catalog rows are then those of a role that the operator made, which must not stop a cutover.
+`tests/bugs/import/altered_role_of_an_earlier_release_outlives_its_source.sh` shows it. A plain `import` leaves the cluster's roles as they are.
+
+**Tests.** `tests/bugs/again/cutover_brings_back_a_role_from_a_first_attempt.sh`, and `tests/bugs/import/role_of_an_earlier_release_outlives_its_source.sh`, which fails on 1669b5b.

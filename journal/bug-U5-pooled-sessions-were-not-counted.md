@@ -14,3 +14,6 @@ Direct logins do so too. The gateways keep the count, since their sessions outli
 **Checked independently.** With 20 pooled sessions and a limit of 36 there was room for exactly 16, also after a handover, and for 36 after the gateway was killed. Eight clients that logged in and out 400 times were never refused.
 `gateway/several` has the same across two gateways. One hole was mended: each question put off the end of a frozen gateway's control connection, so while logins kept coming, each waited 3 s in turn, for as long as the gateway
 was frozen. So did signals. That connection now ends 5 s after the gateway's last word: `several::one_that_is_frozen_soon_delays_nobody_and_shelters_no_user_who_is_thrown_out`. That mend was checked independently, by reading and by its test. While no majority answers, the control connection is held at the gate like any other, so a question waits 3 s then too.
+
+**What stays open.** `tests/bugs/security/limit_omits_a_silent_gateways_sessions.sh`. The primary cannot tell a silent gateway from a dead one, whose sessions are gone. To count them it would have to refuse limited roles
+for as long as any gateway is down. That was not built.

@@ -22,3 +22,4 @@ already is below a directory of `postgres` is still started.
 
 **Checked independently.** The script passes. By reading, `up`, `deploy` and a restore to a new cluster all look at the directory's real path. A parent
 that anyone may write to, without the sticky bit, is still accepted, as docs/security.md warns.
+Refusing it was not tried: a container's volume often has mode 0777, and the program there often runs as root.

@@ -24,3 +24,14 @@ Found by independent testing, in three ways.
 `lc_numeric` and `lc_time` are carried unless they are American or British. No test has that, since the test machines have no other locale. `initdb` sets them on nearly every server, and the analytic endpoint honours no value but C.
 
 **Tests.** `the_conventions_of_the_sources_server_come_along`, and `tests/bugs/import/reader_sees_a_swapped_enum_label.sh`.
+
+## A reader that is no superuser
+
+PostgreSQL lists an application's own settings nowhere, and only a superuser reads the files. But anyone may ask for one by name. So every dotted constant of the database's functions, views, policies, defaults,
+checks and triggers is asked for, and carried if it is set. The stored trees are searched as bytes, since printing one waits for its table's lock. If the reader has its own value, the import fails and names the setting.
+A superuser's import now asks in the same way, where it used to drop a value from the command line or from a file that was edited since it was loaded.
+
+**Test.** `tests/bugs/import/reader_leaves_a_named_setting_behind.sh`, which fails on 1669b5b.
+
+**Open: no fix is known.** A setting that only the application's own queries name: `tests/bugs/import/reader_leaves_an_unnamed_setting_behind.sh`. To such a reader, a server with it and one without it answer every
+question alike, unless the question has the name. So the import can neither carry nor name it. Refusing every reader that is no superuser would refuse all hosted sources.

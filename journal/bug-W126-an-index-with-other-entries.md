@@ -22,5 +22,20 @@ An index whose function depends on the time zone is refused, unless it is a B-tr
 
 **Tests.** `tests/bugs/answers/import_builds_a_wrong_gin_index.sh`, `tests/bugs/answers/import_misses_a_setting_of_the_sources_file.sh`, and `an_index_that_would_get_other_entries_is_named`.
 
-**Left.** A setting that writers make only for their sessions leaves no trace. It is missed if the index cannot be looked up, and it is not one of those that are tried, as the text search configuration is not.
-Trying that too would refuse every index that goes by the database's own configuration, which the first script's control requires to come in.
+## Settings that only a writer's session had
+
+Those leave no trace, and only a few were tried, on 10,000 rows. Now an index that cannot be looked up must not depend on any.
+
+| What was missed | Now |
+|---|---|
+| The styles of dates, floats, `bytea` and XML, and zones' abbreviations | Each is tried with two values |
+| A row beyond the first 10,000 | All rows are read |
+| An application's own setting | No trial can find the value that matters. So the index is refused if a function that it may call has `current_setting` of a name that none of them sets |
+| The text search configuration | Three are tried. Refusing whatever depends on it would refuse an everyday wrapper of `to_tsvector(text)`. So each word of such a GIN index is looked up at the source, and so are the stop words that another configuration would have kept |
+
+**Cost.** Six readings of the whole table for each such index, four more at the source for a GIN index of words, and the lookups. A cutover repeats them. Not timed.
+A GiST index that goes by the configuration is refused, even if every writer had the database's.
+
+**Not seen.** A setting that is read only by dynamic SQL, or by a function in C that the index's function calls.
+
+**Test.** `tests/bugs/import/index_goes_by_a_writers_session.sh`, which fails on 1669b5b.

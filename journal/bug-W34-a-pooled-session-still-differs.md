@@ -84,6 +84,10 @@ Those were **checked independently**.
   One has it in a column's default, and one in a trigger that calls `quote_ident('log')`, which is for good. In two the planner only estimated by it, as for `WHERE s = quote_ident(current_user)`.
 - *Only read:* the search for the counter, and that dropping plans frees no memory that is in use.
 
+**A renamed schema or type in an error's context.** A backend of its own keeps the old name, so this was no answer of stock's. The bits and the code that rewrote a signature by them are gone: a session takes each
+function's signature along as text. That section has a version of its own, since a new pooling version would end every session in an upgrade. A move carries some 30 bytes more for each function; unmeasured.
+A session from an earlier release gets the name as its backend compiled it. The test is `tests/bugs/gateway/moved_session_forgets_its_past.sh`, which fails on 1669b5b.
+
 **What is left.** `gateway/pooled_session_makes_plans_anew.sh`. A saved plan is made anew in another backend, so it sees a closer function or a renamed enum value at once. It also sees a new setting, if that went into
 the generic plan of a statement with parameters or into the result of a user's `IMMUTABLE` function.
 - **Those are answers that its own backend can give at any time.** On stock PostgreSQL 15.20 without autovacuum, one session prepared a statement of each of the four kinds, and kept the old answers after the changes.

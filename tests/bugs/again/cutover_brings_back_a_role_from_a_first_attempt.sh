@@ -2,7 +2,7 @@
 # Promised: `cutover` brings the roles up to date, or stops and names what differs.
 # A move is begun anew, as the manual asks after a change of a column. A role that the source dropped during the first attempt
 # is in neither of the second's lists, so it is not compared. It logs in and reads the moved database.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/moving.sh"
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up; AT=${OLTP#*@}; AT=${AT%/*}
 q "$SOURCE/postgres" -c "CREATE ROLE staff; CREATE ROLE early LOGIN PASSWORD 'p' IN ROLE staff; CREATE ROLE late LOGIN PASSWORD 'p' IN ROLE staff" -c "CREATE DATABASE shop" &&
     q "$SOURCE/shop" -c "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); GRANT ALL ON t TO staff" && follow shop || exit 2

@@ -2,7 +2,7 @@
 # Promised: once `cutover` prints "Writers may now use", they can.
 # The usual ways to stop the source's writers are a read-only default, NOLOGIN, REVOKE CONNECT and a connection limit.
 # `cutover` copies each to the cluster, names none, and exits 0: the writers are shut out on both sides. Refusing would pass.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/moving.sh"
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up; AT=${OLTP#*@}; AT=${AT%/*}
 move() { local db=$1
     q "$SOURCE/postgres" -c "CREATE ROLE $db LOGIN PASSWORD 'p'" -c "CREATE DATABASE $db" &&

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Promised: `import` refuses only a constant that would change.
 # The check also reads other sessions' temporary objects, which no dump has. So a harmless constant in one fails the import, at its end.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/moving.sh"
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up
 beside() { q "$SOURCE/postgres" -c "CREATE DATABASE $1" &&
     q "$SOURCE/$1" -c "CREATE $2 VIEW v AS SELECT 'a & b'::tsquery" -c "\\! $BIN import $SOURCE/$1 --dir $DIR/c; true" || exit 2

@@ -2,7 +2,7 @@
 # Promised: where the source's server has another time zone or style than the cluster, `import` stores it for the database.
 # A database's own DateStyle may name only the style, and take the order of day and month from the server. That order is lost.
 # And if the database's own time zone is reset before the cutover, the copy gets the cluster's, not the source server's.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/moving.sh"
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up
 q "$SOURCE/postgres" -c "ALTER SYSTEM SET datestyle = 'ISO, DMY'" -c "ALTER SYSTEM SET timezone = 'Asia/Tokyo'" && ctl pg restart || exit 2
 for db in control styled zoned; do q "$SOURCE/postgres" -c "CREATE DATABASE $db" || exit 2; done

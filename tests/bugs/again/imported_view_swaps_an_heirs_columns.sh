@@ -2,7 +2,7 @@
 # Promised: `import` fails if a definition goes by the places of a reordered heir's columns.
 # It looks only for the heir's name before a list of aliases, or after a quoted constant. A view over a function that returns
 # the heir's rows is printed with a list of aliases too, and so is a join's alias. ROW(...)::heir has no quote.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/moving.sh"
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up
 same() { local db=$1 theirs ours
     q "$SOURCE/postgres" -c "CREATE DATABASE $db" && q "$SOURCE/$db" -c "

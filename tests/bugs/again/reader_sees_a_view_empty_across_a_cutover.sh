@@ -2,7 +2,7 @@
 # Promised: the copy answers queries while it follows, and they are right.
 # `cutover` renews a materialized view by TRUNCATE and a plain COPY. A transaction whose snapshot is older then finds the view
 # empty, which it never was. PostgreSQL's own REFRESH freezes the new rows, so that every snapshot has them.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/moving.sh"
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up
 q "$SOURCE/postgres" -c "CREATE DATABASE shop" && q "$SOURCE/shop" -c "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2);
     CREATE MATERIALIZED VIEW v AS TABLE t" && follow shop && q "$SOURCE/shop" -c "UPDATE t SET id = -id" || exit 2

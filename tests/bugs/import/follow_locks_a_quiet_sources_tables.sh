@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Promised: `import --follow` does not make the source's transactions fail.
 # Every 10 s it locked all tables for a dump of the schema, though nothing had changed. A NOWAIT of the source's failed on that.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../again/moving.sh"
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up
 q "$SOURCE/postgres" -c "CREATE DATABASE shop" -c "ALTER SYSTEM SET log_statement = 'all'" -c "SELECT pg_reload_conf()" &&
     q "$SOURCE/shop" -c "CREATE TABLE t (id int PRIMARY KEY, note text)" && follow shop || exit 2

@@ -2,7 +2,7 @@
 # Promised: `import` fails, naming the column, if a value would differ (P206).
 # The rows of an extension's table were not checked. The control's value prints exactly, beside types that have no order.
 # It takes 18 only so that the extension need not be installed.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../again/moving.sh"
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 mkdir -p "$DIR/own/extension"; echo "default_version = '1'" >"$DIR/own/extension/alerts.control"
 echo "CREATE TABLE alert (query tsquery); SELECT pg_extension_config_dump('alert', 'WHERE query IS NOT NULL');" >"$DIR/own/extension/alerts--1.sql"; chmod -R a+rX "$DIR/own"
 stock 18; up --postgres 18 --set "extension_control_path=\$system:$DIR/own"

@@ -2,7 +2,7 @@
 # Promised: the copy answers queries while it follows, and they are right.
 # One label takes another's name, a row is written, and the names are put back. The stream has the name of that moment.
 # Stopping passes. In the control only one label is renamed and put back, and following must go on.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../again/moving.sh"
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up
 rename() { echo "ALTER TYPE tier RENAME VALUE '$1' TO '$2';"; }
 INSERT="INSERT INTO account VALUES (1, enum_first(NULL::tier));"

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Promised: `cutover` stops if a change at the source, "as by NOLOGIN, REVOKE CONNECT or a lost membership", would keep a role from writing the copy.
 # It takes a NOINHERIT role that writes by SET ROLE for no writer, and a role that lost all its tables for one still, if there is any SECURITY DEFINER function.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../again/moving.sh"
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up
 # Succeeds if the cutover stops for that role, or the role can write afterwards.
 move() { q "$SOURCE/postgres" -c "CREATE DATABASE $1" && q "$SOURCE/$1" -c "CREATE TABLE t (id int PRIMARY KEY); CREATE ROLE $1_group;

@@ -2,7 +2,7 @@
 # Promised: "each index that calls a user's function is checked at the source first, and the command fails if the copy's entries could differ".
 # If another role may create in the extension's schema, as all may in a public from before 15, the trial under the path is left out. The index
 # still counts as compared, so nothing is said, and a query misses rows. The control has no such grant. A refusal or a word on the index would pass.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../again/moving.sh"
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up
 q "$SOURCE/postgres" -c "CREATE ROLE app" || exit 2
 ASK="SET enable_seqscan = off; SELECT count(*) FROM t WHERE tags(state) @> '{open}'"

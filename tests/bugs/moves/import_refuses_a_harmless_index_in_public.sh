@@ -1,7 +1,7 @@
 #!/bin/bash
 # Promised: `import` brings a database in (P97). A superuser has made a table, lower() in a wrapper, and an index on that, in the schema public of a database
 # that an ordinary role owns. The import is refused once any role of the server has a time zone, even one that cannot connect. The control has none.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../again/moving.sh"
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up
 q "$SOURCE/postgres" -c "CREATE ROLE app" || exit 2
 bring() { q "$SOURCE/postgres" -c "CREATE DATABASE $1 OWNER app" -c "REVOKE CONNECT ON DATABASE $1 FROM PUBLIC" &&

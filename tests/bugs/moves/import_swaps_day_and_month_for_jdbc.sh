@@ -2,7 +2,7 @@
 # Promised: `import` stores for the database the DateStyle that it took from its server (the import's LIMITS.md), and says so.
 # A login that gives only the style, as pgJDBC does, or a role that stores only that, takes the order from the server and never from the database.
 # So such writers read 01/02/2020 as 1 February at the source, and as 2 January in the copy. The control gives no style. A refusal would pass.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../again/moving.sh"
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up
 q "$SOURCE/postgres" -c "ALTER SYSTEM SET datestyle = 'iso, dmy'" -c "CREATE DATABASE shop" && ctl pg restart || exit 2
 q "$SOURCE/shop" -c "CREATE TABLE orders (due date); GRANT ALL ON orders TO PUBLIC;

@@ -2,7 +2,7 @@
 # Promised: a source may be older than the cluster, and `--follow` names whatever is in the way before it begins (P207, P210, docs/migrating.md).
 # Since 17 a partition has its parent's identity. `--follow` asks the source which columns no UPDATE may set, so from 15 to 18 the first update
 # of a partitioned table with GENERATED ALWAYS AS IDENTITY stops it, and every cutover. The control is BY DEFAULT. A refusal before it begins would pass.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../again/moving.sh"
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up --postgres 18
 begin() { q "$SOURCE/postgres" -c "CREATE DATABASE $1" && q "$SOURCE/$1" -c "
         CREATE TABLE booking (id bigint GENERATED $2 AS IDENTITY PRIMARY KEY, kg int) PARTITION BY RANGE (id);

@@ -2,7 +2,7 @@
 # Promised: `--follow` names whatever is in the way before it begins, and `cutover` removes what it made at the source (docs/migrating.md).
 # Its publication is made and dropped with the source's event triggers on, and with no search path. So a usual log of DDL keeps it from starting,
 # and a guard against drops fails the cutover after writers were let in. The control's trigger qualifies its table. A refusal that names the trigger would pass.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../again/moving.sh"
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up
 move() { q "$SOURCE/postgres" -c "CREATE DATABASE $1" && q "$SOURCE/$1" -c "CREATE TABLE ddl_log (id serial PRIMARY KEY, tag text);
         CREATE FUNCTION watch() RETURNS event_trigger LANGUAGE plpgsql AS \$\$ BEGIN $3; END \$\$;

@@ -2,7 +2,7 @@
 # Promised: `import` copies the roles and the schema, and what it leaves out is listed (P204, docs/migrating.md).
 # As with pg_dump, and with no word: what was revoked in information_schema is open again, a trusted extension passes from its owner to the superuser,
 # and from 15 to 18 an heir gets back a NOT NULL that it had dropped. The control is a revocation in pg_catalog. Naming each would pass.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../again/moving.sh"
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up --postgres 18
 q "$SOURCE/postgres" -c "CREATE ROLE app" -c "CREATE DATABASE shop OWNER app" && q "$SOURCE/shop" -c "
     REVOKE SELECT ON pg_proc, information_schema.routines FROM PUBLIC; REVOKE ALL ON LANGUAGE sql FROM PUBLIC;

@@ -206,7 +206,9 @@ void cancels_before_utility(Node *statement)
     if (IsA(statement, TransactionStmt)) {
         const TransactionStmtKind kind = castNode(TransactionStmt, statement)->kind;
 
-        /* Work that came before a BEGIN fails once the block is open, so that the requests behind it fail too. */
+        /* What has only read may be a driver's own. */
+        is_at_work &= TransactionIdIsValid(GetTopTransactionIdIfAny());
+        /* A write that came before a BEGIN fails once the block is open, so that the requests behind it fail too. */
         if (kind == TRANS_STMT_BEGIN || kind == TRANS_STMT_START)
             is_in_block = true;
         else

@@ -46,6 +46,12 @@ async fn each_column_with_a_value_that_would_change_is_named() {
     let said = cluster.try_tidemark(&["import", &as_auditor]).await.unwrap_err();
     assert!(said.contains("public.odd.book may change"), "{said}");
     cluster.tidemark(&["import", &shop]).await;
+
+    psql(&shop, "ALTER TABLE odd DROP book").await;
+    cluster.psql("CREATE DATABASE again").await;
+    let said =
+        cluster.try_tidemark(&["import", &as_auditor, "--database=again"]).await.unwrap_err();
+    assert!(said.contains("public.odd.letters may change"), "{said}");
 }
 
 #[tokio::test]

@@ -107,7 +107,7 @@ pub fn of_clients(table: &str) -> [String; 2] {
     let path = format!(
         "SELECT WHERE set_config('search_path', array_to_string(array(
              SELECT quote_ident(nspname) FROM pg_namespace
-             WHERE nspname !~ '^(pg_|information_schema$)' AND oid NOT IN ({}) ORDER BY oid), ','), false) IS NULL;",
+             WHERE nspname !~ '^(pg_|information_schema$)' AND oid NOT IN ({}) OR nspname = {STAND_INS} ORDER BY oid), ','), false) IS NULL;",
         mixed_schemas(table)
     );
     [
