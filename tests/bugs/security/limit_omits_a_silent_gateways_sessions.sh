@@ -3,7 +3,8 @@
 . "$(dirname "$0")/../lib.sh"
 up --own-backends 0 --pool-size 1 --query-nodes 0; role
 PRIMARY=$(st "next(x['url'] for x in n.values() if x['state'] == 'leading')"); GATEWAY=$(st "n['gateway-1']['pids'][0]")
-PRIMARY=$PRIMARY DIRECT=postgresql://u:p@${PRIMARY#*@} U_OLTP=$U_OLTP GATEWAY=$GATEWAY timeout 90 python3 - <<'P'
+DIRECT=postgresql://u:p@${PRIMARY#*@}
+PRIMARY=$PRIMARY DIRECT=$DIRECT U_OLTP=$U_OLTP GATEWAY=$GATEWAY timeout 90 python3 - <<'P'
 import signal
 import os, subprocess, sys, time
 from wire import Client, query
