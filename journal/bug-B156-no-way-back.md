@@ -8,6 +8,6 @@
 
 **Fix.** It keeps the stored bytes.
 
-**Left.** A manifest that is large enough to have lists is still encoded anew.
+At first a manifest with lists was still encoded anew. Now the bytes that the survey read are kept with the manifest, and the backup has those and its lists, whatever its size. The script's second case has such a manifest.
 
 **Test.** `tests/bugs/operator/backup_before_an_upgrade_is_no_way_back.sh`. It failed before the fix.

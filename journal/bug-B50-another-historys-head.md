@@ -26,3 +26,6 @@ That costs a publisher's start one read and two messages. A deposed one now stay
 
 That mend was checked independently too: beside a store of 2 to 5 s, a checkpoint was published 44 s after the first pageserver was killed. By reading, a publisher waits only while its uploader cannot read its own manifest.
 The lake's tests and the forger now vouch for any bucket. That only stands in for the uploader, and no assertion, limit or workload changed, so they are as strict. The refusals are tested in `bucket`.
+
+**Equal manifests.** The uploader now vouches for a bucket only after the look of [L22](bug-L22-commands-added-to-another-log.md#equal-manifests), which compares the log beyond the manifest too.
+That look has a script. The publisher's use of it has no test of its own.

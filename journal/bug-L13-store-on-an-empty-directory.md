@@ -34,3 +34,22 @@ a new cluster's checks were made to go at once.
 Only the pageservers' disks remember that the bucket was further on, and the safekeepers only that they have trimmed. With all of those lost, an older copy cannot be told from the bucket of that day.
 
 **Checked independently, among [mixed faults](bug-L3-lost-manifest-restores-nothing.md).** The store ran on an empty directory and on an older copy under writes, while pageservers and primaries restarted. It held. For an idle cluster see [L20](bug-L20-an-idle-uploader-in-another-bucket.md).
+
+## A manifest that is lost with every disk
+
+**Found by** reading. `storage/lost_manifest_is_not_rebuilt` shows it on 1669b5b: one small object was missing, every row was in the bucket, and `restore` could only refuse.
+
+| Option | |
+|---|---|
+| Rebuild it from a listing | A name does not say whether a layer was published, or given up by a restore, and an image's parts in the lake are tied together only by the manifest |
+| Put it in the sweep's note | That is written at just the right time, but must fit the reserve of a full store ([B72](bug-B72-a-full-store-deletes-nothing.md)) |
+| A spare, `pages/N/spare` | Built. An earlier manifest and the log make the same pages, so it is written only at a takeover, and when the manifest lets go of something |
+
+`restore`, and `up` after a clean stop, read the spare in place of a manifest that is missing or damaged. It passes the checks of any earlier manifest, and the log must lead from it to the end of every run and layer.
+It is then written as a replica would write a lost one. It was first under `epochs/`, where three tests rightly expect nothing.
+
+**Cost.** One staged write, about 16 times in a retention and after each merge. Earlier releases ignore the object.
+
+**Left.** With the spare lost too, or one of a large manifest's lists, or if the uploader died between a deletion and the spare's write, `restore` refuses as before. No sweep waits for the spare, since a full store must delete.
+
+**A test that changed.** `a_restore_does_not_take_a_lost_manifest_or_record_for_an_empty_one` loses the spare too, since its loss could otherwise be mended. It requires the same.

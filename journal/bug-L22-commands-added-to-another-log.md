@@ -22,3 +22,20 @@ And all the log of an idle cluster expires, so that there was nothing to compare
 
 With both, on two shards, `down` took its own bucket after an upgrade from a6a0212, after a failover without the one safekeeper that had the end of a term's log, with a lagging and a replaced safekeeper, just after a restore,
 with a store of 2 to 5 s, and with all its log expired. So did a `restore` with one safekeeper left.
+
+## Equal manifests
+
+**Found by** reading. `storage/equal_manifests_hide_another_history` shows it on 1669b5b. A copy of a stopped cluster commits, and `down` archives that before any round. Both histories' first claims are the same bytes,
+so the original's uploader took that bucket for its own, and its run hid the copy's commit.
+
+**Cause.** Runs count without a manifest, and the uploader looked at the manifest alone.
+
+**Fix.** Its look also lists the log beyond the manifest, and compares each run with the safekeepers' until one has a commit (`lineage::check_log_beyond`). That comes before a claim too.
+If both the manifest and that log are the same, the bucket holds a beginning of this history, and there is nothing to tell apart.
+The commands now compare all runs beyond the manifest, not eight, and no longer pass over a run because the store failed a request.
+
+**A wrong first design.** Ending the uploader's turn would have had it claim the other bucket once a second, until the right one's manifest looked old. So it waits, and the status says why.
+
+**Cost.** One short listing beside each look of the first shard. A round of several runs reads one back.
+
+**Left.** A run that is damaged in the other bucket shows nothing, but its commits are lost there already. A replica that starts beside such a bucket while no safekeeper answers claims its manifest, and adds no log.

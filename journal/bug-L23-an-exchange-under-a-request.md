@@ -91,3 +91,20 @@ A copy is no single step. Until it has reached the manifest, the bucket is still
 Such a sweep has left its notes, and by reading `restore` then refuses the older manifest ([L3](bug-L3-lost-manifest-restores-nothing.md)). The copy's source is untouched.
 
 **What avoids it.** Stop the cluster before its bucket is exchanged. A store that is only restarted on another bucket fails the requests that are under way, and L21's fix covers those.
+
+## Two exchanges, and the commands' log
+
+**Found by** reading, as above. `storage/bucket_is_exchanged_twice_under_a_write` shows both on 1669b5b: its store sends the writes of log to another history, and answers each look from the right one.
+
+**Cause.** The copy was tied to the put, and neither to the look. `down` and `restore` did not stage at all.
+
+**Fix.** Beside the look goes one listing, from the manifest's name on. It must show the staged object, and the manifest with the tag that the look accepted (`remote/staged.rs`). Only one bucket has that object, so the number of exchanges no longer matters.
+A deletion's witness is checked likewise, and the local store lists through one open directory. `down` and `restore` stage their log in the same way. Their look is the comparison with the safekeepers' log, and the bucket must still reach where their log begins.
+
+**Cost.** A listing for each run, note and witness, beside the look. `down` makes three or four more requests in a row: it took 33 s on a store of 2 to 5 s, in one run. It now waits 90 s for the store, not 30. No format changes.
+
+**Still open.**
+
+- A deletion that is on its way reaches whichever outside bucket has the address. S3 has no condition on another key, and an older copy has the same key and tag, so no request can tell them apart. The versions keep the object, and a restore takes it back.
+- By reading, `restore`'s last write, `epochs/restores`, can reach a bucket that was exchanged since its last request. It must be conditional against a rival restore, and S3's copy cannot be. That bucket's manifests are then "from before the last restore", and it is refused until the record is taken away.
+- By reading, a command's comparison is several requests, and only its manifest is tied to the listing. And a copy that is taken while an object is staged has that object too.

@@ -79,3 +79,11 @@ and the views agreed. Manifests were lost alone, with a replica's process or wit
 Reading found [L19](bug-L19-an-old-disk-writes-a-lost-manifest.md) and [L20](bug-L20-an-idle-uploader-in-another-bucket.md).
 
 `a_restore_does_not_take_a_shard_that_has_lost_all_for_a_new_one` fails with only the look at the deed taken out. `…_is_neither_claimed_nor_restored` fails with the restore's check of the notes taken out.
+
+## An older copy, with all disks lost: no fix is possible
+
+Take two worlds. In one, the cluster is killed on Monday, and all its disks are lost. In the other it runs until Friday, all its disks are lost, and Monday's copy replaces the bucket.
+`restore` has the same bytes before it in both, and must succeed in the first. To tell them apart, something that changes with each round would have to be kept in a third place, and that is a disk that was not lost.
+What can be known is used: the note of a clean stop, any node's disk, the notes and versions that a copy *over* the bucket leaves. `restore` says how far it reaches, and is only ever run by an operator in this case.
+
+`storage/older_copy_passes_for_the_bucket` is the expected failure.

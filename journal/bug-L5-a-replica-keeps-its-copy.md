@@ -59,3 +59,16 @@ The directory has a new file, `catalog.spare`, which earlier versions ignore.
 **Since [L66](bug-L66-lost-changes-are-made-from-the-log.md)** lost changes come back from the archived log whatever became of the catalogs.
 `tests/bugs/storage/replica_with_no_catalog_leaves_the_last_copy_aside.sh` damages both, and fails without that. Files still stay in `aside/` if that log is lost too, or a table's skeleton.
 Nothing then shows that they are of this history, or have the lost layer's pages, so putting them back unasked could give wrong rows. That was not attempted.
+
+## Changes come back from `aside/`
+
+`storage/last_copy_stays_aside_without_its_log` loses a round's layer and its log, the uploader's disk and both of the follower's catalogs. On 1669b5b no primary starts, though the follower's files have every change.
+
+**Fix.** When lost changes cannot be made from the log, they are cut from files in `aside/` that follow one another over the layer's span, as a makeshift, for which the uploader publishes a stand-in.
+A file needs no catalog: its name has its span and id, and its index the checksums. Two things show it to be of this history. No restore since its epoch went back before the layer's end, where an unknown epoch counts as the first.
+And each stripe's last change is where the manifest says. Entries from before the layer's start are left out, so that none is applied twice.
+
+**Cost.** None until a layer is lost. `aside/` has one more empty file, which earlier releases ignore.
+
+**Left.** Files whose epoch is unknown, for a layer from after a restore. And old pages of a table whose later image has lost its skeleton, when the log between has expired too: the skeleton was the only record of
+which versions were alive and where, so nothing can show that the old pages are still right. Both need three independent losses, the files are kept, and the error names the object. Neither has a script.

@@ -32,3 +32,6 @@ an object that is lost between the rounds of one long check can be missed, unles
 **An object that is lost between the rounds of one long check** was not reproduced. Two attempts to damage an image while a round was held between its check and its manifest came too late, since the oldest position had moved.
 No check can exclude it. The same object may be lost an instant after the manifest is written, with the same result,
 since from then on it is the only copy by design. A last look at all of them would move that instant by a few rounds, in a life of hours or years. Only a backup, or a bucket that keeps versions, covers it.
+
+`storage/image_is_lost_after_retention_has_checked_it` is the expected failure. It holds the deletions back, so that the layers beneath the image are still there when the image is lost, and no manifest names them.
+Checking again before each deletion would pass that script, and lose the same rows to a loss one request later.

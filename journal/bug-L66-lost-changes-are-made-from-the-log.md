@@ -25,3 +25,13 @@ If no replica has put the layer back after 6 s, the uploader publishes a stand-i
 
 **Tests.** `tests/bugs/admitted/lost_changes_are_not_remade_from_the_log.sh`, which fails without the fix, and `pageservers losses::changes_that_no_replica_has_are_made_again_from_the_archived_log`.
 `a_loss_that_nobody_can_mend_is_named_and_fails_verify` now loses the log too, since its loss could otherwise be mended. What it requires is the same.
+
+## A merged layer that is lost with its rounds
+
+Its rounds are made from the log with other folds, so it came out with another checksum, and was thrown away. It is now kept as a makeshift if the rounds cover its span with no gap, and gets a stand-in.
+The second half of `merges::a_merged_layer_that_is_lost_everywhere_is_made_again_from_its_rounds` is the test.
+
+## Changes whose log has expired: no fix is possible
+
+Such a layer is then the only copy, as an image is. Keeping its log would be keeping all log since, for as long as a slight change to a large table stays unimaged, which may be years, and would undo the erasure of deleted rows.
+`storage/changes_are_lost_after_their_log_has_expired` is the expected failure.

@@ -9,6 +9,8 @@ Each request is noted in DIRECTORY/requests. A fault is on while DIRECTORY has a
   no-conditions       PUT ignores If-Match and If-None-Match
   bytes-per-second    all uploads together get no more than the number in the file
   refuses             every request gets 400 with the file's contents as the error's code
+  log-goes-elsewhere  what is written under the first prefix in the file, as log or to be copied there, goes under the second
+  rejects             a PUT whose body has the file's contents gets 403
   unruly              a share of the requests meets SlowDown, 409, a lost answer, a short page or a partial deletion
 """
 import hashlib
@@ -36,6 +38,9 @@ lock, wire, free_at, log = threading.Lock(), threading.Lock(), [0], open(f"{root
 conflicted, failed_copies = set(), []
 fault = lambda name: contents(f"{root}/{name}")
 unruly = lambda share: fault("unruly") is not None and random.random() < share
+def elsewhere(key: str) -> str:
+    prefixes = (fault("log-goes-elsewhere") or b"").decode().split()
+    return re.sub(f"^{prefixes[0]}(?=/log/|/pages/0/staged/)", prefixes[1], key) if prefixes else key
 
 class Handler(BaseHTTPRequestHandler):
     protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
@@ -65,6 +70,7 @@ class Handler(BaseHTTPRequestHandler):
         self.size, self.kind = int(self.headers.get("Content-Length", 0)), self.command
         if self.command == "GET" and not self.key: self.kind, self.key = "LIST", self.query.get("prefix", "")
         if "x-amz-copy-source" in self.headers: self.kind = "COPY"
+        if self.command == "PUT": self.key = elsewhere(self.key)
         try:
             body = self.read()
             if code := fault("refuses"): return self.error(400, code.decode().strip())
@@ -94,6 +100,7 @@ class Handler(BaseHTTPRequestHandler):
     head = get
     def put(self, body):
         match, absent, etag = self.headers.get("If-Match"), self.headers.get("If-None-Match"), tag(body)
+        if (text := fault("rejects")) and text.strip() in body: return self.error(403, "QuotaExceeded")
         if fault("no-conditions") is not None: match = absent = None
         if (match or absent) and (pattern := fault("conflicts")) and re.search(pattern.decode().strip(), self.key) and self.key not in conflicted:
             conflicted.add(self.key); return self.error(409, "ConditionalRequestConflict")
@@ -107,7 +114,7 @@ class Handler(BaseHTTPRequestHandler):
         if unruly(0.1): raise ConnectionError
         self.answer(200, ETag=etag)
     def copy(self, _):
-        source = unquote(self.headers["x-amz-copy-source"]).lstrip("/").partition("/")[2]
+        source = elsewhere(unquote(self.headers["x-amz-copy-source"]).lstrip("/").partition("/")[2])
         if source not in tags: return self.error(404, "NoSuchKey")
         if (body := fault("copy-fails")) is not None and "/log/" in self.key and len(failed_copies) < 2:
             failed_copies.append(self.key); self.kind = "COPY-FAILED"; return self.answer(200, body)

@@ -10,10 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use backon::Retryable;
 use base::{Epoch, LogEnd, Lsn, OtherHistory};
+use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt};
 use logclient::{LogReader, Trimmed};
 use node::NodeConfig;
+use node::bucket::retry;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use pgformat::wal::{SEGMENT_BYTES, Scanner, segment_name, segment_start};
@@ -21,10 +25,13 @@ use tokio::io::{AsyncSeekExt, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
+use crate::health::Health;
 use crate::manifest::Manifest;
-use crate::remote::{Root, lineage, manifest_path};
+use crate::remote::staged::{Gone, Staged};
+use crate::remote::{Bucket, Root, lineage, manifest_path};
 use crate::restore::{Restores, first_manifest};
 use crate::sealed::unseal_manifest;
+use crate::witness;
 
 pub(crate) const DIRECTORY: &str = "log";
 
@@ -32,6 +39,8 @@ pub(crate) const DIRECTORY: &str = "log";
 const SUFFIX: &str = ".v1.zst";
 
 const COMPRESSION_LEVEL: i32 = 1;
+
+const WRITE_ATTEMPTS: usize = 3;
 
 /// A run is held in memory while it is sent or read, so these bound the memory.
 const UPLOADS_MAX: usize = 4;
@@ -52,6 +61,8 @@ pub struct Run {
     pub range: Range<Lsn>,
 }
 
+pub(crate) type TaggedRun = (Run, Option<String>);
+
 impl Run {
     pub(crate) fn new(epoch: Epoch, range: Range<Lsn>) -> Run {
         let name = format!("{:016X}-{:016X}-{epoch}{SUFFIX}", range.start.0, range.end.0);
@@ -65,6 +76,10 @@ impl Run {
         let (start, end) = (position()?, position()?);
         let epoch = Epoch(fields.next()?.parse().ok()?);
         Some(Run { path: path.clone(), epoch, range: start..end.min(restores.end_of(epoch)) })
+    }
+
+    pub(crate) fn of_another_history(&self) -> OtherHistory {
+        OtherHistory { what: "the bucket's log", position: self.range.end }
     }
 
     pub(crate) fn is_intact(&self, object: &[u8]) -> bool {
@@ -86,12 +101,42 @@ impl Run {
     }
 }
 
-/// Copies committed log from the safekeepers. The range begins and ends where records do.
-pub async fn upload(store: &dyn ObjectStore, config: &NodeConfig, range: Range<Lsn>) -> Result<()> {
+/// Copies committed log from the safekeepers, for a command. The range begins and ends where records do.
+/// Only a bucket gets it whose log reaches the range, and is the safekeepers' as far as `end`.
+pub async fn upload(config: &NodeConfig, range: Range<Lsn>, end: Lsn) -> Result<()> {
+    let bucket = &Bucket::open(&config.cluster.store, 0, Arc::new(Health::new()))?;
+    let (store, start) = (bucket.store(), range.start);
+    let look = || async move {
+        let (stored, runs) = tokio::try_join!(bucket.manifest(0), list(store))?;
+        let reach = witness::end_of(&runs).max(stored.manifest.position);
+        ensure!(
+            reach >= start || reach == Lsn::ZERO,
+            "the bucket is an older copy, which ends at {reach}"
+        );
+        check_history(store, config, runs, end).await.map(|()| stored)
+    };
     let put = |path: Path, bytes: Vec<u8>, room| async move {
-        let written = node::bucket::put_and_check(store, &path, bytes.into()).await;
-        drop(room);
-        written
+        let (bytes, _room) = (Bytes::from(bytes), room);
+        let attempt = || async {
+            let staged = Staged::put(bucket, bytes.clone()).await?;
+            let copied = async {
+                staged.check(look).await?;
+                anyhow::Ok(staged.copy_to(&path).await??)
+            };
+            let copied = copied.await;
+            let (found, ()) = tokio::join!(node::bucket::get(store, &path), staged.delete());
+            copied?;
+            ensure!(found?.as_ref() == Some(&bytes), Gone);
+            anyhow::Ok(())
+        };
+        let mut losses = 0;
+        let may_pass = |error: &anyhow::Error| {
+            // An uploader sweeps what others have staged.
+            losses += usize::from(error.is::<Gone>());
+            error.is::<object_store::Error>() || error.is::<Gone>() && losses < WRITE_ATTEMPTS
+        };
+        let written = attempt.retry(retry::pauses()).when(may_pass).await;
+        written.with_context(|| format!("cannot write {path} in the bucket"))
     };
     upload_with(config, range, put).await
 }
@@ -116,28 +161,47 @@ pub async fn check_history(
         fits
     };
     let last = Vec::from_iter(runs.iter().take(DOWNLOADS_MAX).take_while(fits));
-    let compare = async |run: &Run| {
-        let Ok(theirs) = run.read(store).await else { return Ok(false) };
-        let range = run.range.start..run.range.end.min(end);
-        // Nobody answers a read from the middle of a record, where another history's run may begin.
-        let from_the_start = async {
-            tokio::time::sleep(COMPARED_FROM_RUN_WITHIN).await;
-            is_on_safekeepers(config, Lsn::ZERO, &range, &theirs).await
-        };
-        let is_same = tokio::select! {
-            is_same = is_on_safekeepers(config, range.start, &range, &theirs) => is_same,
-            is_same = from_the_start => is_same,
-        };
-        ensure!(is_same, OtherHistory { what: "the bucket's log", position: range.end });
-        Ok(has_commit(config, range.start, &theirs[..range.end.bytes_since(range.start) as usize]))
-    };
-    let proofs = futures::future::try_join_all(last.into_iter().map(compare)).await?;
+    let proofs = try_join_all(last.iter().map(|run| compare(store, config, run, end))).await?;
     if proofs.contains(&true) {
         return Ok(());
     }
-    // An uploader may have published beyond `end` by now.
     let manifest = first_manifest(&config.cluster).await?;
+    for run in runs[last.len()..].iter().filter(|run| run.range.end > manifest.position) {
+        if compare(store, config, run, end).await? {
+            return Ok(());
+        }
+    }
+    // An uploader may have published beyond `end` by now.
     if manifest.position <= end { check_manifest(config, &manifest, end).await } else { Ok(()) }
+}
+
+/// Fails if the run differs from the safekeepers' log before `end`. True if it has a commit there.
+pub(crate) async fn compare(
+    store: &dyn ObjectStore,
+    config: &NodeConfig,
+    run: &Run,
+    end: Lsn,
+) -> Result<bool> {
+    let theirs = match run.read(store).await {
+        Ok(log) => log,
+        Err(error) => match error.downcast_ref() {
+            // It is damaged, or has expired.
+            None | Some(object_store::Error::NotFound { .. }) => return Ok(false),
+            Some(_) => return Err(error),
+        },
+    };
+    let range = run.range.start..run.range.end.min(end);
+    // Nobody answers a read from the middle of a record, where another history's run may begin.
+    let from_the_start = async {
+        tokio::time::sleep(COMPARED_FROM_RUN_WITHIN).await;
+        is_on_safekeepers(config, Lsn::ZERO, &range, &theirs).await
+    };
+    let is_same = tokio::select! {
+        is_same = is_on_safekeepers(config, range.start, &range, &theirs) => is_same,
+        is_same = from_the_start => is_same,
+    };
+    ensure!(is_same, run.of_another_history());
+    Ok(has_commit(config, range.start, &theirs[..range.end.bytes_since(range.start) as usize]))
 }
 
 /// Two histories can write the same records at the same positions, but for the stamps of commits.
@@ -246,6 +310,19 @@ pub async fn list(store: &dyn ObjectStore) -> Result<Vec<Run>> {
     list_by(store, Restores::read(store)).await
 }
 
+/// The epoch's runs that begin at `start` or later.
+pub(crate) async fn list_from(
+    store: &dyn ObjectStore,
+    epoch: Epoch,
+    start: Lsn,
+) -> object_store::Result<Vec<TaggedRun>> {
+    let after = Path::from(format!("{DIRECTORY}/{:016X}", start.0));
+    let objects: Vec<_> =
+        store.list_with_offset(Some(&DIRECTORY.into()), &after).try_collect().await?;
+    let parse = |it: ObjectMeta| Some((Run::parse(&it.location, &Restores::default())?, it.e_tag));
+    Ok(objects.into_iter().filter_map(parse).filter(|(run, _)| run.epoch == epoch).collect())
+}
+
 /// A day's runs take many requests to list, so each has `patience` to itself.
 pub async fn list_unless_silent(store: &dyn ObjectStore, patience: Duration) -> Result<Vec<Run>> {
     let silent = || format!("the store has not answered for {patience:?}");
@@ -325,7 +402,17 @@ pub async fn read(
     store: &dyn ObjectStore,
     range: Range<Lsn>,
 ) -> Result<impl Stream<Item = Result<Vec<u8>>>> {
-    let runs = if range.is_empty() { Vec::new() } else { covering(list(store).await?, &range)? };
+    let all = if range.is_empty() { Vec::new() } else { list(store).await? };
+    read_among(store, all, range)
+}
+
+/// Likewise, for a caller that has [listed](list) the runs.
+pub fn read_among(
+    store: &dyn ObjectStore,
+    all: Vec<Run>,
+    range: Range<Lsn>,
+) -> Result<impl Stream<Item = Result<Vec<u8>>>> {
+    let runs = if range.is_empty() { Vec::new() } else { covering(all, &range)? };
     let download = move |run: Run| async move { anyhow::Ok((run.read(store).await?, run.range)) };
     let mut at = range.start;
     let next_piece = move |(mut log, run): (Vec<u8>, Range<Lsn>)| {

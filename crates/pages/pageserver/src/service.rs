@@ -221,6 +221,9 @@ async fn compacting<T>(
     let (lake, began) = (&replica.shard.lake, std::time::Instant::now());
     let step = async {
         let outcome = step.await;
+        if outcome.is_ok() {
+            tracing::info!("a step of a compaction took {:.1?}", began.elapsed());
+        }
         // Some reads give up, and the step is asked for again, too soon for that wait to end.
         if let Err(Refusal::Unavailable(_)) = outcome
             && let Some(extent) = lake.refused_since(began)

@@ -18,8 +18,8 @@ use super::{archive_log, as_client, check_history, list_log};
 use crate::cluster_dir::{ClusterDir, remove_file, write_private};
 use crate::status;
 
-/// Enough for an election and for a few requests to a slow store.
-const ARCHIVE_WITHIN: Duration = Duration::from_secs(30);
+/// Enough for an election and for ten requests in a row to a slow store.
+const ARCHIVE_WITHIN: Duration = Duration::from_secs(90);
 
 /// Ends the primaries, and archives all that is committed. Gives the end of the log.
 pub async fn archive_last_log(dir: &ClusterDir, cluster: &ClusterConfig) -> Result<Lsn> {
@@ -61,24 +61,24 @@ pub async fn archive_last_log(dir: &ClusterDir, cluster: &ClusterConfig) -> Resu
         else {
             let survey = Survey::take(cluster).await?;
             let (_leader, end) = settle(seen.max(survey.furthest().await)).await?;
-            return archive_the_rest(cluster, survey.reach..end).await.map(|()| end);
+            return archive_the_rest(cluster, survey.reach..end, end).await.map(|()| end);
         };
         // The store may have come up on an older copy of the bucket than the pageservers know.
         let (reach, (_leader, end)) = tokio::try_join!(published(cluster), settle(seen))?;
         // That gap comes first. If it cannot be filled, nothing has shown whose bucket this is.
         if reach < start {
             let older = || format!("the bucket is an older copy, which ends at {reach}");
-            archive_the_rest(cluster, reach..start).await.with_context(older)?;
+            archive_the_rest(cluster, reach..start, end).await.with_context(older)?;
         }
-        archive_the_rest(cluster, start..end).await.map(|()| end)
+        archive_the_rest(cluster, start..end, end).await.map(|()| end)
     };
     let archived = tokio::time::timeout(ARCHIVE_WITHIN, archive).await;
     archived.ok().with_context(|| format!("that took more than {ARCHIVE_WITHIN:?}"))?
 }
 
 /// A pageserver is still uploading, and the safekeepers trim what it has.
-async fn archive_the_rest(cluster: &ClusterConfig, mut rest: Range<Lsn>) -> Result<()> {
-    while let Err(error) = archive_log(cluster, rest.clone()).await {
+async fn archive_the_rest(cluster: &ClusterConfig, mut rest: Range<Lsn>, end: Lsn) -> Result<()> {
+    while let Err(error) = archive_log(cluster, rest.clone(), end).await {
         ensure!(error.is::<Trimmed>(), error);
         let reach = Survey::take(cluster).await?.reach.min(rest.end);
         ensure!(reach > rest.start, error);

@@ -89,17 +89,19 @@ pub async fn found(config: &NodeConfig, restore: &Restore) -> Result<()> {
         founders = listed.seats().iter().map(|(seat, _)| seat.clone()).collect();
     }
     // A later restore counts an empty directory as one that cannot vote.
-    if !are_founders(&founders)
-        || !restore.admit_founder(&*store, &config.name).await?
-        || fence::is_closed(&*store, &config.cluster).await?
-    {
+    let is_admitted = async {
+        Ok(are_founders(&founders)
+            && restore.admit_founder(&*store, &config.name).await?
+            && !fence::is_closed(&*store, &config.cluster).await?)
+    };
+    let (true, runs) = tokio::try_join!(is_admitted, archive::list(&*store))? else {
         return Ok(());
-    }
+    };
     let (config, restore) = (config.clone(), restore.clone());
     let runtime = tokio::runtime::Handle::current();
     let format = move || {
-        let log = archive::read(&*store, restore.log_start.end..restore.position);
-        let mut log = Box::pin(runtime.block_on(log)?);
+        let log = archive::read_among(&*store, runs, restore.log_start.end..restore.position);
+        let mut log = Box::pin(log?);
         let pieces = std::iter::from_fn(|| runtime.block_on(log.next()));
         safekeeper::found(&config, founders, restore.log_start, pieces)
     };

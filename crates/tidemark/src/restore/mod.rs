@@ -456,7 +456,7 @@ async fn salvage(
             .await?;
     }
     if reach > survey.reach {
-        let archive = archive_log(&survey.cluster, survey.reach..reach);
+        let archive = archive_log(&survey.cluster, survey.reach..reach, reach);
         with_survivors(&survey.cluster, &roster, archive).await?;
         survey = Survey::take_with_deleted(&survey.cluster).await?;
     }
@@ -506,8 +506,8 @@ async fn check_history(cluster: &ClusterConfig, runs: Vec<Run>, end: Lsn) -> Res
     archive::check_history(&*store, &as_client(cluster), runs, end).await
 }
 
-async fn archive_log(cluster: &ClusterConfig, range: std::ops::Range<Lsn>) -> Result<()> {
-    archive::upload(&*node::bucket::open(&cluster.store)?, &as_client(cluster), range).await
+async fn archive_log(cluster: &ClusterConfig, range: std::ops::Range<Lsn>, end: Lsn) -> Result<()> {
+    archive::upload(&as_client(cluster), range, end).await
 }
 
 /// This command, as the safekeepers' clients want to be told of it.

@@ -61,6 +61,8 @@ async fn a_restore_does_not_take_a_lost_manifest_or_record_for_an_empty_one() {
     assert_the_bucket_alone_has(&cluster, "1").await;
     cluster.down().await;
     fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    let spare = bucket(&cluster).join("pages/0/spare");
+    assert!(fs::remove_file(&spare).is_ok() || !spare.exists());
     for (lost, named) in [(MANIFEST, MANIFEST), ("pages", MANIFEST), ("epochs", "epochs/restores")]
     {
         let (path, aside) = (bucket(&cluster).join(lost), cluster.dir().join("aside"));

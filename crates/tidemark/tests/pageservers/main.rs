@@ -3,6 +3,7 @@
 mod bounds;
 mod cold;
 mod damage;
+mod last_copies;
 mod losses;
 mod merges;
 mod replicas;

@@ -111,6 +111,27 @@ async fn a_merged_layer_that_is_lost_everywhere_is_made_again_from_its_rounds() 
     cluster.cold_failover().await;
     assert_eq!(number(&cluster, SUM).await as usize, STRIPES * 11);
     wait_until("they are put back", async || merged.iter().all(|path| path.exists())).await;
+
+    // With its rounds too, which come from the log with other bytes. A hot page's folds see to that.
+    let heat = "SET enable_seqscan = off; DO $$ BEGIN FOR i IN 1..600 LOOP
+                    UPDATE t SET v = v WHERE id = 0; COMMIT; END LOOP; END $$";
+    let pages = bucket_dir(&cluster).await.join("pages");
+    let (earlier, mut count) = (files(&pages, ""), 11);
+    let later = |kind| {
+        Vec::from_iter(files(&pages, kind).into_keys().filter(|it| !earlier.contains_key(it)))
+    };
+    cluster.psql(heat).await;
+    while later("merged-").is_empty() {
+        count += rounds(&cluster, 1, "''").await.len();
+    }
+    count += rounds(&cluster, 2, "''").await.len();
+    cluster.wipe(REPLICAS[0]).await;
+    let lost = [later("merged-"), later("changes-")].concat();
+    lost.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    cluster.start_node(REPLICAS[0]).await;
+    cluster.cold_failover().await;
+    assert_eq!(number(&cluster, SUM).await as usize, STRIPES * count);
+    wait_until("stand-ins", async || has_every_layer(&cluster).await).await;
 }
 
 #[tokio::test]

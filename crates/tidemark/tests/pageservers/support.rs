@@ -177,3 +177,9 @@ pub fn files(dir: &Path, prefix: &str) -> BTreeMap<PathBuf, u64> {
     }
     found
 }
+
+/// Whether the bucket has all that its manifests name.
+pub async fn has_every_layer(cluster: &Cluster) -> bool {
+    let survey = pageserver::restore::Survey::take(&cluster.config()).await;
+    async { survey?.missing(&[], false).await }.await.is_ok_and(|it| it.is_empty())
+}

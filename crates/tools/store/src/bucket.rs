@@ -253,7 +253,8 @@ impl Bucket {
 
     pub fn list(&self, query: &Query) -> Result<Listing, Error> {
         let _names = self.names.read().expect("a writer never panics");
-        Ok(listing::list(&self.objects, query)?)
+        let (_directory, bucket) = self.pinned()?;
+        Ok(listing::list(&bucket.objects, query)?)
     }
 
     /// Strictly increasing, because the kernel's own timestamps repeat within a tick and inodes

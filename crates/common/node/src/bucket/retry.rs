@@ -23,7 +23,7 @@ pub(super) fn of_a_request() -> RetryConfig {
 }
 
 /// The jitter adds up to as much again.
-pub(super) fn pauses() -> ExponentialBuilder {
+pub fn pauses() -> ExponentialBuilder {
     let pauses = ExponentialBuilder::new().with_jitter().with_max_times(REPEATS);
     pauses.with_min_delay(FIRST_PAUSE / 2).with_max_delay(LONGEST_PAUSE / 2)
 }

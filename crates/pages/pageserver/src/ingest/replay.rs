@@ -64,12 +64,10 @@ impl Replay {
         self.write_table(disk)?;
         let mut writer = disk.create_layer()?;
         layer::merge::<anyhow::Error>(&self.pieces, &mut writer)?;
-        let made = writer.stripes();
-        let is_same = self.lost.stripes.iter().filter(|it| !it.is_stub()).all(|share| {
-            let at = made.binary_search_by_key(&share.stripe, |it| it.stripe);
-            at.is_ok_and(|at| made[at].newest == share.newest)
-        });
-        ensure!(is_same, "the archived log has other changes than the layer had");
+        ensure!(
+            self.lost.ends_as(&writer.stripes()),
+            "the archived log has other changes than the layer had"
+        );
         disk.store_makeshift(&self.lost, writer)
     }
 }

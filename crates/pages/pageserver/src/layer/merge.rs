@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use super::*;
@@ -12,7 +13,7 @@ pub fn merge<E>(inputs: &[Arc<LayerReader>], output: &mut LayerWriter) -> Result
 where
     E: From<Damage> + From<io::Error>,
 {
-    merge_entries::<E>(inputs, Lsn::MAX, output)?;
+    merge_entries::<E>(inputs, Lsn::ZERO..=Lsn::MAX, output)?;
     for input in inputs {
         for note in input.notes() {
             output.add_note(note.start, note.end, &input.read_note(note)?)?;
@@ -21,10 +22,10 @@ where
     Ok(())
 }
 
-/// Without the notes, and without the entries that are later than `up_to`.
+/// Without the notes, and with only the entries at the `wanted` positions.
 pub fn merge_entries<E>(
     inputs: &[Arc<LayerReader>],
-    up_to: Lsn,
+    wanted: RangeInclusive<Lsn>,
     output: &mut LayerWriter,
 ) -> Result<(), E>
 where
@@ -42,7 +43,7 @@ where
                 next_keys.push(Reverse((entry.key, number)));
                 break;
             }
-            if entry.key.lsn <= up_to {
+            if wanted.contains(&entry.key.lsn) {
                 output.add(entry)?;
             }
             scan.advance();

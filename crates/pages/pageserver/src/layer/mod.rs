@@ -240,6 +240,14 @@ impl Layer {
         u64::from_str_radix(name.split('-').nth(2)?, 16).ok().map(Lsn)
     }
 
+    /// Whether each of its stripes has its last change where `made` has.
+    pub fn ends_as(&self, made: &[StripeShare]) -> bool {
+        self.stripes.iter().filter(|it| !it.is_stub()).all(|share| {
+            let at = made.binary_search_by_key(&share.stripe, |it| it.stripe);
+            at.is_ok_and(|at| made[at].newest == share.newest)
+        })
+    }
+
     pub fn is_intact(&self, file: &[u8]) -> bool {
         file.len() as u64 == self.bytes
             && self.source == Source::File { checksum: crc32c::crc32c(file) }

@@ -83,8 +83,8 @@ pub fn write(disk: &Disk, view: &View, step: &Step, fetched: &Fetched) -> Result
     Ok(layer)
 }
 
-/// Writes a lost layer's file from the rounds' layers, and from those inputs that are still listed. False
-/// unless it comes out with the same checksum, or if they have more than `bytes_max`.
+/// Writes a lost layer's file from the rounds' layers, and from those inputs that are still listed. It is a
+/// makeshift unless it comes out with the same checksum. False if they lack some of it, or have more than `bytes_max`.
 pub fn write_again(
     disk: &Disk,
     view: &View,
@@ -106,11 +106,21 @@ pub fn write_again(
         Some(source)
     };
     let sources = Vec::from_iter(lost.stripes.iter().filter_map(source));
-    let is_same = copy(disk, &Fetched::default(), &sources, end)?.finish_if_same(lost)?;
-    if is_same {
+    let write = || copy(disk, &Fetched::default(), &sources, end);
+    if write()?.finish_if_same(lost)? {
         disk.admit_copy(lost);
+        return Ok(true);
     }
-    Ok(is_same)
+    // A round's layer that was made again from the log has other folds. Rounds with no gap have every change.
+    let reach = |end: Lsn, round: &Arc<Layer>| match round.span.start <= end {
+        true => end.max(round.span.end),
+        false => end,
+    };
+    let is_whole = rounds.sorted_by_key(|it| it.span.start).fold(start, reach) >= end;
+    if is_whole {
+        disk.store_makeshift(lost, write()?)?;
+    }
+    Ok(is_whole)
 }
 
 fn copy(

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! pages/<shard>/manifest
+//! pages/<shard>/spare
 //! pages/<shard>/lists/<revision>-<random>
 //! pages/<shard>/staged/<random>
 //! pages/<shard>/<generation>/<layer>
@@ -22,6 +23,7 @@ use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, Upda
 use parking_lot::Mutex;
 
 use super::lists::{List, ListId, Root};
+use crate::archive::TaggedRun;
 use crate::health::Health;
 use crate::layer::LayerId;
 use crate::manifest::{Generation, Manifest, Published};
@@ -40,10 +42,12 @@ pub struct Bucket {
     pub(super) without_retries: Arc<dyn ObjectStore>,
     /// None if the store is the local one.
     outside: Option<Arc<Versions>>,
-    /// Those of [`super::own::Staged`] that are still to be copied.
+    /// Those of [`super::staged::Staged`] that are still to be copied.
     pub(super) staged: Arc<Mutex<HashSet<Path>>>,
-    shard: u32,
-    health: Arc<Health>,
+    /// The run that last showed the log beyond the manifest to be ours, with its tag.
+    pub(super) proven_run: Arc<tokio::sync::Mutex<Option<TaggedRun>>>,
+    pub(super) shard: u32,
+    pub(super) health: Arc<Health>,
     /// Each shard's manifest as it was last seen. Only what differs from it is transferred.
     known: Arc<Mutex<HashMap<u32, Stored>>>,
 }
@@ -53,7 +57,25 @@ pub struct Bucket {
 pub struct Stored {
     pub manifest: Arc<Manifest>,
     version: Option<UpdateVersion>,
-    lists: Arc<[List]>,
+    pub(super) lists: Arc<[List]>,
+    /// The object itself, without its lists.
+    pub(super) sealed: Bytes,
+}
+
+impl Stored {
+    pub(super) fn tag(&self) -> Option<&str> {
+        self.version.as_ref()?.e_tag.as_deref()
+    }
+
+    /// As they are stored, so that the release which wrote them can read them.
+    pub fn objects(&self, shard: u32) -> Vec<(Path, Bytes)> {
+        let lists = self.lists.iter().map(|it| (list_path(shard, it.id), seal(&it.layers).into()));
+        let root = match self.version {
+            Some(_) => self.sealed.clone(),
+            None => seal_manifest(&Root::new(&self.manifest, &[]).0).into(),
+        };
+        lists.chain([(manifest_path(shard), root)]).collect()
+    }
 }
 
 /// It may be gone when the object is read again.
@@ -94,12 +116,13 @@ enum Found {
 
 impl Bucket {
     pub fn new(store: Arc<dyn ObjectStore>, shard: u32, health: Arc<Health>) -> Bucket {
-        let (staged, known) = Default::default();
+        let (staged, proven_run, known) = Default::default();
         Bucket {
             without_retries: store.clone(),
             store,
             outside: None,
             staged,
+            proven_run,
             shard,
             health,
             known,
@@ -336,7 +359,7 @@ impl Bucket {
             damaged.push(answers);
             Unreadable { vacancy: is_certain.then(|| Vacancy(Some(version.clone()))), ..error }
         })?;
-        Ok(self.remember(shard, root.into_manifest(&lists), version, lists))
+        Ok(self.remember(shard, root.into_manifest(&lists), version, lists, bytes))
     }
 
     /// A cluster is created with its manifests, unless its bucket was made without a deed. There,
@@ -362,9 +385,14 @@ impl Bucket {
         manifest: Manifest,
         version: UpdateVersion,
         lists: Vec<List>,
+        sealed: Bytes,
     ) -> Stored {
-        let stored =
-            Stored { manifest: manifest.into(), version: Some(version), lists: lists.into() };
+        let stored = Stored {
+            manifest: manifest.into(),
+            version: Some(version),
+            lists: lists.into(),
+            sealed,
+        };
         self.known.lock().insert(shard, stored.clone());
         stored
     }
@@ -385,7 +413,9 @@ impl Bucket {
         let mode = previous.version.clone().map_or(PutMode::Create, PutMode::Update);
         loop {
             match self.store.put_opts(&path, bytes.clone().into(), mode.clone().into()).await {
-                Ok(put) => return Ok(self.remember(self.shard, manifest, put.into(), lists)),
+                Ok(put) => {
+                    return Ok(self.remember(self.shard, manifest, put.into(), lists, bytes));
+                }
                 Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => {}
                 Err(error) => self.health.note_failure(&under_way, &error),
             }
@@ -402,15 +432,18 @@ impl Bucket {
             }
             // The same bytes under another version are a copy, in a bucket that may lack the
             // objects that were uploaded for this manifest. The next turn uploads them again.
-            let tag = |it: &Stored| it.version.as_ref().map(|version| version.e_tag.clone());
-            if found.manifest != previous.manifest || tag(&found) != tag(previous) {
+            if found.manifest != previous.manifest || found.tag() != previous.tag() {
                 return Err(Deposed.into());
             }
             retry::pause().await;
         }
     }
 
-    async fn until_answered<T, F>(&self, request: impl Fn() -> F) -> T
+    pub(super) fn last_seen(&self) -> Stored {
+        self.known.lock().get(&self.shard).cloned().unwrap_or_default()
+    }
+
+    pub(super) async fn until_answered<T, F>(&self, request: impl Fn() -> F) -> T
     where
         F: Future<Output = object_store::Result<T>>,
     {

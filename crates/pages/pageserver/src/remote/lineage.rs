@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use base::{Fingerprint, LogEnd, Lsn, OtherHistory, TailHash};
 use itertools::Itertools;
 use logclient::{Chunk, LogReader, Trimmed};
@@ -138,6 +138,52 @@ async fn compare(shard: &Arc<Shard>, manifest: &Manifest) -> Result<Option<bool>
         }
     }
     Ok((from == position).then_some(true))
+}
+
+/// Compares the runs that the bucket has beyond a manifest with the safekeepers' log. Only the first
+/// shard writes what two histories with equal manifests could differ in.
+pub async fn check_log_beyond(shard: &Shard, published: Lsn) -> Result<()> {
+    if shard.number != 0 {
+        return Ok(());
+    }
+    let (bucket, epoch) = (&shard.bucket, shard.config.cluster.epoch);
+    let listed =
+        bucket.until_answered(|| archive::list_from(bucket.store(), epoch, published)).await;
+    // One run with a commit of ours is proof enough, so a long round's are not all read back.
+    let mut proof = bucket.proven_run.lock().await;
+    if proof.as_ref().is_some_and(|it| listed.contains(it)) {
+        return Ok(());
+    }
+    for (run, tag) in listed {
+        let compare = async {
+            // It was committed before it was archived, so only another history's log can be shorter.
+            let end = logclient::committed_position(&shard.config.cluster);
+            let end = timeout(POLL_INTERVAL, end).await.ok().and_then(Result::ok);
+            let end = end.unwrap_or(Lsn::MAX);
+            ensure!(run.range.end <= end, run.of_another_history());
+            archive::compare(bucket.store(), &shard.config, &run, end).await
+        };
+        match compare.await {
+            Ok(true) => {
+                *proof = Some((run, tag));
+                break;
+            }
+            Ok(false) => {}
+            Err(error) => {
+                shard.health.report(Concern::Upload, format!("cannot upload: {error:#}"));
+                return Err(error);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// As [`check_log_beyond`], but a shard needs an uploader even when no safekeeper answers.
+pub async fn check_log_to_claim(shard: &Shard, published: Lsn) -> Result<()> {
+    match timeout(SAFEKEEPERS_WITHIN, check_log_beyond(shard, published)).await {
+        Ok(Err(error)) if error.is::<OtherHistory>() => Err(error),
+        _ => Ok(()),
+    }
 }
 
 /// For a manifest of a release that wrote no owner and no fingerprint. A copy's bucket has the same genesis.

@@ -9,7 +9,10 @@ pub mod lineage;
 mod lists;
 pub mod own;
 mod publish;
-mod put_back;
+pub mod put_back;
+pub mod spare;
+pub mod staged;
+mod stand_ins;
 pub mod sweep;
 mod swept;
 mod trim;
@@ -32,12 +35,14 @@ pub use bucket::{Bucket, Deposed, Stored, Unreadable, manifest_path};
 #[cfg(test)]
 pub use lists::tests::layer as test_layer;
 pub use lists::{List, ListId, Root};
+pub use stand_ins::leave_stand_ins;
 pub use swept::Swept;
 
 use self::isolation::Isolation;
+use self::stand_ins::StandIns;
 use crate::health::Concern;
 use crate::ingest::Ingest;
-use crate::layer::{Layer, LayerKind};
+use crate::layer::LayerKind;
 use crate::manifest::{Generation, Manifest, Published};
 use crate::merging::Merger;
 use crate::metrics::METRICS;
@@ -172,7 +177,8 @@ impl Remote {
             && last_claim.is_some_and(|own| previous.manifest.generation > own)
             && previous.manifest.generation > *self.stood_in.lock();
         let (bucket, is_last) = (&shard.bucket, check_not_swept(shard, &previous));
-        tokio::try_join!(is_last, bucket.check_conditions(), bucket.protection().map(Ok))?;
+        let is_ours = lineage::check_log_to_claim(shard, previous.manifest.position);
+        tokio::try_join!(is_last, is_ours, bucket.check_conditions(), bucket.protection().map(Ok))?;
         let claim = claim_after(shard, &previous.manifest);
         let generation = claim.generation;
         *last_claim = Some(generation);
@@ -193,6 +199,7 @@ impl Remote {
             ended = sweep::run(shard, generation, || sweep::layers(shard, generation), || shard.layers().oldest()) => ended,
             ended = trim::run(shard) => ended,
             never = report_twin(shard, is_from_twin) => match never {},
+            never = spare::keep(shard) => match never {},
             never = keep_records(shard) => match never {},
             ended = self.replace_makeshifts() => Err(ended),
             other = until_another_bucket(shard) => Err(other),
@@ -408,79 +415,6 @@ impl Remote {
     }
 }
 
-/// For a replica that cannot catch up, and is about to be rebuilt: puts its own layers in the manifest
-/// in place of the lost changes that they cover.
-pub async fn leave_stand_ins(shard: &Arc<Shard>, lost: &[Published]) -> Result<()> {
-    loop {
-        let latest = shard.bucket.manifest(shard.number).await?;
-        check_fit(&latest.manifest, &shard.config.cluster)?;
-        check_not_swept(shard, &latest).await?;
-        let mut stand_ins = StandIns::after(&latest);
-        for lost in lost.iter().filter(|it| it.layer.kind.has_changes()) {
-            if latest.manifest.names(lost)
-                && !repair::confirm(shard, lost).await
-                && let Ok(layer) = repair::stand_in(shard, &lost.layer).await
-                && lineage::has_the_changes_of(&layer, &lost.layer)
-            {
-                stand_ins.upload(shard, lost.clone(), layer).await?;
-            }
-        }
-        match stand_ins.publish(shard).await {
-            Err(error) if error.is::<Deposed>() => {}
-            outcome => return outcome,
-        }
-    }
-}
-
-/// Layers that are in the bucket under the next generation, each to take the place of a lost one.
-struct StandIns {
-    previous: Stored,
-    for_lost: Vec<(Published, Published)>,
-}
-
-impl StandIns {
-    fn after(previous: &Stored) -> StandIns {
-        StandIns { previous: previous.clone(), for_lost: Vec::new() }
-    }
-
-    /// This cannot wait until others are made, since no catalog names the file, and so eviction does
-    /// not keep it.
-    async fn upload(&mut self, shard: &Arc<Shard>, lost: Published, new: Arc<Layer>) -> Result<()> {
-        let generation = Generation(self.previous.manifest.generation.0 + 1);
-        let stand_in = Published { generation, layer: new };
-        repair::upload(shard, &stand_in).await?;
-        self.for_lost.push((lost, stand_in));
-        Ok(())
-    }
-
-    /// Claims the shard with them. A busy uploader has published again by now. They fit its later
-    /// manifests too, and it sweeps nothing of the next generation.
-    async fn publish(self, shard: &Shard) -> Result<()> {
-        let mut previous = self.previous;
-        loop {
-            let mut claim = claim_after(shard, &previous.manifest);
-            for (lost, stand_in) in &self.for_lost {
-                if previous.manifest.names(lost) {
-                    claim.layers.retain(|it| it.layer.id != lost.layer.id);
-                    claim.layers.push(stand_in.clone());
-                }
-            }
-            if claim.layers == previous.manifest.layers {
-                return Ok(());
-            }
-            match shard.bucket.publish(&previous, claim).await {
-                Err(error) if error.is::<Deposed>() => {}
-                outcome => return outcome.map(drop),
-            }
-            let later = shard.bucket.manifest(shard.number).await?;
-            let (old, new) = (&previous.manifest, &later.manifest);
-            check_fit(new, &shard.config.cluster)?;
-            ensure!(new.generation == old.generation && new.revision > old.revision, Deposed);
-            previous = later;
-        }
-    }
-}
-
 /// Just before each claim. A replica that was emptied or cut off has nothing else by which to know an
 /// old manifest.
 async fn check_not_swept(shard: &Shard, claimed: &Stored) -> Result<()> {
@@ -539,8 +473,14 @@ async fn until_another_bucket(shard: &Arc<Shard>) -> anyhow::Error {
 /// The bucket's manifest, or [`Deposed`] if this uploader did not write it. The generation does not
 /// say, since an older copy of the bucket has it too, and so may another history.
 pub async fn own_manifest(shard: &Shard) -> Result<Arc<Manifest>> {
+    Ok(own_stored(shard).await?.manifest)
+}
+
+async fn own_stored(shard: &Shard) -> Result<Stored> {
     let known = shard.layers().catalog.manifest.clone();
-    let found = manifest_of(shard, shard.number).await?;
+    let stored = shard.bucket.manifest(shard.number).await?;
+    let found = &stored.manifest;
+    check_fit(found, &shard.config.cluster)?;
     ensure!(found.generation == known.generation, Deposed);
     if (found.revision, found.origin) != (known.revision, known.origin) {
         // A round has ended meanwhile, or is about to. Beside another's manifest none can.
@@ -552,7 +492,7 @@ pub async fn own_manifest(shard: &Shard) -> Result<Arc<Manifest>> {
         ensure!(found.revision > known.revision, Deposed);
         timeout(PUBLISHED_WITHIN, published).await.map_err(|_| Deposed)?;
     }
-    Ok(found)
+    Ok(stored)
 }
 
 /// Gives the bucket its deed and its record of restores, whenever it is without one. It also
@@ -585,11 +525,7 @@ async fn write_records(shard: &Shard) -> Result<()> {
 
 /// Runs count without a manifest, so none may be put in a bucket that another history has gone on in.
 async fn archive_log(shard: &Shard, range: Range<Lsn>) -> Result<()> {
-    let put = |path, bytes: Vec<u8>, room| async move {
-        let staged = own::stage(shard, bytes.into()).await?;
-        drop(room);
-        staged.copy_to(&path).await
-    };
+    let put = |path, bytes: Vec<u8>, room| own::write(shard, path, bytes.into(), room);
     archive::upload_with(&shard.config, range, put).await
 }
 

@@ -4,9 +4,8 @@
 //! The store may come up on such a bucket whenever it has failed to answer. So each attempt follows a
 //! look at the manifest, and the client repeats none by itself. All fail as [`own_manifest`] does.
 //!
-//! The bucket may still be exchanged between the look and the request. So an object is first [`stage`]d
-//! under a random name. After the look it is copied to its own name, which fails in a bucket that did
-//! not get it. A deletion names an empty staged object as its witness, and the local store refuses it
+//! The bucket may still be exchanged between the look and the request. So an object is first
+//! [staged]. A deletion names an empty staged object as its witness, and the local store refuses it
 //! in a bucket that lacks that, or whose manifest has been copied over since. S3 has no such condition, so
 //! there nothing is deleted unless the bucket keeps versions, from which a restore takes back what it needs.
 
@@ -14,14 +13,15 @@ use std::collections::HashSet;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, future};
+use futures::{FutureExt, StreamExt, future};
 use node::bucket::{ONLY_IF_PRESENT, ONLY_IF_UNTOUCHED, Protection, retry};
 use object_store::path::Path;
-use object_store::{Error, ObjectStore, ObjectStoreExt};
+use object_store::{Error, ObjectStore};
 use parking_lot::Mutex;
 use publisher::{Hold, Step};
 
-use super::own_manifest;
+use super::staged::{self, Staged};
+use super::{POLL_INTERVAL, Stored, lineage, own_manifest, own_stored};
 use crate::metrics::METRICS;
 use crate::shard::Shard;
 
@@ -35,75 +35,46 @@ pub async fn store(shard: &Shard) -> Result<&dyn ObjectStore> {
 
 /// For a note that a deletion will rely on, so the store's word that it has it is not enough.
 pub async fn put(shard: &Shard, path: &Path, bytes: Bytes) -> Result<()> {
-    stage(shard, bytes.clone()).await?.copy_to(path).await?;
+    write(shard, path.clone(), bytes.clone(), ()).await?;
     let found = shard.bucket.get(path).await;
     ensure!(found == Some(bytes), "the store has taken {path}, and does not have it");
     Ok(())
 }
 
-/// An object under a random name, which nobody reads. It is deleted when this is dropped, or else by a sweep.
-pub struct Staged<'a> {
-    shard: &'a Shard,
-    path: Path,
+async fn stage(shard: &Shard, bytes: Bytes) -> Result<Staged> {
+    until_answered(shard, || async { Ok(Staged::put(&shard.bucket, bytes.clone()).await) }).await
 }
 
-pub async fn stage(shard: &Shard, bytes: Bytes) -> Result<Staged<'_>> {
-    // An attempt that failed may have reached another bucket, so each has a name of its own.
-    let staged = until_answered(shard, || async {
-        let staged = Staged::new(shard);
-        let written = shard.bucket.without_retries.put(&staged.path, bytes.clone().into()).await;
-        Ok(written.map(|_| staged))
+/// `room` is dropped once the bytes are no longer held.
+pub async fn write<R>(shard: &Shard, path: Path, bytes: Bytes, room: R) -> Result<()> {
+    let staged = stage(shard, bytes).await?;
+    drop(room);
+    until_answered(shard, || async {
+        staged.check(|| look(shard)).await?;
+        hold(shard, Step::WriteAllowed).await;
+        staged.copy_to(&path).await
     })
-    .await?;
-    METRICS.uploaded_bytes.inc_by(bytes.len() as u64);
-    Ok(staged)
+    .await
 }
 
-impl Staged<'_> {
-    fn new(shard: &Shard) -> Staged<'_> {
-        let path = Path::from(format!("{}/{:032x}", staging(shard), rand::random::<u128>()));
-        shard.bucket.staged.lock().insert(path.clone());
-        Staged { shard, path }
-    }
-
-    pub async fn copy_to(self, path: &Path) -> Result<()> {
-        let shard = self.shard;
-        let is_copied = until_answered(shard, || async {
-            let store = store(shard).await?;
-            hold(shard, Step::WriteAllowed).await;
-            Ok(match store.copy(&self.path, path).await {
-                Err(Error::NotFound { .. }) => Ok(false),
-                copied => copied.map(|()| true),
-            })
-        })
-        .await?;
-        ensure!(is_copied, "what was sent for {path} is not there; is this the right bucket?");
-        Ok(())
-    }
-}
-
-impl Drop for Staged<'_> {
-    fn drop(&mut self) {
-        let (bucket, path) = (self.shard.bucket.clone(), self.path.clone());
-        bucket.staged.lock().remove(&path);
-        if let Ok(runtime) = tokio::runtime::Handle::try_current()
-            && self.shard.health.may_delete()
-        {
-            runtime.spawn(async move { bucket.without_retries.delete(&path).await });
+/// Two histories have the same manifest until one of them publishes, so this waits while the log
+/// beyond it is another's. Ending the turn would only have the replica claim that bucket.
+pub async fn look(shard: &Shard) -> Result<Stored> {
+    loop {
+        let published = shard.layers().catalog.manifest.position;
+        let check = lineage::check_log_beyond(shard, published).map(Ok);
+        match tokio::try_join!(own_stored(shard), check)? {
+            (stored, Ok(())) => return Ok(stored),
+            (_, Err(error)) => tracing::warn!("{error:#}"),
         }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
-/// Deletes those that this uploader does not wait for. No manifest names one, so that takes no note.
+/// No manifest names a staged object, so deleting one takes no note.
 pub async fn sweep_staged(shard: &Shard) -> Result<()> {
-    let mut paths = shard.bucket.list(&staging(shard)).await;
-    // What lies deeper is not this cluster's.
-    paths.retain(|path| path.parts().count() == 4 && !shard.bucket.staged.lock().contains(path));
+    let paths = staged::abandoned(&shard.bucket).await;
     if paths.is_empty() { Ok(()) } else { delete(shard, &paths).await }
-}
-
-fn staging(shard: &Shard) -> String {
-    format!("pages/{}/staged", shard.number)
 }
 
 async fn hold(shard: &Shard, step: Step) {
@@ -119,7 +90,11 @@ pub async fn delete(shard: &Shard, paths: &[Path]) -> Result<()> {
             Protection::Witness => Some(stage(shard, Bytes::new()).await?),
             Protection::Versions => None,
         };
-        let store = store(shard).await?;
+        match &witness {
+            Some(witness) => witness.check(|| own_stored(shard)).await?,
+            None => drop(own_manifest(shard).await?),
+        }
+        let store = &shard.bucket.without_retries;
         hold(shard, Step::DeletionAllowed).await;
         let manifest = super::bucket::manifest_path(shard.number);
         let conditions = witness.iter().flat_map(|it| {

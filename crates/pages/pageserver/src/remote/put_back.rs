@@ -86,15 +86,18 @@ pub async fn run(shard: &Arc<Shard>, vacancy: Stored) -> Result<()> {
 
     let manifest = Manifest {
         origin: known.origin.owned_by(cluster.owner()),
-        revision: known.revision + LEAP,
-        generation: Generation(known.generation.0 + LEAP),
         uploader: shard.config.name.clone(),
         shards: known.shards_in(cluster),
-        ..Manifest::clone(&known)
+        ..leap(&known)
     };
     bucket.publish(&vacancy, manifest).await?;
     tracing::warn!("wrote the manifest of shard {} again, at {}", shard.number, known.position);
     Ok(())
+}
+
+pub fn leap(known: &Manifest) -> Manifest {
+    let (revision, generation) = (known.revision + LEAP, Generation(known.generation.0 + LEAP));
+    Manifest { revision, generation, ..known.clone() }
 }
 
 /// How far the safekeepers' log is committed, unless they cannot be asked.

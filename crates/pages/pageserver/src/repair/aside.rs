@@ -4,6 +4,7 @@
 //! aside/for-<layer>                 empty; names a layer that the bucket has lost
 //! aside/seen-<revision>-<position>  empty; of a manifest that named such a layer
 //! aside/<layer>                     a second name for a file of layers/, which a rebuild would delete
+//! aside/epoch-<epoch>               empty; some files are of that epoch, or of a later one
 //! aside/catalog-<position>
 //! ```
 
@@ -14,12 +15,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::Lsn;
+use base::{Epoch, Lsn};
 use tokio::time::sleep;
 
 use super::confirm;
 use crate::disk::Disk;
-use crate::layer::{Layer, LayerId, LayerKind, MERGED_PREFIX};
+use crate::layer::{Layer, LayerId, LayerKind, LayerReader, MERGED_PREFIX, Span};
 use crate::layer_map::LayerMap;
 use crate::manifest::{Manifest, Published};
 use crate::remote::check_fit;
@@ -28,6 +29,7 @@ use crate::shard::Shard;
 pub const DIRECTORY: &str = "aside";
 const REASON: &str = "for-";
 const SEEN: &str = "seen-";
+const EPOCH: &str = "epoch-";
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A file that a rebuild would delete.
@@ -87,11 +89,15 @@ pub fn keep(
     );
 
     let aside = dir.join(DIRECTORY);
+    // An earlier release noted no epoch.
+    let epoch = old.catalog.manifest.epoch;
+    let epoch = earliest_epoch(&aside).map_or(epoch, |earlier| earlier.min(epoch));
     fs::create_dir_all(&aside)?;
     for Published { layer, .. } in lost {
         File::create(aside.join(format!("{REASON}{}", layer.file_name())))?;
     }
     File::create(aside.join(format!("{SEEN}{}-{}", manifest.revision, manifest.position.0)))?;
+    File::create(aside.join(format!("{EPOCH}{}", epoch.0)))?;
     // The reasons come first, since files that have none are deleted.
     File::open(&aside)?.sync_all()?;
     for Leftover { name, .. } in kept {
@@ -141,6 +147,39 @@ async fn are_losses_over(shard: &Arc<Shard>, names: &[String]) -> bool {
         }
     }
     true
+}
+
+/// That any of the files may be of. A directory with no catalog counts as one of the first.
+pub fn earliest_epoch(aside: &Path) -> io::Result<Epoch> {
+    let names = names_in(aside)?;
+    let epochs = names.iter().filter_map(|it| it.strip_prefix(EPOCH)?.parse().ok().map(Epoch));
+    Ok(epochs.min().unwrap_or_default())
+}
+
+/// Files of changes that follow one another, and cover the lost layer's span.
+pub fn changes(aside: &Path, lost: &Layer) -> io::Result<Option<Vec<Arc<LayerReader>>>> {
+    let open = |name: String| {
+        let start = name.strip_prefix(LayerKind::Changes.name())?.split('-').nth(1)?;
+        let (start, end) = (Lsn(u64::from_str_radix(start, 16).ok()?), Layer::end_in_name(&name)?);
+        let span = Some(Span { start, end, ..lost.span })
+            .filter(|_| start < lost.span.end && start.max(lost.span.start) < end)?;
+        let layer = Arc::new(Layer { id: name.parse().ok()?, span, ..lost.clone() });
+        Some((span, Arc::new(LayerReader::open(&layer, File::open(aside.join(name)).ok()?).ok()?)))
+    };
+    let mut files = Vec::from_iter(names_in(aside)?.into_iter().filter_map(open));
+    files.sort_by_key(|(span, _)| span.start);
+    // For each position that some files lead to, those files.
+    let mut ways = HashMap::<Lsn, Vec<_>>::new();
+    for (span, file) in files {
+        let first = (span.start <= lost.span.start).then(Vec::new);
+        let Some(mut way) = first.or_else(|| ways.get(&span.start).cloned()) else { continue };
+        way.push(file);
+        if span.end >= lost.span.end {
+            return Ok(Some(way));
+        }
+        ways.insert(span.end, way);
+    }
+    Ok(None)
 }
 
 fn seen(name: &str) -> Option<(u64, Lsn)> {

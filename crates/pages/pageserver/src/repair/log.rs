@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use base::{Epoch, Lsn};
 use futures::StreamExt;
+use object_store::path::Path;
 use parking_lot::Mutex;
 
 use super::READ_ATTEMPTS;
@@ -104,10 +105,8 @@ async fn fill(shard: &Shard, gap: Range<Lsn>, damaged: Option<&Run>) -> Result<b
     );
     shard.health.report(Concern::LostLog, problem);
     let stale = &Mutex::new(damaged.map(|run| run.path.clone()));
-    let put = |path, bytes: Vec<u8>, room| async move {
-        let staged = remote::own::stage(shard, bytes.into()).await?;
-        drop(room);
-        staged.copy_to(&path).await?;
+    let put = |path: Path, bytes: Vec<u8>, room| async move {
+        remote::own::write(shard, path.clone(), bytes.into(), room).await?;
         stale.lock().take_if(|stale| *stale == path);
         Ok(())
     };

@@ -1,5 +1,6 @@
 //! Makes a lost layer again from the other layers that say the same.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use base::Lsn;
@@ -8,12 +9,14 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use pageclient::protocol::Refusal;
 use pageclient::{Error, PAGE_BYTES};
 
+use super::aside;
 use crate::ingest::Replay;
-use crate::layer::{self, Layer, LayerKind, Merge, Span, StripeShare};
+use crate::layer::{self, Layer, LayerKind, LayerReader, LayerWriter, Merge, Span, StripeShare};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::ledger::journal_up_to;
 use crate::manifest::Manifest;
 use crate::read::{self, Page, ReadError, Reader, View};
+use crate::restore::Restores;
 use crate::shard::Shard;
 use crate::{archive, cache, eviction, imaging, merging};
 
@@ -54,7 +57,12 @@ pub fn remake<'a>(
             Ok(merging::write_again(&shard.disk, reader.view, &again, bytes_max)?.then_some(Ok(())))
         };
         let made = match layer.kind {
-            LayerKind::Changes => replay(shard, layer).await.map(|()| Some(Ok(()))),
+            LayerKind::Changes => match replay(shard, layer).await {
+                Err(Refusal::Error(_)) if take_back(shard, layer).await.is_ok_and(|it| it) => {
+                    Ok(Some(Ok(())))
+                }
+                replayed => replayed.map(|()| Some(Ok(()))),
+            },
             LayerKind::Merged(_) => shard.read(merge_again).await,
             _ => shard.read(write).await,
         };
@@ -228,14 +236,50 @@ fn own_changes(shard: &Shard, layers: &LayerMap, span: Span) -> Result<Arc<Layer
     }
     let open = |layer: &&Arc<Layer>| read::open(&shard.disk, layer, own.iter().copied());
     let inputs: Vec<_> = own.iter().map(open).collect::<Result<_, _>>()?;
+    let writer = changes_in(shard, &inputs, Lsn::ZERO..=span.end)?;
+    Ok(writer.finish(LayerKind::Changes, Span { start: own[0].span.start, ..span })?.into())
+}
+
+/// The inputs follow one another.
+fn changes_in(
+    shard: &Shard,
+    inputs: &[Arc<LayerReader>],
+    wanted: RangeInclusive<Lsn>,
+) -> Result<LayerWriter, ReadError> {
+    let end = *wanted.end();
     let mut writer = shard.disk.create_layer()?;
-    layer::merge_entries::<ReadError>(&inputs, span.end, &mut writer)?;
-    for input in &inputs {
-        for note in input.notes().iter().filter(|note| note.start < span.end) {
+    layer::merge_entries::<ReadError>(inputs, wanted, &mut writer)?;
+    for input in inputs {
+        for note in input.notes().iter().filter(|note| note.start < end) {
             let journal = input.read_note(note)?;
-            let journal = journal_up_to(note.start, &journal, span.end)?;
-            writer.add_note(note.start, note.end.min(span.end), journal)?;
+            let journal = journal_up_to(note.start, &journal, end)?;
+            writer.add_note(note.start, note.end.min(end), journal)?;
         }
     }
-    Ok(writer.finish(LayerKind::Changes, Span { start: own[0].span.start, ..span })?.into())
+    Ok(writer)
+}
+
+/// Makes lost changes from the files that were set aside, for when their log is lost too.
+async fn take_back(shard: &Arc<Shard>, lost: &Arc<Layer>) -> Result<bool, Refusal> {
+    let dir = shard.config.dir.join(aside::DIRECTORY);
+    if !dir.exists() {
+        return Ok(false);
+    }
+    let restores = Restores::read(shard.bucket.store()).await;
+    let restores = restores.map_err(|error| Refusal::Unavailable(format!("{error:#}")))?;
+    let lost = lost.clone();
+    let write = move |shard: &Shard, _: &mut Reader| {
+        // Beyond that, the files may have changes that a restore has given up.
+        let is_ours = lost.span.end <= restores.end_of(aside::earliest_epoch(&dir)?);
+        let Some(inputs) = aside::changes(&dir, &lost)?.filter(|_| is_ours) else {
+            return Ok(false);
+        };
+        let writer = changes_in(shard, &inputs, lost.span.start + 1..=lost.span.end)?;
+        let is_same = lost.ends_as(&writer.stripes());
+        if is_same {
+            shard.disk.store_makeshift(&lost, writer)?;
+        }
+        Ok(is_same)
+    };
+    shard.read(write).await
 }

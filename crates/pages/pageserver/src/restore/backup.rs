@@ -156,9 +156,9 @@ fn manifest_in(sealed: &[u8]) -> Option<Manifest> {
     unseal_manifest::<(), Root>(sealed).ok().map(|((), root)| root.manifest)
 }
 
-struct WithRecords {
-    store: Arc<dyn ObjectStore>,
-    records: InMemory,
+pub(super) struct WithRecords {
+    pub store: Arc<dyn ObjectStore>,
+    pub records: InMemory,
 }
 
 #[async_trait::async_trait]

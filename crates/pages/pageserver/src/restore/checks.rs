@@ -153,6 +153,9 @@ impl Survey {
     async fn check_not_swept(&self, number: u32) -> Result<()> {
         let bucket = &self.shards[number as usize].0;
         let swept = Swept::list(bucket, number).await;
+        if swept.check(&self.shards[number as usize].1.manifest).is_ok() {
+            return Ok(());
+        }
         // Read again, since its uploader may still be at work.
         let manifest = bucket.manifest(number).await?.manifest;
         let Err(refusal) = swept.check(&manifest) else { return Ok(()) };

@@ -9,7 +9,6 @@ use anyhow::Result;
 use base::Lsn;
 use bytes::Bytes;
 use futures::TryStreamExt;
-use futures::future::try_join_all;
 use node::ClusterConfig;
 use node::bucket::{GENESIS, SAFEKEEPERS};
 use object_store::memory::InMemory;
@@ -20,9 +19,6 @@ use super::contents::{self, Content, Contents};
 use super::view::{Objects, View};
 use super::{Receipts, Survey};
 use crate::archive::Run;
-use crate::manifest::Manifest;
-use crate::remote::{Root, Stored, manifest_path};
-use crate::sealed::unseal_manifest;
 
 pub struct Image {
     /// The manifests and the other small objects that a cluster replaces, as of one moment.
@@ -35,11 +31,11 @@ impl Survey {
     /// With every position that is retained. Runs of log that an earlier image `has` stay in it for as
     /// long as that, since the bucket may have lost them.
     pub async fn image(&self, has: impl Iterator<Item = Path>) -> Result<Image> {
-        let (mut contents, scratch) = (Contents::new(), Arc::new(InMemory::new()));
-        for (bucket, stored) in &self.shards {
+        let (mut contents, mut records) =
+            (Contents::new(), BTreeMap::from_iter(self.restores.object()));
+        for (number, (bucket, stored)) in (0..).zip(&self.shards) {
             contents.extend(contents::of_layers(bucket, &stored.manifest));
-            let manifest = Manifest::clone(&stored.manifest);
-            bucket.in_store(scratch.clone()).publish(&Stored::default(), manifest).await?;
+            records.extend(stored.objects(number));
         }
         let runs =
             has.filter_map(|path| Run::parse(&path, &self.restores)).chain(self.runs.clone());
@@ -48,24 +44,8 @@ impl Survey {
         contents.extend(runs.map(|run| (run.path.clone(), Content::Run(run))));
         contents.extend((self.genesis.end > Lsn::ZERO).then(|| (GENESIS.into(), Content::Genesis)));
 
-        let mut records = BTreeMap::from_iter(self.restores.object());
-        for path in scratch.list(None).map_ok(|it| it.location).try_collect::<Vec<_>>().await? {
-            records.insert(path.clone(), scratch.get(&path).await?.bytes().await?);
-        }
         let [deed, seats] = [node::deed::KEY, SAFEKEEPERS].map(Path::from);
         let get = |path| node::bucket::get(&*self.store, path);
-        // As they are stored, so that the release which wrote them can read the backup.
-        let paths = Vec::from_iter((0..self.cluster.shards).map(manifest_path));
-        let sealed = paths.iter().map(|path| node::bucket::get(&*self.store, path));
-        for (number, bytes) in try_join_all(sealed).await?.into_iter().enumerate() {
-            if let Some(bytes) = bytes
-                && let Ok(((), Root { manifest, lists })) = unseal_manifest(&bytes)
-                && lists.is_empty()
-                && manifest == *self.shards[number].1.manifest
-            {
-                records.insert(paths[number].clone(), bytes);
-            }
-        }
         let found = tokio::try_join!(get(&deed), get(&seats))?;
         records.extend(Some(deed).zip(found.0).into_iter().chain(Some(seats).zip(found.1)));
         Ok(Image { records, contents })

@@ -16,6 +16,7 @@ mod record;
 pub(crate) mod replica_dir;
 mod room;
 mod shorten;
+mod spares;
 mod target;
 mod undelete;
 mod unpublished;
@@ -75,6 +76,8 @@ pub struct Survey {
     undeleted: Option<Arc<undelete::Undeleted>>,
     /// There if the bucket is a backup, from which no cluster has gone on yet.
     backup: Option<Backup>,
+    /// The shards whose manifests are lost, and which `store` shows with their spares.
+    vacancies: Vec<(u32, Stored)>,
 }
 
 /// All that a restore writes.
@@ -119,6 +122,7 @@ impl Survey {
             runs,
             undeleted: None,
             backup: None,
+            vacancies: Vec::new(),
         })
     }
 
@@ -211,7 +215,7 @@ impl Survey {
 
     /// Makes the bucket what this survey has seen. Only the one that it gives can write.
     async fn carry_out(self) -> Result<Survey> {
-        if self.undeleted.is_none() && self.backup.is_none() {
+        if self.undeleted.is_none() && self.backup.is_none() && self.vacancies.is_empty() {
             return Ok(self);
         }
         self.plan(self.reach).await?;
@@ -221,6 +225,7 @@ impl Survey {
         if let Some(backup) = &self.backup {
             backup.write_records(&*node::bucket::open(&self.cluster.store)?).await?;
         }
+        self.write_spares().await?;
         let after = self.again().await?;
         ensure!(after.reach >= self.reach, "the store has not undeleted the log; try again");
         Ok(after)
@@ -236,7 +241,13 @@ impl Survey {
     /// Makes every check, so that a restore that is refused has changed nothing. It reads the log that
     /// the safekeepers will begin with, up to `archived`.
     async fn plan(&self, archived: Lsn) -> Result<Plan> {
-        self.check_manifests_are_last().await?;
+        // Each takes several requests in a row, of seconds each.
+        let (are_last, plan) =
+            tokio::join!(self.check_manifests_are_last(), self.draw_up(archived));
+        are_last.and(plan)
+    }
+
+    async fn draw_up(&self, archived: Lsn) -> Result<Plan> {
         // An attempt that was cut short, or another that is under way, may have written some.
         let epoch = Epoch(self.newest_epoch().0 + 1);
         let rewound = |number| self.rewound(number, epoch, self.reach);
@@ -244,19 +255,21 @@ impl Survey {
 
         let (number, last) = (manifests.iter().enumerate().min_by_key(|(_, it)| it.position))
             .context("there is no shard")?;
-        let log_start = match last.layers.is_empty() {
-            true => self.genesis,
-            // Where its last record begins is known only to the ledger.
-            false => self.read(number, last, |it| it.ledger(last.position)).await?.log_end,
-        };
-        archive::covering(self.runs.clone(), &(log_start.end..self.reach))?;
+        let read_log = async {
+            let log_start = match last.layers.is_empty() {
+                true => self.genesis,
+                // Where its last record begins is known only to the ledger.
+                false => self.read(number, last, |it| it.ledger(last.position)).await?.log_end,
+            };
+            archive::covering(self.runs.clone(), &(log_start.end..self.reach))?;
 
-        let log = archive::read(&*self.store, log_start.end.min(archived)..archived).await?;
+            let range = log_start.end.min(archived)..archived;
+            let log = archive::read_among(&*self.store, self.runs.clone(), range)?;
+            log.try_for_each(|_| std::future::ready(Ok(()))).await.map(|()| log_start)
+        };
         let (owner, readable) = (self.cluster.owner(), manifests[0].oldest()..=self.reach);
-        tokio::try_join!(
-            log.try_for_each(|_| std::future::ready(Ok(()))),
-            lake::check_rewind(&*self.store, owner, readable)
-        )?;
+        let (log_start, ()) =
+            tokio::try_join!(read_log, lake::check_rewind(&*self.store, owner, readable))?;
         let founders = self.cluster.with_role(Role::Safekeeper).map(|it| it.name.clone()).collect();
         Ok(Plan {
             manifests,
@@ -270,8 +283,10 @@ impl Survey {
         let writes = self.shards.iter().zip(manifests);
         try_join_all(writes.map(|((bucket, stored), next)| bucket.publish(stored, next))).await?;
         let identity = Identity { epoch: restore.epoch, ..self.cluster.identity() };
-        lake::rewind(&*self.store, identity, generation, oldest..=self.reach).await?;
-        Receipts::strike_out_after(&*self.store, self.reach).await?;
+        tokio::try_join!(
+            lake::rewind(&*self.store, identity, generation, oldest..=self.reach),
+            Receipts::strike_out_after(&*self.store, self.reach)
+        )?;
         self.restores.add(&*self.store, restore.clone()).await?;
         Ok(restore)
     }

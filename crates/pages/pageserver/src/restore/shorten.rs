@@ -53,7 +53,11 @@ impl Survey {
         disk.store_fetched(layer, object)?;
         let reader = disk.reader(layer)?.context("it has just been stored")?;
         let mut writer = disk.create_layer()?;
-        layer::merge_entries::<anyhow::Error>(std::slice::from_ref(&reader), end, &mut writer)?;
+        layer::merge_entries::<anyhow::Error>(
+            std::slice::from_ref(&reader),
+            Lsn::ZERO..=end,
+            &mut writer,
+        )?;
         for note in reader.notes().iter().filter(|note| note.start < end) {
             let journal = reader.read_note(note)?;
             writer.add_note(

@@ -79,8 +79,11 @@ impl Survey {
             (node::bucket::open(&cluster.store)?, Versions::of(&cluster.store)?);
         let list = async |directory| versions.histories(&format!("{directory}/")).await;
         let listings = try_join_all(["pages", archive::DIRECTORY, lake::DIRECTORY].map(list));
-        let (listings, backup, plain) =
-            tokio::join!(listings, Backup::unused_in(&*store), Survey::of(cluster, store.clone()));
+        let (listings, backup, plain) = tokio::join!(
+            listings,
+            Backup::unused_in(&*store),
+            Survey::with_spares(cluster, store.clone())
+        );
         let listings = match listings {
             Err(error @ Error::PermissionDenied { .. }) => {
                 tracing::error!("nothing can be undeleted without s3:ListBucketVersions: {error}");
@@ -99,7 +102,7 @@ impl Survey {
         });
         let survey = async |store| match &backup {
             Some(backup) => backup.survey(cluster, store).await,
-            None => Survey::of(cluster, store).await,
+            None => Survey::with_spares(cluster, store).await,
         };
         if deleted.is_empty() {
             return if backup.is_some() { survey(store).await } else { plain };

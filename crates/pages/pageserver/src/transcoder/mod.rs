@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use crate::health::Concern;
 use crate::manifest::Generation;
 use crate::metrics::{Counted, METRICS};
-use crate::remote::{Tenure, not_the_uploader, own_manifest};
+use crate::remote::{Tenure, not_the_uploader, own};
 use crate::shard::Shard;
 use survey::{Survey, Surveyor};
 
@@ -190,13 +190,13 @@ impl Transcoder {
         }
     }
 
-    /// The head does not say of which history it is, and the manifest does.
+    /// The head does not say of which history it is, and the manifest and the log do.
     async fn keep_vouching(&self) {
         let (mut report, mut vouched) = (self.report.subscribe(), None);
         loop {
             let is_new = |report: &Report| report.doubt.is_some() && report.doubt != vouched;
             let Ok(doubt) = report.wait_for(is_new).await.map(|it| it.doubt) else { return };
-            if own_manifest(&self.shard).await.is_ok() {
+            if own::look(&self.shard).await.is_ok() {
                 vouched = doubt;
                 self.order(|orders| orders.vouched = doubt);
             } else {
