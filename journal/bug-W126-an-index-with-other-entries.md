@@ -33,7 +33,9 @@ Those leave no trace, and only a few were tried, on 10,000 rows. Now an index th
 | An application's own setting | No trial can find the value that matters. So the index is refused if a function that it may call has `current_setting` of a name that none of them sets |
 | The text search configuration | Three are tried. Refusing whatever depends on it would refuse an everyday wrapper of `to_tsvector(text)`. So each word of such a GIN index is looked up at the source, and so are the stop words that another configuration would have kept |
 
-**Cost.** Six readings of the whole table for each such index, four more at the source for a GIN index of words, and the lookups. A cutover repeats them. Not timed.
+**Cost.** Three readings of the whole table for each such index, and the lookups. A cutover repeats them.
+At first each text search configuration had readings of its own on both sides, up to ten in all, and each lookup read the pending list. A cutover of 50,000 rows with four such indexes then took 25 s.
+It takes 9 s now, and took 4.5 s on 1669b5b: one run each, on a busy machine.
 A GiST index that goes by the configuration is refused, even if every writer had the database's.
 
 **Not seen.** A setting that is read only by dynamic SQL, or by a function in C that the index's function calls.

@@ -40,7 +40,7 @@ const SESSION: &str = "SET xmloption = content; SET row_security = off; \
     SET default_transaction_read_only = off; SET client_min_messages = warning; \
     SET standard_conforming_strings = on; SET array_nulls = on; SET transform_null_equals = off; \
     SET constraint_exclusion = off; \
-    SELECT FROM unnest('{transaction_timeout,idle_session_timeout}'::text[]) name \
+    SELECT FROM unnest('{transaction_timeout,idle_session_timeout,jit}'::text[]) name \
     WHERE CASE WHEN current_setting(name, true) <> '0' THEN set_config(name, '0', false) = '' END";
 
 #[derive(Clone)]

@@ -17,7 +17,6 @@ use crate::server::{Server, literal};
 use crate::snapshot::{Snapshot, Table, decide_as};
 use surroundings::Surroundings;
 use texts::{READING, Reading};
-use words::CONFIGURATIONS;
 
 /// The lookup has a branch for each way in which the keys can be null.
 const NULLABLE_KEYS_MAX: usize = 6;
@@ -188,7 +187,7 @@ impl Index {
         if self.reading.is_opaque {
             return Ok(false);
         }
-        let Surroundings { of_restore, stored } = surroundings;
+        let Surroundings { of_restore, stored, .. } = surroundings;
         let table = format!("{}::regclass", literal(&self.table_name));
         let enter = format!(
             "UPDATE pg_class SET relforcerowsecurity = false WHERE oid = {table} AND relforcerowsecurity;
@@ -197,14 +196,13 @@ impl Index {
             surroundings::make_stand_ins(&table, &self.reading.names)
         );
         let query = self.digest(form);
+        let of_clients = surroundings.of_clients(&table, !self.has_right_words);
         let digest = async |other: &str| {
             let settings = format!("{of_restore} {IN_ORDER} {other}");
             decide_as(Some(&self.owner), copy, &enter, &settings, &query).await
         };
         let built = digest("").await?;
-        let of_clients = surroundings::of_clients(&table);
-        let configurations = CONFIGURATIONS.into_iter().filter(|_| !self.has_right_words);
-        for other in stored.iter().chain(&of_clients).map(String::as_str).chain(configurations) {
+        for other in stored.iter().chain(&of_clients) {
             if digest(other).await? != built {
                 return Ok(false);
             }
@@ -229,17 +227,11 @@ impl Index {
             "that could run one role's code with another's rights"
         );
         if let Some(words) = &self.words {
-            let digest = async |other: &str| {
-                let settings = format!("{settings}; {IN_ORDER} SET enable_seqscan = on; {other}");
-                source.decide(table, &settings, &self.digest("record_send")).await
-            };
-            let built = digest("").await?;
-            for other in CONFIGURATIONS {
-                if digest(other).await? != built {
-                    return self.has_same_words(words, source, table, settings).await;
-                }
-            }
-            return Ok(true);
+            ensure!(
+                self.goes_by_configuration(words, source, table, settings).await?,
+                "it needs no lookup"
+            );
+            return self.has_same_words(words, source, table, settings).await;
         }
         let Some(keys) = &self.keys else {
             anyhow::bail!("it is not a B-tree, or has a composite or a user's operator class")

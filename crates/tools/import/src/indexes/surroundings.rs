@@ -14,6 +14,10 @@ const VALUES_MAX: usize = 8;
 /// An expression for the name of the schema that [`make_stand_ins`] makes. Checks run side by side.
 const STAND_INS: &str = "('tidemark_' || pg_current_xact_id())";
 
+/// Of text search. The first keeps every word as it is.
+pub const CONFIGURATIONS: [&str; 3] =
+    ["pg_catalog.simple", "pg_catalog.english", "pg_catalog.german"];
+
 /// A twin's columns after its owner.
 const OF_FUNCTION: &str = "prolang, procost, prorows, provariadic, prosupport, CASE WHEN is_trusted THEN prokind ELSE 'p' END,
     prosecdef, proleakproof, proisstrict, proretset, provolatile, proparallel, pronargs, pronargdefaults, prorettype, proargtypes,
@@ -32,6 +36,7 @@ pub struct Surroundings {
     pub of_restore: String,
     /// What the source's roles and files set otherwise. These scripts follow the first.
     pub stored: Vec<String>,
+    other_configurations: Vec<String>,
 }
 
 impl Surroundings {
@@ -56,11 +61,24 @@ impl Surroundings {
                     .filter_map(|(name, values)| Some(set((name, values.iter().nth(place)?)))),
             )
         };
+        let own = of_restore.get("default_text_search_config").map(String::as_str);
+        let configurations = CONFIGURATIONS.into_iter().filter(|it| Some(*it) != own);
         Ok(Surroundings {
+            other_configurations: configurations.map(set_configuration).collect(),
             of_restore: String::from_iter(of_restore.iter().map(set)) + "SET search_path = '';",
             stored: (0..VALUES_MAX).map(nth).filter(|it| !it.is_empty()).collect(),
         })
     }
+
+    /// What a client may have set for its session alone. Each script is one more reading of the `table`, so they are few.
+    pub fn of_clients(&self, table: &str, varies_words: bool) -> Vec<String> {
+        let trials = other_conventions(table).into_iter().zip(&self.other_configurations);
+        trials.map(|(script, words)| if varies_words { script + words } else { script }).collect()
+    }
+}
+
+pub fn set_configuration(name: &str) -> String {
+    format!("SET default_text_search_config = '{name}';")
 }
 
 /// A query for the schemas that have a function, operator or type of anyone but the `table`'s owner and superusers.
@@ -102,8 +120,8 @@ pub fn make_stand_ins(table: &str, names: &[String]) -> String {
     )
 }
 
-/// What a client may have set for its session alone: other values of every convention, and a path with all schemas.
-pub fn of_clients(table: &str) -> [String; 2] {
+/// Two values of every convention, and a path with all schemas.
+fn other_conventions(table: &str) -> [String; 2] {
     let path = format!(
         "SELECT WHERE set_config('search_path', array_to_string(array(
              SELECT quote_ident(nspname) FROM pg_namespace
