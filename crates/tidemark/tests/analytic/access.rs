@@ -360,11 +360,9 @@ async fn only_withdrawals_wait_for_a_silent_node_and_they_do_after_a_failover_to
     // It waits as they do only once each of them has closed its files.
     let session = cluster.connect().await;
     waiting.push(tokio::spawn(async move { answer(&session, "DROP DATABASE spare").await }));
-    testkit::wait_until("that to wait too", async || all_wait(&waiting).await).await;
-    assert_eq!(
-        answer(&admin, "SELECT count(*) FROM pg_database WHERE datname = 'spare'").await,
-        "0"
-    );
+    let spares = "SELECT count(*) FROM pg_database WHERE datname = 'spare'";
+    testkit::wait_until("its commit", async || answer(&admin, spares).await == "0").await;
+    testkit::wait_until("it to wait too", async || all_wait(&waiting).await).await;
 
     // Nobody waits for a node that is surely gone.
     cluster.kill("query-1").await;
