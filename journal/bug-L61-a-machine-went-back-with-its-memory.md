@@ -27,9 +27,23 @@ With step 2 it refused the leader, but still gave its log to a pageserver, whose
 
 **Cost.** Up to 30 s for an election with a safekeeper away, if no candidate has stayed connected and a gateway is down or new. Nothing on a commit's path.
 
-**Remains.** The commit is still missed if all who know better stay away for 30 s, or every gateway went back too. A gateway, a query node or a restarted pageserver that returns does not stop writes.
-
 **A moved safekeeper** that is started on its old directory was excepted from the promise too. It loses nothing, and the exception is gone.
 
 **Tests.** In `tests/bugs/admitted`: `machine_that_goes_back_with_its_memory_loses_a_commit.sh`, `lost_commits_stop_no_writes.sh` and `moved_safekeeper_returns_to_its_old_directory.sh`.
 The second fails on d792f16 with the safekeeper as its witness. With the pageserver it passes there too, since that one finds the bucket to be of another history. No test needs the pageserver's new field.
+
+## A gateway that knows better
+
+A gateway that returned did not stop writes, since it knew a position and not its term. It now keeps how far it saw each of the last 256 terms commit, and the leader holds all of those against its history.
+Keeping only the newest would not do: the gateway hears of the new leader within 25 ms of its return, before it is asked. The route is new, and an older gateway is simply no witness.
+
+**Cost.** One uncontended lock in place of an atomic, for each group of commits in the gateway.
+
+**Test.** `tests/bugs/admitted/gateway_that_knows_better_stops_no_writes.sh`, which fails at 1669b5b.
+
+## What is left
+
+The commit is missed if all who know better stay away for 30 s. No fix is possible: every message that the others get is the same as in a cluster whose third safekeeper died before that commit, and that one must go on.
+`tests/bugs/admitted/machine_goes_back_while_all_who_know_stay_away.sh` is expected to fail.
+
+A query node, or a pageserver that has restarted, knows no term, and so cannot tell the leader. That would take a term in the layers' format, and was not tried.

@@ -13,3 +13,7 @@
 **Remains.** A store that is away for longer. And processes that are all resumed with their connections hold no election: only a lease on the bucket would stop those, and commits would then need the store.
 
 **Test.** `tests/bugs/admitted/machines_that_go_back_acknowledge_on_a_fork.sh`.
+
+**Why the rest has no fix.** When every machine has gone back, only the bucket differs from a cluster that never made the later commits. That cluster is promised commits while the store is away, and without asking it.
+So either both commit or neither does. Writes stop once a pageserver has compared the bucket with the log.
+`tests/bugs/admitted/machines_go_back_while_the_store_stays_away.sh` is expected to fail. Resuming processes with their connections takes virtual machines, and has no script.

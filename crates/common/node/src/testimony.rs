@@ -1,6 +1,7 @@
 //! What a node tells a primary of the log, and a pageserver of the bucket too. Elections and the refusal of writes
 //! rest on it, so unlike the status it has no defaults: an answer that lacks a field is no answer.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -14,6 +15,10 @@ use crate::{ClusterConfig, Member, admin};
 
 /// A GET is answered at once, and a POST when the bucket has been read anew.
 pub const PATH: &str = "/testimony/1";
+const COMMITS_PATH: &str = "/testimony/1/commits";
+
+/// How far a gateway has seen each of the last terms commit. A later term hides no earlier one, which it may lack.
+pub type Commits = BTreeMap<Term, Lsn>;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Testimony {
@@ -38,6 +43,23 @@ pub fn routes(epoch: Epoch, seen: impl Fn() -> Lsn + Clone + Send + Sync + 'stat
     let testify =
         move || std::future::ready(Json(Testimony { epoch, seen: seen(), ..Testimony::default() }));
     Router::new().route(PATH, get(testify))
+}
+
+pub fn commit_routes(epoch: Epoch, commits: fn() -> Commits) -> Router {
+    let testify = move || std::future::ready(Json((epoch, Vec::from_iter(commits()))));
+    Router::new().route(COMMITS_PATH, get(testify))
+}
+
+pub async fn commits_of(
+    cluster: &ClusterConfig,
+    gateway: &Member,
+    wait: Duration,
+) -> Result<Commits> {
+    let request = admin::request(cluster, gateway, Method::GET, COMMITS_PATH).timeout(wait);
+    let (epoch, commits): (Epoch, Vec<(Term, Lsn)>) =
+        request.send().await?.error_for_status()?.json().await?;
+    ensure!(epoch == cluster.epoch, "{} is of another epoch", gateway.name);
+    Ok(Commits::from_iter(commits))
 }
 
 impl Testimony {

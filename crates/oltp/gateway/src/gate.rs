@@ -79,7 +79,7 @@ impl Gate {
         let path = format!("{GATE_PATH}/{}/{}?{GATE_VERSION_2}", cluster.epoch.0, term.0);
         let mut heard_at = Instant::now();
         while !self.is_shut() {
-            let Err(error) = self.listen(&cluster, &primary, &path, &mut heard_at).await;
+            let Err(error) = self.listen(&cluster, &primary, term, &path, &mut heard_at).await;
             if heard_at.elapsed() > DEAFNESS_MAX && !self.is_shut() {
                 tracing::warn!("{} does not say what is committed: {error:#}", primary.name);
                 self.shut();
@@ -92,6 +92,7 @@ impl Gate {
         &self,
         cluster: &ClusterConfig,
         primary: &Member,
+        term: Term,
         path: &str,
         heard_at: &mut Instant,
     ) -> Result<Infallible> {
@@ -100,7 +101,7 @@ impl Gate {
         while !self.is_shut() {
             match timeout(SILENCE_MAX, positions.read_u64()).await?? {
                 GATE_SHUT => self.shut(),
-                commit @ GATE_COMMIT.. => leader::note_commit(Lsn(commit - GATE_COMMIT)),
+                commit @ GATE_COMMIT.. => leader::note_commit(term, Lsn(commit - GATE_COMMIT)),
                 position => self.open(Lsn(position)),
             }
             *heard_at = Instant::now();

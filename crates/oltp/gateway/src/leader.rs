@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use base::{Epoch, Lsn, Term};
 use futures::StreamExt;
+use node::testimony::Commits;
 use node::{ClusterConfig, Member, Role, State};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -66,8 +65,9 @@ struct Claim {
 
 pub type LeaderWatch = watch::Receiver<Option<Leader>>;
 
-/// Of any term. The gate's own position is of no use as a witness: it counts rounds as well as log.
-static COMMIT: AtomicU64 = AtomicU64::new(0);
+/// The gate's own position is of no use as a witness: it counts rounds as well as log.
+static COMMITS: Mutex<Commits> = Mutex::new(Commits::new());
+const TERMS_KEPT: usize = 256;
 
 /// When a leader last said that it is well, or that it is giving way.
 static HEARD_AT: Mutex<Option<Instant>> = Mutex::new(None);
@@ -88,12 +88,20 @@ pub fn note_well() {
 }
 
 pub fn furthest_commit() -> Lsn {
-    Lsn(COMMIT.load(SeqCst))
+    COMMITS.lock().values().copied().max().unwrap_or_default()
+}
+
+pub fn commits() -> Commits {
+    COMMITS.lock().clone()
 }
 
 /// Comes before the gate lets go of any reply for that commit.
-pub fn note_commit(commit: Lsn) {
-    COMMIT.fetch_max(commit.0, SeqCst);
+pub fn note_commit(term: Term, commit: Lsn) {
+    let mut commits = COMMITS.lock();
+    commits.entry(term).and_modify(|known| *known = commit.max(*known)).or_insert(commit);
+    if commits.len() > TERMS_KEPT {
+        commits.pop_first();
+    }
 }
 
 /// Starts following in the background.
@@ -217,7 +225,7 @@ async fn next_claim(cluster: &ClusterConfig, primary: &Member) -> Claim {
         if let Ok(status) = status
             && let (State::Leading, Some(term)) = (status.state, status.term)
         {
-            note_commit(status.commit.unwrap_or_default());
+            note_commit(term, status.commit.unwrap_or_default());
             if status.problem.is_none() {
                 note_well();
             }

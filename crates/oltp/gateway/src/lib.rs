@@ -144,7 +144,8 @@ pub async fn run(
         let acknowledged = Some(leader::furthest_commit());
         Status { state: State::Up, term, problem, acknowledged, primaries, ..Status::default() }
     };
-    let routes = node::testimony::routes(config.cluster.epoch, leader::furthest_commit);
+    let routes = node::testimony::routes(config.cluster.epoch, leader::furthest_commit)
+        .merge(node::testimony::commit_routes(config.cluster.epoch, leader::commits));
 
     // A session takes two descriptors.
     let (files_max, _) = getrlimit(Resource::RLIMIT_NOFILE)?;

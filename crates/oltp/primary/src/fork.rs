@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use logclient::{Directory, Leader};
-use node::testimony::Testimony;
-use node::{ClusterConfig, Role};
+use node::testimony::{self, Commits, Testimony};
+use node::{ClusterConfig, Member, Role};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -41,10 +41,14 @@ impl Dissent {
         let knows_better =
             |it: &Testimony| it.consumed.is_some_and(|end| leader.lacks(it.term, end));
         let pageserver = findings.testimonies.iter().find(|(_, it)| knows_better(it));
-        let name = self.found.as_ref().map(|it| &it.0).or(pageserver.map(|it| &it.0))?;
+        let name = self.found.as_ref().map(|it| &it.0).or(pageserver.map(|it| &it.0));
+        let has_passed_on = |it: &Commits| it.iter().any(|(term, end)| leader.lacks(*term, *end));
+        let gateway = findings.passed_on.iter().find(|(_, it)| has_passed_on(it));
+        let (name, remedy) = (name.map(|name| (name, "empty its directory")))
+            .or(gateway.map(|(name, _)| (name, "stop and start it")))?;
         Some(format!(
             "writes are refused because {name} has commits that most safekeepers have lost; \
-             to give those up, empty its directory"
+             to give those up, {remedy}"
         ))
     }
 }
@@ -54,6 +58,8 @@ pub struct Findings {
     pub is_forked: bool,
     /// Of the pageservers that answer, by name.
     testimonies: Vec<(String, Testimony)>,
+    /// Likewise of the gateways.
+    passed_on: Vec<(String, Commits)>,
 }
 
 pub fn watch(cluster: ClusterConfig) -> watch::Receiver<Findings> {
@@ -63,7 +69,15 @@ pub fn watch(cluster: ClusterConfig) -> watch::Receiver<Findings> {
         while !sender.is_closed() {
             let cluster = cluster.in_service();
             let ask = async |it| Testimony::of(&cluster, it, ANSWER_WAIT_MAX).await.ok();
-            let answers = join_all(cluster.with_role(Role::Pageserver).map(ask)).await;
+            let ask_gateway = async |it: &Member| {
+                let commits = testimony::commits_of(&cluster, it, ANSWER_WAIT_MAX).await.ok()?;
+                Some((it.name.clone(), commits))
+            };
+            let (answers, passed_on) = tokio::join!(
+                join_all(cluster.with_role(Role::Pageserver).map(ask)),
+                join_all(cluster.with_role(Role::Gateway).map(ask_gateway))
+            );
+            let passed_on = passed_on.into_iter().flatten().collect();
             if answers.iter().flatten().any(|it| it.has_found_fork) {
                 found_at = Some(Instant::now());
             } else if answers.iter().all(Option::is_some) {
@@ -73,7 +87,7 @@ pub fn watch(cluster: ClusterConfig) -> watch::Receiver<Findings> {
             let named = cluster.with_role(Role::Pageserver).zip(answers);
             let testimonies =
                 named.filter_map(|(it, answer)| Some((it.name.clone(), answer?))).collect();
-            sender.send_replace(Findings { is_forked, testimonies });
+            sender.send_replace(Findings { is_forked, testimonies, passed_on });
             sleep(POLL_INTERVAL).await;
         }
     });
