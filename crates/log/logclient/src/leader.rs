@@ -6,21 +6,23 @@ use std::time::Duration;
 use anyhow::Result;
 use base::{LogEnd, Lsn, Term};
 use bytes::Bytes;
-use node::NodeConfig;
 use node::clock::BootTime;
+use node::{ClusterConfig, NodeConfig};
 use pgformat::wal::Encoder;
-use quorum::{Standing, Time, Tip};
+use quorum::{Roster, Standing, Time, Tip};
 use tokio::sync::{broadcast, watch};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::proposer::Proposer;
 use crate::protocol::timing;
-use crate::witnesses::{Hearing, Witnesses};
-use crate::{Census, Directory};
+use crate::witnesses::{Hearing, ROSTER_WAIT_MAX, Witnesses};
+use crate::{Census, Directory, signpost};
 
 /// Time to send the resignation. If it is lost, the successor only waits for the lease to end.
 const RESIGNATION_WAIT: Duration = Duration::from_millis(20);
+
+const LISTING_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
@@ -56,6 +58,9 @@ pub async fn campaign_with(config: &NodeConfig, witnesses: Witnesses) -> Result<
 
         // The no-op is this term's first record, and commits all that is before it.
         let append_noop = |leader: &mut quorum::Leader| {
+            if matches!(witnesses, Witnesses::Awaited(_)) {
+                leader.note_listed(Roster::default());
+            }
             let mut encoder = Encoder::new(cluster.id, leader.inherited());
             leader.append(encoder.begin_term(&config.name, leader.term()).into());
             (leader.term(), encoder.log_end())
@@ -72,6 +77,7 @@ pub async fn campaign_with(config: &NodeConfig, witnesses: Witnesses) -> Result<
         hearing.announce(None);
 
         let outcome = *progress.wait_for(|now| now.deposed || now.commit >= inherited.end).await?;
+        tasks.spawn(follow_listing(cluster.clone(), proposer.clone()));
         let leader = Leader { proposer, term, inherited, _tasks: tasks };
         if !outcome.deposed {
             tracing::info!("won term {term}, and the log is committed up to {}", inherited.end);
@@ -79,6 +85,17 @@ pub async fn campaign_with(config: &NodeConfig, witnesses: Witnesses) -> Result<
         }
         tracing::info!("won term {term}, but could not commit in it");
         leader.resign().await;
+    }
+}
+
+async fn follow_listing(cluster: ClusterConfig, proposer: Arc<Proposer>) {
+    loop {
+        sleep(LISTING_INTERVAL).await;
+        if proposer.with_leader(|it| it.awaits_listing()) == Some(true)
+            && let Ok(Ok(listed)) = timeout(ROSTER_WAIT_MAX, signpost::roster(&cluster)).await
+        {
+            proposer.with_leader(|it| it.note_listed(listed));
+        }
     }
 }
 

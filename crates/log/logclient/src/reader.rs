@@ -25,6 +25,9 @@ use crate::{Directory, Link};
 
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(20);
 
+/// This often all are asked at once, or one that is always a little sooner than that would never be left.
+const RACE_INTERVAL: Duration = Duration::from_secs(1);
+
 /// At the end of a busy log, a call for every commit would cost more than the commits do.
 const TIP_READ_INTERVAL: Duration = Duration::from_micros(500);
 
@@ -80,6 +83,7 @@ impl LogReader {
             idle: Vec::new(),
             asked: FuturesUnordered::new(),
             position: from,
+            raced_at: Instant::now(),
         };
         sources.follow_directory();
         let mut task = JoinSet::new();
@@ -122,6 +126,7 @@ struct Sources {
     idle: Vec<Link>,
     asked: FuturesUnordered<BoxFuture<'static, (Link, Answer)>>,
     position: Lsn,
+    raced_at: Instant,
 }
 
 impl Sources {
@@ -129,6 +134,10 @@ impl Sources {
         let mut ask_others_at = Instant::now() + ASK_OTHERS_AFTER;
         let mut trimmed: Option<(Trimmed, Instant)> = None;
         self.ask_one();
+        if self.raced_at.elapsed() > RACE_INTERVAL {
+            self.raced_at = Instant::now();
+            while self.ask_one() {}
+        }
         loop {
             let (link, answer) = tokio::select! {
                 biased;

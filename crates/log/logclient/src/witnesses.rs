@@ -31,7 +31,7 @@ const ANSWER_AGE_MAX: Duration = Duration::from_secs(5);
 
 /// A reading of the bucket takes a few requests to a store that may be slow.
 const BUCKET_WAIT_MAX: Duration = Duration::from_secs(60);
-const ROSTER_WAIT_MAX: Duration = Duration::from_secs(20);
+pub(crate) const ROSTER_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// Nodes that start together do not answer at the same moment, and that is worth no complaint.
 const QUIET_FOR: Duration = Duration::from_secs(2);
@@ -245,6 +245,9 @@ impl<'a> Hearing<'a> {
                  start it, or take it out of the primaries' configuration if it was never a member",
                 stranger.name
             ),
+            Obstacle::Unchecked(_) if self.has_few_voters() && let silent @ [_, ..] = &*self.silent_joiners() => {
+                self.with_candidate(|it| waiting_for(&it.known().roster, silent))?
+            }
             Obstacle::HeldBack if !self.is_silent(0) => format!(
                 "the election waits up to {WAIT_OUT_OF_TOUCH:?} for {}, in case a machine has been rolled back",
                 self.missed().join(" and ")
@@ -260,9 +263,20 @@ impl<'a> Hearing<'a> {
         })
     }
 
-    /// Of three or more, some other voter knows of each change.
     fn has_few_voters(&self) -> bool {
-        self.with_candidate(|it| it.known().roster.voters().count()) <= Some(2)
+        self.with_candidate(|it| it.known().roster.has_few_voters()) != Some(false)
+    }
+
+    /// Those who were being added, and do not say that they still are. They may have become the majority.
+    fn silent_joiners(&self) -> Vec<MemberId> {
+        let known = self.with_candidate(|it| it.known().clone()).unwrap_or_default();
+        let reports = Directory::of(self.cluster).census().reports;
+        let agrees = |it| reports.get(&it).is_some_and(|it| !self.is_later(&it.known.roster));
+        known
+            .roster
+            .joiners()
+            .filter(|it| !known.marks.is_written_off(*it) && !agrees(*it))
+            .collect()
     }
 
     /// An old disk may be from when its member was the only voter. Silence does not show that it is not.
@@ -278,7 +292,7 @@ impl<'a> Hearing<'a> {
         later.iter().for_each(|roster| Directory::of(self.cluster).learn(roster));
         self.later_roster.lock().clone_from(&later);
         // The store may have been away since the change.
-        later.is_none() && self.strangers().is_empty()
+        later.is_none() && self.strangers().is_empty() && self.silent_joiners().is_empty()
     }
 
     /// Returns once a pageserver of each shard has, since each may have come further than the others.

@@ -43,7 +43,7 @@ impl Imprint {
     /// Whether the disk is from when there were so few voters that no other need know of their change.
     pub(crate) fn has_outgrown(self, roster: &Roster) -> bool {
         self.roster.number > roster.edition().number
-            && roster.voters().count() <= 2
+            && roster.has_few_voters()
             && Rule::OutgrownRosterIsNotTrusted.holds()
     }
 

@@ -68,6 +68,8 @@ pub struct Leader {
     inherited: LogEnd,
     known: Gossip,
     roster_issued: Time,
+    /// The roster that the archive lists. None if there is no archive.
+    listed: Option<Roster>,
     backlog: Backlog,
     followers: BTreeMap<MemberId, Follower>,
     commit: Option<Lsn>,
@@ -99,6 +101,7 @@ impl Leader {
             inherited,
             known,
             roster_issued: now,
+            listed: None,
             backlog: Backlog::new(inherited.end),
             followers: BTreeMap::new(),
             commit: None,
@@ -117,6 +120,22 @@ impl Leader {
 
     pub fn known(&self) -> &Gossip {
         &self.known
+    }
+
+    pub fn note_listed(&mut self, roster: Roster) {
+        self.listed = Some(roster);
+    }
+
+    /// Whether a joiner must not vote yet. If one of so few voters went back to before it joined, only the archive could tell of it.
+    pub fn awaits_listing(&self) -> bool {
+        let roster = &self.known.roster;
+        let lacks_a_joiner = |listed: &Roster| {
+            listed.edition().number < roster.edition().number
+                || roster.joiners().any(|it| listed.duty(it).is_none())
+        };
+        roster.has_few_voters()
+            && roster.joiners().next().is_some()
+            && self.listed.as_ref().is_some_and(lacks_a_joiner)
     }
 
     pub fn term(&self) -> Term {
@@ -373,6 +392,7 @@ impl Leader {
         };
         if is_saved
             && carries_log
+            && !self.awaits_listing()
             && let Some(next) = roster.next_step(is_ready)
         {
             self.issue(now, next);

@@ -99,6 +99,15 @@ impl Roster {
         self.seats.iter().filter(|(_, duty)| *duty != Duty::Joining).map(|(seat, _)| seat.id)
     }
 
+    pub fn joiners(&self) -> impl Iterator<Item = MemberId> {
+        self.seats.iter().filter(|(_, duty)| *duty == Duty::Joining).map(|(seat, _)| seat.id)
+    }
+
+    /// Of three or more, some other voter knows of each change, whichever disk goes back.
+    pub fn has_few_voters(&self) -> bool {
+        self.voters().count() <= 2
+    }
+
     /// Those who will be the members once the change that is under way is done.
     pub fn goal(&self) -> impl Iterator<Item = &Seat> {
         self.seats.iter().filter(|(_, duty)| *duty != Duty::Leaving).map(|(seat, _)| seat)

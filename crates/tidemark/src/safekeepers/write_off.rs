@@ -25,7 +25,7 @@ pub async fn run(
     let mut members = BTreeSet::new();
     for name in names {
         let member = member_id(name);
-        ensure!(census.roster.voters().any(|it| it == member), "no voter is named {name}");
+        ensure!(census.roster.duty(member).is_some(), "no voter is named {name}");
         let can_vote = |it: &Report| it.standing != Standing::Damaged;
         ensure!(
             !census.reports.get(&member).is_some_and(can_vote),
