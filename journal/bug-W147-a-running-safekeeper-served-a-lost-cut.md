@@ -13,6 +13,23 @@
 **Cost,** not measured. One more CRC of each group before its acknowledgement, and of each read, which may grow by 64 kB. Some megabytes of memory for each GB of retained log.
 Until a restart, damage makes its whole 32 kB unreadable on that member.
 
-**Remains.** By reading: after a restart, the scrub passes a disk that kept a term's first record and lost later blocks, if the dead records follow on exactly.
-
 **Test.** `tests/bugs/ledger/running_safekeeper_serves_a_lost_cut.sh`.
+
+## After a restart
+
+**Found by** reading that fix, and then reproduced. The disk kept a term's first records and lost the rest, from a place where a dead record named the right predecessor. The scrub passed it.
+
+**Fix.** Dead records can lie only where log was cut. For each such range, a *scar*, `progress` has one checksum of what has been written there since. A start checks it, and a mismatch makes the range damage, which is mended from a peer as any other.
+A start also takes no unnoted tail from a scar, and trimming stops before one or passes it whole.
+
+| Not taken | Why not |
+|---|---|
+| One checksum of the whole log | Nothing could be served before the scrub's end, and two members that are damaged in different places could not mend each other |
+| A file with the sums of all blocks | A third sync for each commit, or sums that a loss of power takes |
+| Cutting into a new file | Lost writes may expose the old file's freed blocks |
+
+**Cost.** Two more CRCs of a group while it is in a scar. Plain damage in a scar makes all of it unreadable on that member. `progress` has a further part, with a version of its own, which earlier releases pass over.
+
+**Remains.** By reading: a member that has also lost `progress` knows no scars, and nor does one whose cut an earlier release made.
+
+**Test.** `tests/bugs/ledger/restarted_safekeeper_serves_a_lost_cut.sh`, which fails at 1669b5b.

@@ -185,7 +185,7 @@ impl Janitor {
                 }
             }
         }
-        self.blocking(&view, move |store, _| store.trim(start)).await
+        self.blocking(&view, move |store, _| store.trim(store.before_scar(start))).await
     }
 
     async fn skim(

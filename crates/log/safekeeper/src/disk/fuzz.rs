@@ -16,7 +16,7 @@ const LEASE: Duration = Duration::from_secs(1);
 pub fn start(control: &[u8], progress: &[u8], mut log: &[u8]) -> Option<()> {
     let _ = files::unseal::<LogEnd>(control);
     let Control { cluster, name, saved, .. } = postcard::from_bytes(control).ok()?;
-    let Progress { flushed, commit, marks } = postcard::from_bytes(progress).ok()?;
+    let Progress { flushed, commit, marks, .. } = postcard::from_bytes(progress).ok()?;
     let mut scanner = Scanner::new(cluster, flushed);
     while let Ok(Some(_)) = scanner.next(&mut log) {}
 

@@ -5,7 +5,7 @@
 //! | `control` | the promise, the term history, the roster, the incarnations | before each vote, new leader or new roster |
 //! | `start` | where the log begins | when it is trimmed |
 //! | `wal/` | the log, as PostgreSQL's segment files | and synced before each acknowledgement |
-//! | `progress` | how far the log was synced and committed, under which term, and the peers' marks, twice | after each sync of the log, and synced before the acknowledgement |
+//! | `progress` | how far the log was synced and committed, under which term, the peers' marks, and the [scars](scars), twice | after each sync of the log, and synced before the acknowledgement |
 //! | `lock` | which imprint is about this directory | at a start that finds none |
 //! | `epoch-N/` | all of those, from before a restore | never again, and not read |
 //!
@@ -14,6 +14,7 @@
 mod files;
 pub mod fuzz;
 mod imprint;
+mod scars;
 mod segments;
 mod store;
 mod sums;
@@ -34,6 +35,7 @@ use serde::{Deserialize, Serialize};
 
 use files::NamedFile;
 pub use imprint::ImprintFile;
+use scars::{SavedScars, Scar};
 pub use store::{BATCH_BYTES, Records, Store, Unreadable, View};
 use syncer::Syncer;
 use writer::Writer;
@@ -58,6 +60,9 @@ struct Progress {
     flushed: LogEnd,
     commit: Lsn,
     marks: Marks,
+    /// Only as loaded. They are saved last, where earlier versions pass over them.
+    #[serde(skip)]
+    scars: Vec<Scar>,
 }
 
 impl Progress {
@@ -79,6 +84,9 @@ impl Progress {
 
     /// With the term that was followed when it was written. Earlier versions wrote none, and pass over it.
     fn unseal(bytes: &[u8]) -> Result<Option<(Progress, Option<Term>)>> {
+        if let Ok(Some((progress, term, SavedScars::Format1(scars)))) = files::unseal(bytes) {
+            return Ok(Some((Progress { scars, ..progress }, term)));
+        }
         files::unseal(bytes).or_else(|_| Ok(files::unseal(bytes)?.map(|progress| (progress, None))))
     }
 }
@@ -147,7 +155,7 @@ impl Disk {
     }
 
     fn recovered(&self, imprint: Option<Imprint>) -> Recovered {
-        let Progress { flushed, commit, marks } = self.progress.clone();
+        let Progress { flushed, commit, marks, .. } = self.progress.clone();
         Recovered { saved: self.control.saved.clone(), flushed, commit, marks, imprint }
     }
 
@@ -188,6 +196,7 @@ impl Disk {
         if let Some(noted) = Progress::load(&config.dir, &disk.control.saved)? {
             let flushed =
                 if noted.flushed.end > view.start.end { noted.flushed } else { view.start };
+            disk.store.take_scars(noted.scars.clone()).context("cannot read the log")?;
             disk.progress = Progress { flushed, commit: noted.commit.max(view.commit), ..noted };
         } else {
             // It was synced before the first control file. Without it a torn tail cannot be told
@@ -200,9 +209,9 @@ impl Disk {
         }
 
         // What follows was perhaps never synced. After a failed sync it can even be in the kernel's
-        // cache alone and count as clean, so it is written again.
+        // cache alone and count as clean, so it is written again. In a scar it may be the dead records.
         let mut end = disk.progress.flushed;
-        loop {
+        while disk.store.scars.lock().around(end.end).is_none() {
             match disk.store.read(end, end.end + BATCH_BYTES, Lsn::MAX) {
                 Ok(records) => {
                     disk.store.rewrite(&view, end.end, &records.bytes)?;
@@ -229,6 +238,7 @@ impl Disk {
                 flushed: start,
                 commit: start.end,
                 marks: control.saved.known.marks.clone(),
+                scars: Vec::new(),
             },
             progress_file: NamedFile::open(&config.dir.join("progress"))?,
             syncer: Syncer::start(NamedFile::open(&config.dir.join("progress"))?)?,
@@ -276,6 +286,7 @@ impl Disk {
     pub fn truncate(&mut self, end: LogEnd) -> Result<()> {
         let (_, written) = self.sync()?;
         if end.end < written {
+            self.store.add_scar(end, written)?;
             self.cut(end, written)?;
         }
         Ok(())
@@ -292,7 +303,7 @@ impl Disk {
         let noted = &self.progress;
         if (noted.flushed, noted.commit, &noted.marks) != (flushed, commit, marks) {
             let has_grown = flushed != noted.flushed;
-            self.progress = Progress { flushed, commit, marks: marks.clone() };
+            self.progress = Progress { flushed, commit, marks: marks.clone(), scars: Vec::new() };
             self.write_progress()?;
             if has_grown {
                 self.syncer.sync()?;
@@ -302,7 +313,9 @@ impl Disk {
     }
 
     fn write_progress(&self) -> Result<()> {
-        let sealed = files::seal(&(&self.progress, Some(self.control.saved.history.leader_term())));
+        let term = Some(self.control.saved.history.leader_term());
+        let scars = SavedScars::Format1(self.store.scars.lock().all());
+        let sealed = files::seal(&(&self.progress, term, scars));
         PROGRESS_OFFSETS.iter().try_for_each(|at| self.progress_file.write_at(*at as u64, &sealed))
     }
 

@@ -14,6 +14,7 @@ use quorum::{MemberId, Recall, Roster, Standing, TermHistory};
 use tokio::sync::watch;
 
 use super::files::{self, NamedFile};
+use super::scars::{Scar, Scars};
 use super::segments::Segments;
 use super::sums::Sums;
 
@@ -73,6 +74,7 @@ pub struct Store {
     pub(super) cluster: ClusterId,
     pub(super) segments: Segments,
     pub(super) sums: Mutex<Sums>,
+    pub(super) scars: Mutex<Scars>,
     start_path: PathBuf,
     view: watch::Sender<View>,
     /// Held while segments are created, cut, patched or retired.
@@ -91,6 +93,7 @@ impl Store {
             cluster: config.cluster.id,
             segments: Segments::open(config.cluster.id, &config.dir)?,
             sums: Mutex::default(),
+            scars: Mutex::default(),
             start_path,
             view: watch::Sender::new(View {
                 start,
@@ -220,11 +223,50 @@ impl Store {
         Ok(records.end)
     }
 
-    /// Reads each term's first record and the log's last, where the segments would disagree with the other files.
+    /// The log that is there, up to the first part that has changed.
+    fn read_range(&self, mut from: Lsn, until: Lsn) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        while let next = until.min(segment_start(from) + SEGMENT_BYTES)
+            && from < until
+            && self.read_as_written(from, next, &mut bytes)?
+        {
+            from = next;
+        }
+        Ok(bytes)
+    }
+
+    /// At a start. One whose sum is wrong is damage, whatever its records say.
+    pub(super) fn take_scars(&self, saved: Vec<Scar>) -> io::Result<()> {
+        let mut scars = Scars::of(saved);
+        scars.trim(self.view().start.end);
+        for Scar { start, end, sum, .. } in scars.all() {
+            let bytes = self.read_range(start.end, end)?;
+            if crc32c::crc32c(&bytes) != sum && !bytes.is_empty() {
+                self.sums.lock().condemn(start.end, &bytes);
+            }
+        }
+        *self.scars.lock() = scars;
+        Ok(())
+    }
+
+    /// Comes before the log from `end` to `written` is cut.
+    pub(super) fn add_scar(&self, end: LogEnd, written: Lsn) -> io::Result<()> {
+        let rest = self.read_range(self.before_scar(end).end, end.end)?;
+        self.scars.lock().cut(end, written, crc32c::crc32c(&rest));
+        Ok(())
+    }
+
+    /// The start of the scar that `position` is in, or else that itself. A scar can be checked only whole.
+    pub fn before_scar(&self, position: LogEnd) -> LogEnd {
+        self.scars.lock().around(position.end).map_or(position, |scar| scar.start)
+    }
+
+    /// Reads each term's and scar's first record and the log's last, where the segments would disagree with the other files.
     pub fn check_landmarks(&self) -> Result<(), Unreadable> {
         let View { start, flushed, history, .. } = self.view();
         let last = LogEnd { end: flushed.last_record, last_record: Lsn::ZERO };
-        (history.terms_from(start.end).map(|(_, from)| from).chain([last]))
+        let scars = self.scars.lock().all().into_iter().map(|it| it.start);
+        (history.terms_from(start.end).map(|(_, from)| from).chain([last]).chain(scars))
             .filter(|from| (start.end..flushed.end).contains(&from.end))
             .try_for_each(|from| self.read(from, from.end, flushed.end).map(drop))
     }
@@ -261,6 +303,7 @@ impl Store {
                 view.generation += 1;
             });
             self.sums.lock().trim(start.end);
+            self.scars.lock().trim(start.end);
             self.segments.retire_before(start.end)?;
         }
         Ok(())

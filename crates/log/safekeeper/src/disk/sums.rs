@@ -54,6 +54,14 @@ impl Sums {
         }
     }
 
+    /// `bytes` are what the disk gives, and some are wrong. None is read again until it is replaced.
+    pub fn condemn(&mut self, start: Lsn, bytes: &[u8]) {
+        self.note(start, bytes);
+        self.0
+            .range_mut(start + 1..=start + bytes.len() as u64)
+            .for_each(|(_, it)| it.sum = it.sum.wrapping_add(1));
+    }
+
     /// For log that a peer has given. An extent that reaches further keeps its sum, as its rest may still be wrong.
     pub fn replace(&mut self, start: Lsn, bytes: &[u8]) {
         let until = start + bytes.len() as u64;

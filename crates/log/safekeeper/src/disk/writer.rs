@@ -76,10 +76,9 @@ impl Writer {
             file.sync()?;
             self.segment = Some((segment_start(at), file));
         }
-        self.store
-            .sums
-            .lock()
-            .note(self.written, &self.pending[..end.bytes_since(self.written) as usize]);
+        let bytes = &self.pending[..end.bytes_since(self.written) as usize];
+        self.store.sums.lock().note(self.written, bytes);
+        self.store.scars.lock().note(self.written, bytes, self.log_end().end);
         self.pending.clear();
         self.written = end;
         METRICS.sync_seconds.observe(began.elapsed().as_secs_f64());
