@@ -29,6 +29,14 @@ A primary's file must say where the pageservers are now, so both go by the prima
 
 **Cost.** A pageserver that starts with a file in which all primaries have moved lets nothing expire, until it is restarted with the new one.
 
-**Not covered.** A retention that no running node has been restarted with. The old process can still take the uploads once, before its first answer from a primary.
-
 **Tests.** `moved_pageservers_old_process_keeps_the_uploads.sh` and `pageserver_that_missed_a_move_expires_the_past.sh` in `tests/bugs/layout`, which fail without this.
+
+## Before the first answer
+
+The old process still claimed the uploads as it started, since a primary's answer came a moment later. A replica now asks the primaries just before each claim, and gives them a second.
+
+If none answers it claims, because uploads must go on without a primary. That loses nothing: a claim fences the other process as any takeover does, and nothing expires until a primary has answered.
+
+**Cost.** A takeover of the uploads takes a second longer while a primary hangs.
+
+**Test.** `tests/bugs/layout/moved_pageservers_old_process_takes_the_uploads_once.sh`, which fails at 1669b5b.

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use node::{Member, Role, Status};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::health::Concern;
 use crate::shard::Shard;
 
 /// Well within the lease for which a new replica lets nothing go.
 const INTERVAL: Duration = Duration::from_secs(5);
+const CLAIM_DELAY_MAX: Duration = Duration::from_secs(1);
 
 /// A node that falls silent counts with its last retention.
 pub async fn follow(shard: &Shard) {
@@ -41,6 +42,20 @@ pub async fn follow(shard: &Shard) {
             None => shard.health.clear(Concern::Moved),
         }
         sleep(INTERVAL).await;
+    }
+}
+
+/// For a replica that is about to claim the uploads, which may be sooner than [`follow`] has heard anything.
+/// If no primary answers it may, since uploads must go on without one.
+pub async fn has_moved(shard: &Shard) -> bool {
+    let address_at = async |primary| {
+        let status = timeout(CLAIM_DELAY_MAX, status_of(shard, primary)).await.ok()?;
+        status?.pageservers.remove(&shard.config.name)
+    };
+    shard.health.has(Concern::Moved) || {
+        let addresses =
+            join_all(shard.config.cluster.with_role(Role::Primary).map(address_at)).await;
+        moved_to(shard, addresses.into_iter().flatten().collect()).await.is_some()
     }
 }
 

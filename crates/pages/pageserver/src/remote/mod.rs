@@ -244,7 +244,7 @@ impl Remote {
                 || lacking_since.is_some_and(|since| since.elapsed() > LOSS_PATIENCE)
                 || isolation.has_lasted()
                 || progressed.elapsed() > PATIENCE_MAX;
-            let takes_over = takes_over && !shard.health.has(Concern::Moved);
+            let takes_over = takes_over && !crate::layout::has_moved(shard).await;
             match self.adopt(&latest.manifest, !takes_over).await? {
                 Adoption::Done if takes_over => return Ok(latest),
                 Adoption::Done => lacking_since = None,
