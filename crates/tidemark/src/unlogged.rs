@@ -8,7 +8,6 @@ use clap::Args;
 use nix::sys::signal::Signal;
 use node::processes::{Process, Processes};
 use node::{ClusterConfig, Member, Role};
-use reqwest::StatusCode;
 use tokio::time::timeout;
 
 use crate::cluster_dir::ClusterDir;
@@ -113,10 +112,7 @@ impl Bars {
             // Its rows have ended with its term.
             None if is_here && leader(cluster).await.is_ok_and(|it| it.name != *name) => Ok(false),
             _ if is_here => self.look_from_outside(dir, name),
-            Some(Err(error))
-                if error.downcast_ref().and_then(reqwest::Error::status)
-                    == Some(StatusCode::NOT_FOUND) =>
-            {
+            Some(Err(error)) if node::admin::lacks_route(&error) => {
                 bail!(
                     "{name} is of a release that cannot say whether unlogged tables have rows; keep any that \
                  you need with ALTER TABLE ... SET LOGGED, and pass --discard-unlogged"

@@ -29,6 +29,8 @@ use crate::config::{self, ClusterConfig, Member, NodeConfig};
 use crate::http;
 use crate::vitals::{self, Disk, Timeline, Vitals};
 
+const MEMBERS_PATH: &str = "/members/1";
+
 /// Where a gateway tells a primary, again and again, that it reaches it.
 pub const GATEWAY_CALLS: &str = "/gateway-calls";
 
@@ -230,6 +232,8 @@ pub async fn serve_with_outsiders(
     let answer =
         move || async move { Json(Answer { cluster, epoch, name, shard, status: status() }) };
     let routes = routes.route("/status", get(answer));
+    let members = config.cluster.members.clone();
+    let routes = routes.route(MEMBERS_PATH, get(move || std::future::ready(Json(members))));
     let routes = routes.route("/metrics", get(move || async move { metrics(&measured()) }));
     let for_outsiders =
         for_outsiders.route("/health", get(move || async move { health(&checked()) }));
@@ -320,7 +324,22 @@ pub async fn open_stream(
     let url = http::url(&cluster.tls, &member.admin_address, path);
     let request = http::client(&cluster.tls).build()?.get(url).bearer_auth(token(cluster).reveal());
     let request = request.header(MEANT_FOR, addressee(cluster, member));
-    Ok(request.headers(upgrade_headers()).send().await?.upgrade().await?)
+    Ok(request.headers(upgrade_headers()).send().await?.error_for_status()?.upgrade().await?)
+}
+
+/// Whether a request has failed because the node is of a release without that route.
+pub fn lacks_route(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(reqwest::Error::status) == Some(StatusCode::NOT_FOUND)
+}
+
+/// The members in the file that a node was started with.
+pub async fn members_known_to(
+    cluster: &ClusterConfig,
+    node: &Member,
+    wait: Duration,
+) -> Result<Vec<Member>> {
+    let request = request(cluster, node, Default::default(), MEMBERS_PATH).timeout(wait);
+    Ok(request.send().await?.error_for_status()?.json().await?)
 }
 
 /// The answer to [`open_stream`], and the stream that there will be once it has been sent.

@@ -78,7 +78,10 @@ impl Upgrade {
         if protocol == Some(PROTOCOL.version.into()) {
             return Ok(None);
         }
-        Ok(node::admin::open_stream(&self.cluster, leader, UNLOGGED_BAR_PATH).await.ok())
+        match node::admin::open_stream(&self.cluster, leader, UNLOGGED_BAR_PATH).await {
+            Err(error) if node::admin::lacks_route(&error) => Ok(None),
+            bar => bar.map(Some),
+        }
     }
 }
 

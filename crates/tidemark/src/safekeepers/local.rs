@@ -40,7 +40,12 @@ impl Local<'_> {
         seats.retain(|seat| !change.remove.contains(&seat.id));
         let with = |duty| seats.iter().filter(move |seat| roster.duty(seat.id) == duty).cloned();
         // A command that died may have made some that the leader never heard of, or left some that were removed.
-        let never_had_log = |seat: &Seat| marks.of(seat.id).flushed == Lsn::ZERO;
+        let never_had_log = |seat: &Seat| {
+            // A mark shows none between a vote and following the winner.
+            let on_disk = safekeeper::last_known(&self.dir.node_config(&cluster, &seat.name));
+            marks.of(seat.id).flushed == Lsn::ZERO
+                && on_disk.is_ok_and(|it| it.is_none_or(|(_, end)| end == Lsn::ZERO))
+        };
         let mut new: Vec<_> = with(None).filter(never_had_log).take(count).collect();
         while new.len() < count {
             let member = self.new_member(&cluster, &marks)?;

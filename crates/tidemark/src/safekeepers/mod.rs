@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, value_parser};
+use futures::future::try_join_all;
 use logclient::protocol::{member_id, seat};
 use logclient::{Census, Change, Directory, Link, signpost};
-use node::ClusterConfig;
+use node::{ClusterConfig, Member, Role};
 use quorum::{Duty, Gossip, Mark, MemberId, Seat};
 use tokio::time::timeout;
 
@@ -23,6 +24,7 @@ use local::Local;
 
 /// Long enough to ask a slow bucket where the safekeepers have gone.
 const FIND_WITHIN: Duration = Duration::from_secs(15);
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 #[command(after_help = "\
@@ -121,6 +123,9 @@ pub async fn run(dir: &ClusterDir, options: Options) -> Result<()> {
         check_newcomer(&cluster, new).await?;
     }
 
+    if census.roster.has_few_voters() && !change.add.is_empty() {
+        progress("The new safekeepers vote once the bucket lists them, so the store must be up.");
+    }
     let roster = change.make(&directory, view::reporter()).await?;
     if roster.has_ever_changed()
         && let Err(error) = signpost::write(&cluster, &roster, check_bucket).await
@@ -195,8 +200,29 @@ async fn check_newcomer(cluster: &ClusterConfig, new: &Seat) -> Result<()> {
     // A node whose file lacks the newcomer has only the address that was typed.
     let mut cluster = cluster.clone();
     cluster.members.retain(|it| it.name != new.name);
-    let answer = Link::to(&cluster, new).poll(0, Gossip::default()).await;
-    answer.map(drop).with_context(|| format!("start {} before it is added", new.name))
+    let answers_at = async |address: &str| {
+        Link::to(&cluster, &seat(&new.name, address)).poll(0, Gossip::default()).await
+    };
+    answers_at(&new.address)
+        .await
+        .with_context(|| format!("start {} before it is added", new.name))?;
+    // One whose file has the name goes to the address there.
+    let check_file = async |node: &Member| {
+        let members = node::admin::members_known_to(&cluster, node, ANSWER_WITHIN).await;
+        for Member { name, address, .. } in
+            members.iter().flatten().filter(|it| it.name == new.name)
+        {
+            ensure!(
+                *address == new.address || answers_at(address).await.is_ok(),
+                "{} was started with a {name} at {address}, and would look for it there; use a new name",
+                node.name
+            );
+        }
+        Ok(())
+    };
+    try_join_all(cluster.members.iter().filter(|it| it.role != Role::Store).map(check_file))
+        .await
+        .map(drop)
 }
 
 /// A majority of two is both, so either's loss stops the cluster, and an emptied one cannot rejoin.
