@@ -90,6 +90,8 @@ pub enum Kind {
     HiddenRollback,
     /// The same, when just one pageserver knows better and the query nodes are behind.
     LoneWitness,
+    /// All safekeepers come back with older disks, and later get their own again. Only written plans have it.
+    CommonRollback,
     /// A majority of safekeepers can write but not sync.
     MajorityCannotSync,
     /// From here on, trouble that must stay where it began: see [`JOBS`].
@@ -264,7 +266,7 @@ impl Fault {
         match self.kind {
             // These claim that commits resume, or that a pageserver is heard.
             QuietDeposal | StrandedLeader | MajorityCrash | HiddenRollback | LoneWitness
-            | MajorityCannotSync | OvertakenCommit => false,
+            | MajorityCannotSync | OvertakenCommit | CommonRollback => false,
             _ if other.is_job() => true,
             // An operator makes one change at a time, and each of these may restart a newcomer.
             Resize => !matches!(other.kind, Resize | Replacement | KillEverything),

@@ -200,6 +200,7 @@ impl Strike<'_> {
             Kind::ColdStart => self.cold_start().await?,
             Kind::MajorityCrash => self.majority_crash().await?,
             Kind::HiddenRollback => self.hidden_rollback().await?,
+            Kind::CommonRollback => self.common_rollback().await?,
             Kind::LoneWitness => self.lone_witness().await?,
             Kind::MajorityCannotSync => self.majority_cannot_sync().await?,
             Kind::KillPublisher

@@ -169,6 +169,50 @@ impl Strike<'_> {
         Ok(())
     }
 
+    /// No safekeeper knows better, so only what the readers have consumed keeps a term from being won.
+    pub(super) async fn common_rollback(&mut self) -> Result<()> {
+        let machines = self.machines;
+        let safekeepers = self.shuffled(|member| member.role == Role::Safekeeper);
+        let quorum =
+            self.shuffled(|member| matches!(member.role, Role::Safekeeper | Role::Primary));
+        let mut copies = Vec::new();
+        machines.kill(&safekeepers).await;
+        for safekeeper in &safekeepers {
+            let copy = machines.cluster.dir().join(format!("old-{}", safekeeper.name));
+            let disk = machines.cluster.node_dir(&safekeeper.name);
+            super::machines::copy_tree(&disk, &copy).await?;
+            copies.push((disk, copy));
+        }
+        self.start_all(&safekeepers)?;
+        let copied = self.clients.recorder.now();
+        persist(async || self.has_committed(copied).then_some(()).context("no commit")).await?;
+        self.await_reader(|member| member.role == Role::Pageserver).await?;
+
+        machines.kill(&quorum).await;
+        for (disk, copy) in &copies {
+            fs::rename(disk, copy.with_extension("own"))?;
+            fs::rename(copy, disk)?;
+        }
+        self.start_all(&quorum)?;
+        let waits = persist(async || {
+            let statuses = machines.statuses().await;
+            let mut problems = statuses.iter().filter_map(|(_, status)| status.problem.as_ref());
+            let has_noticed =
+                problems.any(|it| it.contains("which the safekeepers that answer lack"));
+            has_noticed
+                .then_some(())
+                .context("the election did not wait for the log that was consumed")
+        })
+        .await;
+
+        machines.kill(&quorum).await;
+        for (safekeeper, (_, copy)) in safekeepers.iter().zip(&copies) {
+            machines.replace_disk(safekeeper, Some(&copy.with_extension("own")))?;
+        }
+        self.start_all(&quorum)?;
+        waits
+    }
+
     /// Until one of these nodes has read all that is committed now.
     async fn await_reader(&self, counts: impl Fn(&Member) -> bool) -> Result<()> {
         let committed = self.machines.commit_position().await;
