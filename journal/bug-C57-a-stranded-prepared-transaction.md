@@ -8,6 +8,7 @@
 
 **Fix.** An error in opening or reading the local log now ends the incarnation, as a bad record there did already.
 
-**Remains.** The shim learns of these errors as they are logged, so `log_min_messages` above `error` hides them.
-
 **Test.** `tests/bugs/history/failed_write_strands_a_prepared_transaction.sh`.
+
+**With `log_min_messages` above `error`** the shim did not see those errors, since its hook is called only for what is logged. While a segment is open for reading it now has an error context, which sees every error.
+The script's second case fails at 1669b5b.

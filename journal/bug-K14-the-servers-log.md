@@ -6,7 +6,13 @@
 
 **Cause.** A commit is visible inside PostgreSQL before a majority has it, and only what goes to a socket waits at the gate.
 
-**Open.** No change was made. No client is told of such a commit. The log's lines could wait at the gate too, but then sessions would log nothing just when the majority is away, and their last lines would be dropped.
-A superuser's C function can make system calls of its own, which no library can hold back.
+**Fix.** A session's line waits until the log that has been written is on a majority (`messages.c`). It needs no lease and no round, so with nothing uncommitted it does not wait, even with no majority.
+If the incarnation ends first, the log has only the line's SQLSTATE and where it was raised. The server's own processes, panics, and the lines of `log_statement` and `log_duration` show no rows, and do not wait.
 
-**Test.** `tests/bugs/admitted/servers_log_shows_a_lost_commit.sh`, expected to fail.
+**Wrong guess.** This was first left open, in the belief that sessions would log nothing while the majority is away.
+
+**Cost.** Beside writers, a logged error or `RAISE LOG` takes up to one commit's time longer, with its locks held. Not measured.
+
+**Not covered.** What a superuser's C function writes by system calls of its own, which no library can hold back.
+
+**Test.** `tests/bugs/admitted/servers_log_shows_a_lost_commit.sh`, which failed before.

@@ -7,10 +7,20 @@
 | After a handover, a moved node's old process honoured a revoked grant | The new leader assumed one lease for each name, and let the successor confirm it | A grant tells a node that its name is shared, and it tells the next leader, who then waits that lease out |
 | The founding superuser read on after `NOSUPERUSER` | All its sessions skipped the lease | Only those that logged in with the cluster's secret do |
 
-The header and the field are additions that an older peer ignores, so nodes of both versions keep their leases during an upgrade.
-
 **Cost.** After a minute's outage, the founder must connect again with the secret.
 
-**What is left, by reading.** The old process of a node that was removed, or whose successor never reached the old leader, is unknown to the new one for up to a minute.
-
 **Test.** `tests/bugs/answers/moved_node_honours_a_revoked_grant_after_a_failover.sh`, `tests/bugs/answers/demoted_founder_reads_on.sh`, which fail at d792f16.
+
+## A node that was removed
+
+**Found by** reading, and then reproduced. A new leader assumed leases only for the nodes in its file. And the old leader went on renewing that of a node which had left its own.
+
+**Fix.** Each primary asks the leader four times a second who may have a lease, and saves that (`holders.rs`). A new leader assumes a lease for those too, at the address that they asked from.
+A node that the leader's file lacks is granted zero. A refusal would not do, since the node would go on taking leases of its last length whenever no primary leads.
+
+**The protocol's version.** The first fix had added a field and a header to version 2. They are now version 3, whose grant is a structure. Both sides still speak version 2 to an older peer.
+
+**Remains.** A primary with an empty disk that has never reached the last leader knows only its file. The holders could be in the log, at the price of a new format of the ledger. That was not tried.
+
+**Tests.** In `tests/bugs/answers`: `removed_node_honours_a_revoked_grant_after_a_failover.sh`, which fails at 1669b5b, and `removed_node_is_unknown_to_new_primaries.sh`, which is expected to fail.
+`tests/bugs/upgrades/leases_lapse_between_releases.sh` mixes the versions.

@@ -13,6 +13,14 @@ The planner leaves out an index whose method is not in `tidemark.logging_access_
 
 **Cost.** One small record for each boot. `SERIALIZABLE` gets 40001 at positions of releases before 2422e60. A method that was named only for the session that made the index must now be named for its readers too.
 
-**Remains.** A snapshot that 2422e60 made of older log says that it is safe. A table, or a constraint, whose method does not log is still relied on.
-
 **Tests.** In `tests/bugs/answers`: `serializable_trusts_an_earlier_releases_positions.sh` and `earlier_index_that_does_not_log_loses_rows.sh`.
+
+## Tables and constraints
+
+A table whose method is not listed was still read, and a constraint still trusted its index. Neither has another way to the right answer, so both are refused with 0A000, as making them is:
+any statement on such a table, and `INSERT` and `UPDATE` under such a constraint. A superuser can list the method for one session, and copy the rows out.
+Each backend remembers that its database has no such method, so other statements pay one test of a flag.
+
+**Test.** `tests/bugs/answers/constraint_or_table_that_does_not_log_is_relied_on.sh`, which fails at 1669b5b.
+
+**Remains.** A snapshot that 2422e60 made of older log says that it is safe. Its bytes are those of a snapshot that is safe by right, so telling them apart would refuse `SERIALIZABLE` at every position of 2422e60. It ends with the retention.

@@ -3,8 +3,9 @@
 # For a moment the leader's disk fails writes of new blocks, as a thin volume does whose pool is full. It loses the local copy of a
 # PREPARE TRANSACTION's record. From then on COMMIT PREPARED and every checkpoint fail, the rows stay locked, and the leader stays.
 # Control: the pool has room. Needs root, for a tmpfs and a loop mount. ext4 has its default options.
+# Cases: LOGGED=warning, LOGGED=panic
 . "$(dirname "$0")/../lib.sh"
-up
+up --set log_min_messages="${LOGGED:-warning}"
 DISK=$DIR/c/nodes/primary-1 POOL=$DIR/pool
 also_stop() { umount "$DISK"; umount -l "$POOL"; }
 leader() { st "''.join(k for k, x in n.items() if x['state'] == 'leading')"; }

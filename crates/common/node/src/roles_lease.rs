@@ -3,17 +3,19 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use axum::http::Method;
+use axum::http::{Method, StatusCode};
 use base::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::request;
 use crate::{ClusterConfig, Member};
 
-/// Takes a [`Renewal`], and gives the length of the lease.
-pub const RENEW_PATH: &str = "/roles-lease/2/renew";
-/// A grant's header, which is `true` if another process may have a lease under that name.
-pub const SHARED_NAME: &str = "tidemark-shared-name";
+/// Takes a [`Renewal`], and gives a [`Grant`].
+pub const RENEW_PATH: &str = "/roles-lease/3/renew";
+/// Gives only the length, and a renewal need not say whether its name is shared. Both sides speak it during an upgrade.
+pub const RENEW_PATH_2: &str = "/roles-lease/2/renew";
+/// Gives the leader's [`Holder`]s.
+pub const HOLDERS_PATH: &str = "/roles-lease/3/holders";
 /// Takes a position. It answers once a right has been withdrawn beyond that, or after [`WATCH_TIME`].
 pub const WATCH_PATH: &str = "/roles-lease/1/watch";
 pub const WATCH_TIME: Duration = Duration::from_millis(500);
@@ -31,21 +33,43 @@ pub struct Renewal {
     /// The node goes by no catalog older than this from now on.
     pub position: Lsn,
     pub length: Duration,
-    /// Its last grant came with [`SHARED_NAME`]. It then does not speak for a lease from an earlier leader.
+    /// As in its last grant. It then does not speak for a lease from an earlier leader.
     #[serde(default)]
     pub shares_name: bool,
 }
 
-/// The lease that is granted counts from before this call. It comes with whether the name is shared.
-pub async fn renew(
-    cluster: &ClusterConfig,
-    primary: &Member,
-    renewal: &Renewal,
-) -> Result<(Duration, bool)> {
-    let request = request(cluster, primary, Method::POST, RENEW_PATH).json(renewal);
-    let grant = request.timeout(ANSWER_WAIT_MAX).send().await?.error_for_status()?;
-    let shares_name = grant.headers().get(SHARED_NAME).is_some_and(|it| it == "true");
-    Ok((grant.json().await?, shares_name))
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Grant {
+    /// Zero for a node that the leader's file lacks.
+    pub length: Duration,
+    /// Another process may have a lease under that name.
+    pub shares_name: bool,
+}
+
+/// A node that may have a lease. The next leader's file may lack it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Holder {
+    pub node: Member,
+    /// Where it has said that it listens.
+    pub asked_from: Option<String>,
+}
+
+/// The lease that is granted counts from before this call.
+pub async fn renew(cluster: &ClusterConfig, primary: &Member, renewal: &Renewal) -> Result<Grant> {
+    let ask = |path| {
+        request(cluster, primary, Method::POST, path).json(renewal).timeout(ANSWER_WAIT_MAX).send()
+    };
+    let answer = ask(RENEW_PATH).await?;
+    if answer.status() != StatusCode::NOT_FOUND {
+        return Ok(answer.error_for_status()?.json().await?);
+    }
+    let length = ask(RENEW_PATH_2).await?.error_for_status()?.json().await?;
+    Ok(Grant { length, shares_name: renewal.shares_name })
+}
+
+pub async fn holders(cluster: &ClusterConfig, primary: &Member) -> Result<Vec<Holder>> {
+    let request = request(cluster, primary, Method::GET, HOLDERS_PATH).timeout(ANSWER_WAIT_MAX);
+    Ok(request.send().await?.error_for_status()?.json().await?)
 }
 
 pub async fn watch(cluster: &ClusterConfig, primary: &Member, position: Lsn) -> Result<()> {

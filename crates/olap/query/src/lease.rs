@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use futures::future::select_ok;
 use logclient::Directory;
 use node::clock::BootTime;
-use node::roles_lease::{self, LAPSE, Renewal, WATCH_TIME};
+use node::roles_lease::{self, Grant, LAPSE, Renewal, WATCH_TIME};
 use node::{ClusterConfig, NodeConfig, Role};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -31,7 +31,7 @@ impl Lease {
 
     pub async fn keep(&self, config: &NodeConfig, positions: &Positions) -> Infallible {
         // A leader assumes no more than it would grant, and nothing of a node that it does not know.
-        let last_granted = &Mutex::new((Duration::ZERO, false));
+        let last_granted = &Mutex::new(Grant::default());
         loop {
             let renewed = async {
                 while self.renew(config, positions, last_granted).await.is_err() {
@@ -42,7 +42,7 @@ impl Lease {
                 sleep(WATCH_TIME).await;
                 loop {
                     sleep(WATCH_TIME).await;
-                    let (length, _) = *last_granted.lock();
+                    let length = last_granted.lock().length;
                     self.take_if_leaderless(&config.cluster, positions, length).await;
                 }
             };
@@ -75,7 +75,7 @@ impl Lease {
         &self,
         config: &NodeConfig,
         positions: &Positions,
-        last_granted: &Mutex<(Duration, bool)>,
+        last_granted: &Mutex<Grant>,
     ) -> anyhow::Result<()> {
         let (cluster, current_at) = (&config.cluster, BootTime::now());
         let position = positions.latest(Instant::now() + CATCH_UP_WAIT_MAX).await?.position;
@@ -83,7 +83,7 @@ impl Lease {
         let (asked_at, date) = (BootTime::now(), SystemTime::now());
         let length = cluster.query.roles_age_max.saturating_sub(asked_at.since(current_at));
         let (name, address) = (config.name.clone(), cluster.member(&config.name)?.address.clone());
-        let (_, shares_name) = *last_granted.lock();
+        let shares_name = last_granted.lock().shares_name;
         let renewal =
             &Renewal { epoch: cluster.epoch, name, address, position, length, shares_name };
         let asking = Vec::from_iter(cluster.with_role(Role::Primary).map(|primary| {
@@ -92,9 +92,9 @@ impl Lease {
             })
         }));
         anyhow::ensure!(!asking.is_empty(), "there is no primary");
-        let ((leader, (granted, shares_name)), _) = select_ok(asking).await?;
-        *self.0.lock() = Some((asked_at + granted, date + granted));
-        *last_granted.lock() = (granted, shares_name);
+        let ((leader, grant), _) = select_ok(asking).await?;
+        *self.0.lock() = Some((asked_at + grant.length, date + grant.length));
+        *last_granted.lock() = grant;
         roles_lease::watch(cluster, leader, position).await
     }
 }

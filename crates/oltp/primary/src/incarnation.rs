@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::directory::Directory;
 use crate::follower::Follower;
 use crate::herald::Herald;
+use crate::holders::Holders;
 use crate::leases::Leases;
 use crate::rows_at::Standby;
 use crate::server::Server;
@@ -52,6 +53,7 @@ pub struct Supervisor {
     pub succession: Succession,
     herald: Herald,
     leases: Leases,
+    holders: Holders,
     warmth: Warmth,
     pub unlogged: Unlogged,
     findings: watch::Receiver<fork::Findings>,
@@ -87,6 +89,7 @@ impl Supervisor {
             succession: Succession::new(&config, pages.clone(), throttle.clone()),
             unlogged: Unlogged::new(status.subscribe()),
             findings: fork::watch(config.cluster.clone()),
+            holders: Holders::follow(&config),
             throttle,
             pages,
             config,
@@ -187,11 +190,12 @@ impl Supervisor {
         let mut skipped = state.clone();
         let skip = skipped.skip_xids(shim::UNLOGGED_XIDS_MAX);
         let abort = skipped.abort_lost(crate::server::unix_seconds());
+        let loaded = skipped.load_settings();
         let safe = skipped.declare_safe();
         let boot = skipped.boot(Mode::Primary, crate::server::unix_seconds());
         let next_xid = skipped.state.next_xid();
         drop(skipped);
-        leader.append([&skip[..], &abort, &safe, &boot.checkpoint].concat().into());
+        leader.append([&skip[..], &abort, &loaded, &safe, &boot.checkpoint].concat().into());
 
         let channel = Channel::for_primary(
             cluster.epoch,
@@ -220,6 +224,7 @@ impl Supervisor {
             channel.clone(),
             leader.progress(),
             inherited.end,
+            self.holders.list(),
         );
         let _leasing = AbortOnDropHandle::new(tokio::spawn(leasing));
 

@@ -9,14 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use base::Lsn;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logclient::Progress;
 use node::clock::BootTime;
-use node::roles_lease::{LAPSE, RENEW_PATH, Renewal, SHARED_NAME, WATCH_PATH, WATCH_TIME};
+use node::roles_lease::{
+    Grant, HOLDERS_PATH, Holder, LAPSE, RENEW_PATH, RENEW_PATH_2, Renewal, WATCH_PATH, WATCH_TIME,
+};
 use node::{ClusterConfig, Member, State};
 use parking_lot::Mutex;
 use shim::Channel;
@@ -38,6 +40,7 @@ struct OfTerm {
     /// Where the last withdrawal's commit record ends.
     withdrawn: watch::Sender<Lsn>,
     nodes: Mutex<BTreeMap<String, Lease>>,
+    met: Mutex<Vec<Member>>,
     /// Where each node first asked from. A process at another address has a lease of its own.
     addresses: Mutex<BTreeMap<String, String>>,
     /// The end of this primary's own lease, when it last looked.
@@ -53,17 +56,25 @@ struct Lease {
 
 impl Leases {
     pub fn routes(&self) -> Router {
-        let (renewed, watched) = (self.clone(), self.clone());
-        let renew = async move |Json(renewal): Json<Renewal>| {
-            let (length, is_shared) =
-                renewed.of_term()?.renew(&renewal).ok_or(StatusCode::CONFLICT)?;
-            Ok::<_, StatusCode>(([(SHARED_NAME, is_shared.to_string())], Json(length)))
+        let [renewed, renewed_2, listed, watched] = std::array::from_fn(|_| self.clone());
+        let renew = async move |Json(renewal): Json<Renewal>| renewed.renew(&renewal).map(Json);
+        let renew_2 = async move |Json(renewal): Json<Renewal>| {
+            renewed_2.renew(&renewal).map(|grant| Json(grant.length))
         };
+        let holders = async move || listed.of_term().map(|term| Json(term.holders()));
         let watch = async move |Json(position): Json<Lsn>| {
             timeout(WATCH_TIME, watched.of_term()?.until_withdrawn_beyond(position)).await.ok();
             Ok::<_, StatusCode>(())
         };
-        Router::new().route(RENEW_PATH, post(renew)).route(WATCH_PATH, post(watch))
+        Router::new()
+            .route(RENEW_PATH, post(renew))
+            .route(RENEW_PATH_2, post(renew_2))
+            .route(HOLDERS_PATH, get(holders))
+            .route(WATCH_PATH, post(watch))
+    }
+
+    fn renew(&self, renewal: &Renewal) -> Result<Grant, StatusCode> {
+        self.of_term()?.renew(renewal).ok_or(StatusCode::CONFLICT)
     }
 
     fn of_term(&self) -> Result<Arc<OfTerm>, StatusCode> {
@@ -77,14 +88,28 @@ impl Leases {
         channel: Arc<Channel>,
         progress: watch::Receiver<Progress>,
         inherited_end: Lsn,
+        earlier: Vec<Holder>,
     ) {
         channel.set_withdrawals_known(inherited_end);
         let led_until = Mutex::new(progress.borrow().lease_until);
-        let (nodes, withdrawn, addresses) = Default::default();
-        let term =
-            Arc::new(OfTerm { cluster, channel, progress, withdrawn, nodes, addresses, led_until });
-        let newcomers = || term.meet_newcomers().into_iter().map(|it| term.look_after(it));
+        let (nodes, withdrawn, met) = Default::default();
+        let addresses =
+            earlier.iter().filter_map(|it| Some((it.node.name.clone(), it.asked_from.clone()?)));
+        let addresses = Mutex::new(addresses.collect());
+        let term = Arc::new(OfTerm {
+            cluster,
+            channel,
+            progress,
+            withdrawn,
+            nodes,
+            met,
+            addresses,
+            led_until,
+        });
+        let meet = |nodes| term.meet(nodes).into_iter().map(|it| term.look_after(it));
+        let newcomers = || meet(node::roster::query_nodes(&term.cluster));
         let mut looked_after = FuturesUnordered::from_iter(newcomers());
+        looked_after.extend(meet(earlier.into_iter().map(|it| it.node).collect()));
         *self.0.lock() = Arc::downgrade(&term);
         let look_after_all = async {
             loop {
@@ -99,42 +124,66 @@ impl Leases {
 }
 
 impl OfTerm {
-    /// An earlier primary may have granted any of them a lease, but only before this term was won.
-    fn meet_newcomers(&self) -> Vec<Member> {
-        let (mut all, mut nodes) = (node::roster::query_nodes(&self.cluster), self.nodes.lock());
+    /// An earlier primary may have granted any of them a lease, but only before this term was won. Gives those that are new.
+    fn meet(&self, mut all: Vec<Member>) -> Vec<Member> {
+        let mut nodes = self.nodes.lock();
         all.retain(|member| !nodes.contains_key(&member.name));
         let until = end_of(self.cluster.query.roles_age_max);
         nodes.extend(all.iter().map(|it| (it.name.clone(), Lease { confirmed: Lsn::ZERO, until })));
+        self.met.lock().extend_from_slice(&all);
         all
     }
 
-    /// Gives the lease's length, and whether another process may have one under the same name.
-    fn renew(&self, renewal: &Renewal) -> Option<(Duration, bool)> {
-        let mut nodes = self.nodes.lock();
+    fn holders(&self) -> Vec<Holder> {
+        let nodes = self.nodes.lock();
+        let holder = |node: &Member| {
+            let asked_from = match Vec::from_iter(running_under(&nodes, &node.name))[..] {
+                [] => return None,
+                [(key, _)] => match key.split_once(" at ") {
+                    Some((_, address)) => Some(address.to_owned()),
+                    None => self.addresses.lock().get(key).cloned(),
+                },
+                // No process has this address, so none can speak for them all.
+                _ => Some("several".to_owned()),
+            };
+            Some(Holder { node: node.clone(), asked_from })
+        };
+        self.met.lock().iter().filter_map(holder).collect()
+    }
+
+    fn renew(&self, renewal: &Renewal) -> Option<Grant> {
         let Renewal { name, address, .. } = renewal;
-        let known = *nodes.get(name).filter(|_| renewal.epoch == self.cluster.epoch)?;
+        let is_listed = node::roster::query_nodes(&self.cluster).iter().any(|it| it.name == *name);
+        let mut nodes = self.nodes.lock();
         let Progress { lease_until, deposed, .. } = *self.progress.borrow();
         let leads = !deposed && BootTime::now() < lease_until && !self.channel.is_fenced();
-        if !leads || renewal.position < self.channel.withdrawals_known() {
+        if !leads
+            || renewal.epoch != self.cluster.epoch
+            || renewal.position < self.channel.withdrawals_known()
+        {
             return None;
         }
+        // A mere refusal would leave it free to take leases while no primary leads.
+        if !is_listed {
+            return Some(Grant::default());
+        }
+        let known = *nodes.get(name)?;
         let length = renewal.length.min(self.cluster.query.roles_age_max);
         let (mut addresses, apart) = (self.addresses.lock(), format!("{name} at {address}"));
         if !renewal.shares_name && !nodes.contains_key(&apart) {
             addresses.entry(name.clone()).or_insert(address.clone());
         }
-        let holder = if addresses.get(name) == Some(address) { name.clone() } else { apart };
+        let is_apart =
+            nodes.contains_key(&apart) || renewal.shares_name && known.confirmed == Lsn::ZERO;
+        let holder =
+            if addresses.get(name) == Some(address) && !is_apart { name.clone() } else { apart };
         drop(addresses);
-        let is_shared = nodes.iter().any(|(other, lease)| {
-            *other != holder
-                && other.split(' ').next() == Some(name)
-                && lease.until > BootTime::now()
-        });
+        let shares_name = running_under(&nodes, name).any(|(other, _)| *other != holder);
         let lease = nodes.entry(holder).or_insert(known);
         // The node may never hear of this one, and keep a longer one.
         *lease = Lease { confirmed: renewal.position, until: lease.until.max(end_of(length)) };
         self.release(&mut nodes);
-        Some((length, is_shared))
+        Some(Grant { length, shares_name })
     }
 
     /// Under the lock, so that no lease is granted to a node that lacks what is being acknowledged.
@@ -205,6 +254,15 @@ impl OfTerm {
             }
         }
     }
+}
+
+/// The leases of all processes with this name that have yet to end.
+fn running_under<'a>(
+    nodes: &'a BTreeMap<String, Lease>,
+    name: &str,
+) -> impl Iterator<Item = (&'a String, &'a Lease)> {
+    let now = BootTime::now();
+    nodes.iter().filter(move |(key, it)| key.split(' ').next() == Some(name) && it.until > now)
 }
 
 /// The holder's clock may be a tenth slower.

@@ -131,9 +131,10 @@ pub(crate) struct Standby {
 impl Standby {
     async fn at(cluster: &ClusterConfig, position: Lsn) -> Result<Standby> {
         let (postgres, pages) = (Postgres::of(cluster.id)?, PageClient::new(cluster));
-        let state = tokio::time::timeout(POSITION_WAIT_MAX, pages.boot_state(position))
+        let mut state = tokio::time::timeout(POSITION_WAIT_MAX, pages.boot_state(position))
             .await
             .map_err(|_| anyhow!("no pageserver has reached {position}; either it is not committed yet or they are down"))??;
+        state.state.set_auto_conf(state.state.settings_in_force());
         Ok(Standby { postgres, pages, state, position })
     }
 

@@ -110,6 +110,20 @@ impl BootState {
         record
     }
 
+    /// A start loads the settings that waited for a reload. Returns the log bytes that say so.
+    pub fn load_settings(&mut self) -> Vec<u8> {
+        let Some((file, _)) = self.state.staged_settings() else { return Vec::new() };
+        self.state.set_auto_conf(file.clone());
+        self.append_noop(&[state::AUTO_CONF_TAG, &file].concat())
+    }
+
+    fn append_noop(&mut self, data: &[u8]) -> Vec<u8> {
+        let mut encoder = Encoder::new(self.state.cluster_id(), self.log_end);
+        let record = encoder.noop(data);
+        self.log_end = encoder.log_end();
+        record
+    }
+
     /// Says that no serializable writer is left, and that this primary will log when there are some.
     /// Returns the log bytes that must come before the boot's checkpoint.
     pub fn declare_safe(&mut self) -> Vec<u8> {
@@ -117,10 +131,7 @@ impl BootState {
             return Vec::new();
         }
         let positions = [self.log_end.end.0, u64::MAX].map(u64::to_le_bytes);
-        let mut encoder = Encoder::new(self.state.cluster_id(), self.log_end);
-        let record = encoder.noop(&[state::SAFE_TAG, positions.as_flattened()].concat());
-        self.log_end = encoder.log_end();
-        record
+        self.append_noop(&[state::SAFE_TAG, positions.as_flattened()].concat())
     }
 
     pub fn boot(&self, mode: Mode, unix_seconds: u64) -> Boot {

@@ -23,6 +23,7 @@ typedef struct {
 } OpenFile;
 
 static OpenFile open_files[DESCRIPTORS_MAX];
+static int log_being_read = -1;
 
 static OpenFile *file_of_kind(int fd, FileKind kind)
 {
@@ -127,6 +128,9 @@ int open(const char *path, int flags, ...)
         if (channel->read_only)
             return fail(EROFS);
         fd = open_log_segment(path, flags);
+    } else if (IsUnderPostmaster && !AmStartupProcess() && is_log_segment(path, &file.log_start)) {
+        messages_begin_reading_log();
+        return log_being_read = REAL(open)(path, flags, mode);
     } else if ((file.kind = kind_of_own_file(path)) == VITAL_FILE || file.kind == SCRATCH_FILE) {
         /* Also for reading, since the sum of a block that is partly written needs the rest of it. */
         fd = inventory_open(path, file.kind, flags & O_WRONLY ? (flags & ~O_ACCMODE) | O_RDWR : flags, mode, &file.id);
@@ -158,6 +162,10 @@ int open(const char *path, int flags, ...)
 
 int close(int fd)
 {
+    if (fd == log_being_read) {
+        log_being_read = -1;
+        messages_end_reading_log();
+    }
     if (!is_ordinary(fd))
         open_files[fd].kind = ORDINARY_FILE;
     return REAL(close)(fd);

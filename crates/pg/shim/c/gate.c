@@ -84,11 +84,16 @@ static void take_leave(void)
     _exit(2);
 }
 
-void exit_if_fenced(void)
+static bool is_over(void)
 {
     uint64 lease_until_ns = channel->lease_until_ns;
 
-    if (channel->fenced || (lease_until_ns != 0 && now_ns(CLOCK_BOOTTIME) > lease_until_ns + LAPSE_NS_MAX))
+    return channel->fenced || (lease_until_ns != 0 && now_ns(CLOCK_BOOTTIME) > lease_until_ns + LAPSE_NS_MAX);
+}
+
+void exit_if_fenced(void)
+{
+    if (is_over())
         take_leave();
 }
 
@@ -169,6 +174,30 @@ static void wake_others(void)
     }
 }
 
+static void doze(uint64 changes, XLogRecPtr needed)
+{
+    wait_for_change(&channel->gate_changes, changes, 1u << (needed >> GATE_BIT_SHIFT) % 32);
+    wake_others();
+}
+
+/* A line of the server's log waits for the commits that it can show. It may be stale, so it needs no lease. False if the wait is in vain. */
+bool gate_admits_message(void)
+{
+    XLogRecPtr needed;
+
+    /* No row is read in these, and the position cannot be asked for: see find_needed. */
+    if (CritSectionCount > 0 || MyProc == NULL || sigismember(&BlockSig, SIGQUIT))
+        return true;
+    needed = ring_publish();
+    pg_memory_barrier();
+    needed += channel->rounds_begun;
+    owes_farewell = true;
+    for (uint64 changes; changes = channel->gate_changes, channel->open_to < needed && !is_over();)
+        doze(changes, needed);
+    owes_farewell = false;
+    return channel->open_to >= needed;
+}
+
 /* Cancel and terminate do not end this wait: they could only let the reply out early. */
 static void wait_at_gate(XLogRecPtr needed)
 {
@@ -180,8 +209,7 @@ static void wait_at_gate(XLogRecPtr needed)
             break;
         owes_farewell = true;
         exit_if_fenced();
-        wait_for_change(&channel->gate_changes, changes, 1u << (needed >> GATE_BIT_SHIFT) % 32);
-        wake_others();
+        doze(changes, needed);
     }
     owes_farewell = false;
 }

@@ -7,15 +7,11 @@
 #include "access/htup_details.h"
 #include "access/xact.h"
 #include "access/xlog.h"
-#include "access/xloginsert.h"
 #include "catalog/objectaccess.h"
-#include "catalog/pg_control.h"
 #include "catalog/pg_language.h"
 #include "catalog/pg_proc.h"
 #include "commands/defrem.h"
 #include "nodes/makefuncs.h"
-#include "storage/fd.h"
-#include "storage/lwlock.h"
 #include "storage/sinval.h"
 #include "tcop/utility.h"
 #include "utils/builtins.h"
@@ -27,9 +23,6 @@
 #include "utils/rel.h"
 #include "utils/syscache.h"
 
-/* The pageservers know the record by this, and give the file to the next primary. */
-static const char AUTO_CONF_TAG[] = "tidemark.auto.conf";
-
 static const char NO_SERVER_FILES[] =
     "It would let data out before it is saved by a majority. Use the client's form, such as psql's \\copy.";
 static const char NO_REPLICATION[] = "The log is kept by the safekeepers and in the object store.";
@@ -39,7 +32,6 @@ static const char NO_REPLICATION[] = "The log is kept by the safekeepers and in 
 
 static ProcessUtility_hook_type next_utility_hook;
 static object_access_hook_type next_access_hook;
-static emit_log_hook_type next_log_hook;
 static needs_fmgr_hook_type next_lookup_hook;
 
 static bool is_preparing, has_set_sequence;
@@ -261,34 +253,6 @@ static void refuse_if_unsafe(Node *statement)
         PreventCommandDuringRecovery("ALTER SYSTEM");
 }
 
-/* Read and logged under the file's lock, so that the last record always has the newest file. */
-static void log_auto_conf(void)
-{
-    StringInfoData record;
-    char piece[1024];
-    FILE *file;
-    XLogRecPtr end;
-
-    initStringInfo(&record);
-    appendBinaryStringInfo(&record, AUTO_CONF_TAG, sizeof(AUTO_CONF_TAG));
-    LWLockAcquire(AutoFileLock, LW_EXCLUSIVE);
-    file = AllocateFile(PG_AUTOCONF_FILENAME, "r");
-    for (size_t length; file != NULL && (length = fread(piece, 1, sizeof(piece), file)) > 0;)
-        appendBinaryStringInfo(&record, piece, length);
-    if (file == NULL || ferror(file))
-        ereport(ERROR, errcode_for_file_access(), errmsg("could not read %s: %m", PG_AUTOCONF_FILENAME));
-    FreeFile(file);
-    XLogBeginInsert();
-    XLogRegisterData(record.data, record.len);
-    end = XLogInsert(RM_XLOG_ID, XLOG_NOOP);
-    LWLockRelease(AutoFileLock);
-    XLogFlush(end);
-    withdrawals_note_record(end);
-    /* A commit record then follows, whose stamp tells a restore to a time when this was. Near wraparound there is no id to be had. */
-    if (TransactionIdPrecedes(ReadNextTransactionId(), ShmemVariableCache->xidWarnLimit))
-        GetCurrentTransactionId();
-}
-
 /*
  * The wal_log strategy leaves each page's free space out of the log, and a BRIN index keeps its
  * range map there. Once such a page was evicted, searches could miss rows.
@@ -356,7 +320,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     if (IsA(plan->utilityStmt, CreatedbStmt))
         sequences_mark_copies(plan->utilityStmt);
     if (alters_system)
-        log_auto_conf();
+        reloads_note_alter_system();
 }
 
 /* COPY and file_fdw run programs through here. The one exception lists collations. */
@@ -365,23 +329,6 @@ FILE *popen(const char *command, const char *mode)
     if (strcmp(command, "locale -a") != 0)
         refuse("running programs on the server", NO_SERVER_FILES);
     return REAL(popen)(command, mode);
-}
-
-/* The local copy of the log has only its records' own checksums, and is read only for prepared transactions. */
-static bool reads_local_log(const char *function)
-{
-    return strcmp(function, "XlogReadTwoPhaseData") == 0 || strcmp(function, "WALReadRaiseError") == 0 ||
-           strcmp(function, "wal_segment_open") == 0;
-}
-
-static void on_message(ErrorData *message)
-{
-    if (next_log_hook)
-        next_log_hook(message);
-    if (message->elevel >= ERROR && message->funcname && reads_local_log(message->funcname))
-        end_incarnation(message->message);
-    if (message->elevel < PANIC && !disk_admits_message())
-        message->output_to_server = false;
 }
 
 void hooks_init(void)
@@ -397,6 +344,4 @@ void hooks_init(void)
     ProcessUtility_hook = on_utility;
     next_access_hook = object_access_hook;
     object_access_hook = on_object_access;
-    next_log_hook = emit_log_hook;
-    emit_log_hook = on_message;
 }

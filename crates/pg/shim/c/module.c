@@ -83,6 +83,8 @@ void _PG_init(void)
     newfiles_init();
     rewrites_init();
     hooks_init();
+    messages_init();
+    reloads_init();
     methods_init();
     chains_init();
     portals_init();

@@ -380,11 +380,27 @@ static void on_subtransaction_event(SubXactEvent event, SubTransactionId own pg_
         MemoryContextSetParent(CurTransactionContext, TopTransactionContext);
 }
 
+/* The logging collector puts a message together, and writes it at once. */
+static void write_collected(const char *bytes, size_t length, FILE *stream)
+{
+    for (size_t done = 0; done < length; done += LOG_PIECE_BYTES) {
+        if (disk_is_short(1)) {
+            fputc('\n', stream);
+            return;
+        }
+        REAL(fwrite)(bytes + done, 1, Min(length - done, LOG_PIECE_BYTES), stream);
+    }
+}
+
 /* That tree goes to the server's log through here, and past the hook for messages. */
 size_t fwrite(const void *items, size_t size, size_t count, FILE *stream)
 {
     if (stream == stderr && works_for_users() && disk_is_short(1))
         return count;
+    if (MyBackendType == B_LOGGER && size * count > LOG_PIECE_BYTES) {
+        write_collected(items, size * count, stream);
+        return count;
+    }
     return REAL(fwrite)(items, size, count, stream);
 }
 

@@ -118,6 +118,7 @@ XLogRecPtr ring_flush(void);
 void wait_for_change(_Atomic uint64 *word, uint64 seen, uint32 bits);
 void gate_note_sequence(void);
 void gate_note_request(void);
+bool gate_admits_message(void);
 bool gate_mark(const char *bytes, size_t length, XLogRecPtr *needed);
 ssize_t gate_note_sent(const char *bytes, ssize_t sent);
 void exit_if_fenced(void);
@@ -285,6 +286,17 @@ void hooks_init(void);
 void replace_builtin(Oid function, Datum (*replacement)(struct FunctionCallInfoBaseData *));
 void operator_init(void);
 void confinement_init(void);
+
+/* messages.c */
+void messages_init(void);
+void messages_begin_reading_log(void);
+void messages_end_reading_log(void);
+
+/* reloads.c */
+void reloads_init(void);
+void reloads_note_reading(FILE *file);
+void reloads_note_alter_system(void);
+void reloads_watch(void);
 
 /* methods.c */
 void methods_init(void);

@@ -110,7 +110,8 @@ FILE *fopen(const char *path, const char *mode)
         return mode[0] == 'w' ? open_for_writing(path) : (errno = EINVAL, NULL);
     stream = open_for_reading(path);
     /* ALTER SYSTEM edits the whole file, by a relative path. Settings are read by an absolute one. */
-    if (stream != NULL && path[0] == '/' && strcmp(within_directory(path), PG_AUTOCONF_FILENAME) == 0)
-        return without_left_out(stream);
-    return stream;
+    if (path[0] != '/' || strcmp(within_directory(path), PG_AUTOCONF_FILENAME) != 0)
+        return stream;
+    reloads_note_reading(stream);
+    return stream == NULL ? NULL : without_left_out(stream);
 }

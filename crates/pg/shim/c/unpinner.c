@@ -19,6 +19,7 @@ static void tick(void)
         /* Log that no reply waits for, such as autovacuum's, still has to reach the pageservers. */
         ring_publish();
         rations_watch();
+        reloads_watch();
         pacing_watch();
         hugepages_watch();
         warmth_watch();

@@ -383,6 +383,7 @@ async fn alter_system_works_when_wraparound_has_stopped_all_writes() {
     assert_eq!(refusal(&admin, "SELECT txid_current()").await, "54000");
 
     answer(&admin, "ALTER SYSTEM SET timezone = 'Asia/Tokyo'").await;
+    answer(&admin, "SELECT pg_reload_conf()").await;
     assert_eq!(cluster.olap("SHOW timezone").await, "Asia/Tokyo");
 }
 

@@ -168,7 +168,7 @@ async fn the_extended_protocol_binds_in_binary_and_pages_through_portals() {
 #[tokio::test]
 async fn a_stored_setting_is_honoured_or_queries_are_refused() {
     let (cluster, _) = start(&[]).await;
-    cluster.psql("ALTER SYSTEM SET timezone = 'Asia/Tokyo'").await;
+    cluster.psql("ALTER SYSTEM SET timezone = 'Asia/Tokyo'; SELECT pg_reload_conf()").await;
     assert_eq!(cluster.olap("SELECT timestamptz '2020-01-01 20:00+00'::date").await, "2020-01-02");
 
     cluster.psql("ALTER DATABASE postgres SET datestyle = 'ISO, DMY'").await;

@@ -193,7 +193,8 @@ async fn placeholders_are_never_taken_for_data() {
 
     let leader = cluster.leader().await.name;
     cluster.kill(&leader).await;
-    let left_behind = cluster.node_dir(&leader).read_dir().unwrap().next().unwrap().unwrap().path();
+    let mut entries = cluster.node_dir(&leader).read_dir().unwrap().map(|it| it.unwrap().path());
+    let left_behind = entries.find(|it| it.is_dir()).unwrap();
     let reachable = tempfile::tempdir().unwrap();
     let data = reachable.path().join("data");
     std::fs::rename(left_behind, &data).unwrap();

@@ -36,7 +36,7 @@ impl Shared {
         scanner.advance(&mut self.settings, &mut touched, |it| [it.role])?;
         self.visit = Some(scanner.visit());
 
-        let auto_conf = scanner.state().auto_conf();
+        let auto_conf = &scanner.state().settings_in_force();
         if touched.remove(&ALL) || self.auto_conf.as_ref() != Some(auto_conf) {
             let mut common = self.settings_of(ALL, scanner)?;
             // What ALTER SYSTEM has set comes first, since all the others override it.

@@ -44,6 +44,9 @@ use catalogs::CatalogVersions;
 use multixacts::MultiXacts;
 use transactions::Transactions;
 
+/// In the logged `postgresql.auto.conf`, the file of the last reload may follow this, as comments. It has the format's version.
+const IN_FORCE: &[u8] = b"\n#tidemark.in_force 1\n";
+
 /// The version of the encodings of [`ClusterState`] and [`StateChange`].
 pub const FORMAT: u16 = 1;
 
@@ -257,6 +260,22 @@ impl ClusterState {
     /// What ALTER SYSTEM has set.
     pub fn auto_conf(&self) -> &Bytes {
         &self.auto_conf
+    }
+
+    /// That file as the primary last loaded it.
+    pub fn settings_in_force(&self) -> Bytes {
+        self.staged_settings().map_or_else(|| self.auto_conf.clone(), |(_, in_force)| in_force)
+    }
+
+    /// While changes wait for a reload: the file, and what it was at the last one.
+    pub(crate) fn staged_settings(&self) -> Option<(Bytes, Bytes)> {
+        let at = self.auto_conf.windows(IN_FORCE.len()).position(|it| it == IN_FORCE)?;
+        let comments = self.auto_conf[at + IN_FORCE.len()..].split_inclusive(|it| *it == b'\n');
+        Some((self.auto_conf.slice(..at), comments.flat_map(|it| &it[1..]).copied().collect()))
+    }
+
+    pub fn set_auto_conf(&mut self, file: Bytes) {
+        self.auto_conf = file;
     }
 
     /// The memory that this state would take if it shared nothing. PostgreSQL's freezing bounds it.
