@@ -14,3 +14,6 @@ role with the most, as many at once as bring the table back to its size. Session
 **Checked independently.** The fix harmed an application with one role: its 80 sessions of 70 locks each were blamed for another role's one session of 4,500, and
 lost sessions. Now only what a session has beyond its share counts. The test is `an_applications_many_sessions_are_not_blamed_for_one_that_takes_the_rest`, which failed before.
 That mend was checked independently, by reading and by running the tests of the lock table again. Nothing was found.
+
+**Many roles.** With 32 roles of 220 locks each, a bystander with 1,000 is ended. Nothing in the server tells one person's 32 roles from 32 people, and for those, ending the largest holder is the intended rule.
+Ending the newest lockers instead would let a hog that came first have all later sessions ended. `tests/bugs/admitted/many_roles_spread_the_blame_for_locks.sh` is expected to fail.

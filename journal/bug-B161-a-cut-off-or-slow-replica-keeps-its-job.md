@@ -15,6 +15,6 @@
 
 **Cost.** While all reads are slow, one in 16 may be sent twice. Each page read has two more reads of the clock. Not measured.
 
-**Not covered.** By reading, the log's reader likewise stays with a safekeeper that is slightly slow.
-
 **Tests.** `cut_off_uploader_keeps_its_job.sh` and `slightly_slow_replica_is_never_left.sh` in `tests/bugs/record`, which fail without the fix.
+
+**The log's reader** likewise stayed with a safekeeper that answered within 20 ms. It now asks all at once each second, and stays with the first to answer. That costs two more reads a second, and has no test.

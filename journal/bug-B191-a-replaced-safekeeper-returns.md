@@ -10,6 +10,6 @@
 
 **Not taken.** Always making a new one. The late wish of a command that has died could then add a second.
 
-**Remains.** A mark shows no log if its safekeeper stopped between a vote and following the winner.
-
 **Test.** `tests/bugs/tools/replace_brings_back_the_safekeeper_that_was_replaced.sh`.
+
+**A mark shows no log** if its safekeeper stopped between a vote and following the winner. So the command now also reads the directory. No script hits that moment, which lasts one round trip.

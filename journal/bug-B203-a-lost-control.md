@@ -11,3 +11,5 @@
 **Remains.** By reading: if the log was trimmed beyond the lost term's beginning too, the directory must be emptied, as the status says.
 
 **Test.** `tests/bugs/ledger/lost_control_strands_a_safekeeper.sh`.
+
+`tests/bugs/ledger/lost_control_strands_a_trimmed_safekeeper.sh` shows the rest, and is expected to fail. No fix was tried: the member would have to give up a log that it knows to be committed.

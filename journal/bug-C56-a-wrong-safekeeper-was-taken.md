@@ -11,6 +11,7 @@
 
 **Wrong guess.** That the marks tell a used name. By reading, a new safekeeper gets one as soon as it runs, before it is added.
 
-**Remains.** Names that left a layout under an earlier release, or without `deploy`, are not known.
-
 **Tests.** In `tests/bugs/layout`: `mistyped_safekeeper_is_taken.sh`, `used_name_of_a_safekeeper_is_taken.sh` and `node_start_revives_a_removed_safekeeper.sh`.
+
+**Names that `deploy prepare` does not remember.** The harm is a running node whose file has the name at another address. So the command now asks each node for its file's members, on a new route, and refuses if the newcomer does not answer at such an address.
+A node of an earlier release cannot be asked, but its restart gives it the new file. `name_used_under_an_earlier_release_is_taken.sh` fails at 1669b5b.

@@ -11,3 +11,6 @@
 **Remains.** Files that other extensions write elsewhere. Checking every unknown file was not tried: a file that is mapped, appended to or made by another program cannot be checked, and would stop working.
 
 **Test.** `tests/bugs/admitted/damaged_query_texts_are_served.sh`.
+
+**Why the rest has no fix.** An extension can map its file, and then reads and writes it with no call that the shim could see. Stock PostgreSQL checks no such file either.
+`tests/bugs/admitted/damaged_file_of_an_extension_is_served.sh` is expected to fail.

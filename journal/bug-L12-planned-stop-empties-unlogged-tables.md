@@ -86,3 +86,5 @@ pages that later truncations, which are not logged, never reach. That takes new 
 A silent leader was taken for down: that was mended as [L60](bug-L60-an-upgrade-dropped-unlogged-rows.md) and [B196](bug-B196-a-short-placeholder.md).
 A kill or a failover empties unlogged tables, as a crash of PostgreSQL does. Writers still wait for a suspended command, and SIGTERM for the rows to go.
 Ending either wait would lose rows, so that takes keeping them over a stop, which is not built.
+
+`tests/bugs/command/suspended_handover_holds_up_unlogged_writers.sh` is expected to fail.

@@ -64,3 +64,5 @@ It takes a majority, and not only half of an even number, because the silent one
 
 **L46, found by the independent check.** The cluster in `--dir` was taken for the one being restored if it had the same id, which a copy from a backup keeps. So `restore --config` stopped
 the copy's safekeepers, or counted its directories as the original's empty ones, and lost a commit. It now compares the mark too.
+
+**The false word, shown.** `tests/bugs/tools/false_word_on_destroyed_safekeepers_loses_a_commit.sh` is expected to fail. The safekeepers that return stop at the new epoch, and keep their log aside.

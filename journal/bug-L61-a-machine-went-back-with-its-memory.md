@@ -46,4 +46,5 @@ Keeping only the newest would not do: the gateway hears of the new leader within
 The commit is missed if all who know better stay away for 30 s. No fix is possible: every message that the others get is the same as in a cluster whose third safekeeper died before that commit, and that one must go on.
 `tests/bugs/admitted/machine_goes_back_while_all_who_know_stay_away.sh` is expected to fail.
 
-A query node, or a pageserver that has restarted, knows no term, and so cannot tell the leader. That would take a term in the layers' format, and was not tried.
+A pageserver that has restarted knows no term. It now stops writes if it has read beyond the commit position of a leader whose lease holds (`restarted_pageserver_stops_no_writes.sh`, which fails at 1669b5b).
+If the new log is longer by then, it does not, and nor does a query node. That would take a term in the layers' format, and was not tried.

@@ -13,3 +13,6 @@
 **Remains,** where no old pageserver is [kept until the handover](bug-B205-an-upgrade-was-a-failover.md). Rows that are first written after `deploy prepare` still stop `handover`, and may be unreadable by then. So it is if `prepare` cannot reach the leader. The old leader has nothing that could hold writers for that long.
 
 **Test.** `tests/bugs/again/upgrade_refuses_too_late_to_keep_unlogged_rows.sh`. Two other scripts made their table before `prepare`, which now refuses. They make it just after.
+
+**Why the rest stays.** The program that loses its pageservers, and takes the rows, is the old release. A new pageserver could refuse to start beside it, but the old one has been stopped by then.
+Keeping one old replica until the handover avoids it. `tests/bugs/upgrades/unlogged_rows_after_prepare_cannot_be_saved.sh` is expected to fail.

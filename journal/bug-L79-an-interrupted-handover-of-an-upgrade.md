@@ -10,6 +10,9 @@
 
 **Cost.** After such an interruption, writers of unlogged relations wait for 5 s.
 
-**Remains.** Leaders that are too old to have bars.
-
 **Test.** `tests/bugs/upgrades/interrupted_handover_of_an_upgrade_empties_unlogged_tables.sh`.
+
+**A bar that failed.** By reading, the invited primary took any failure to get the bar for a leader without bars, and offered itself. Now only a missing route counts. This has no test.
+
+**Remains.** Releases before 7f11d97 have no bars, and nothing else by which another process could hold their writers and still let them hand over. In a deployment they need `--discard-unlogged` anyway.
+On one machine the command looks at the leader's files, and a row can come after that. `down` pauses the leader first, and is safe. `tests/bugs/upgrades/handover_from_an_early_release_drops_late_rows.sh` is expected to fail.

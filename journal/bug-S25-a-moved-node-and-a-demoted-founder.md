@@ -24,3 +24,5 @@ A node that the leader's file lacks is granted zero. A refusal would not do, sin
 
 **Tests.** In `tests/bugs/answers`: `removed_node_honours_a_revoked_grant_after_a_failover.sh`, which fails at 1669b5b, and `removed_node_is_unknown_to_new_primaries.sh`, which is expected to fail.
 `tests/bugs/upgrades/leases_lapse_between_releases.sh` mixes the versions.
+
+**Failed attempt.** With two processes under one name, the leader first passed on the address whose lease ended first. That changes with each renewal, so the successor could confirm the old process's lease, and the first script failed again. It now passes on none.
