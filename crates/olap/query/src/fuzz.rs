@@ -4,7 +4,7 @@ use bytes::Bytes;
 use types::text::Encoding;
 
 use crate::protocol::frontend::{Body, Message};
-use crate::protocol::scram::{Exchange, Verifier};
+use crate::protocol::scram::{Binding, Exchange, Verifier};
 
 /// As the two messages of a login, and `first` as an opening and as a tag with its message.
 /// `second` also as the data of a `COPY`.
@@ -18,7 +18,9 @@ pub fn messages(first: &[u8], second: &[u8]) -> Option<()> {
         }
     }
     let _ = str::from_utf8(first).map(Verifier::parse);
-    if let Ok((exchange, _)) = Exchange::begin(Verifier::decoy("user", b"secret"), first, b"n") {
+    if let Ok((exchange, _)) =
+        Exchange::begin(Verifier::decoy("user", b"secret"), Binding::NotOffered, first, b"n")
+    {
         assert!(exchange.finish(second).is_none(), "no password fits a decoy");
     }
     let body = |bytes| Body::new(Bytes::copy_from_slice(bytes));

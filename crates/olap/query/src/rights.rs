@@ -2,6 +2,7 @@
 //!
 //! A grant is on a table or a column, not on its name, so each is first followed to the present. One
 //! that no longer exists has no grants. Its owner at the position may read it, and superusers.
+//! A column tells how many rows there are, so a dropped one also takes the right to count them.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -79,11 +80,9 @@ impl Rights {
         let (kept, gone): (Vec<_>, Vec<_>) = columns.iter().copied().partition(exists);
         let is_granted = |now: &Arc<Table>| roles.may_select(self.role, &self.database, now, &kept);
         let was_owner = || roles.has_privileges_of(self.role, then.access.owner, &self.database);
-        let has_lost_any = || now.is_none() || !then.columns.iter().all(|it| exists(&it.number));
-        let is_allowed = match (kept.is_empty(), gone.is_empty()) {
-            (true, true) => now.is_some_and(is_granted) || was_owner() && has_lost_any(),
-            (true, false) => was_owner(),
-            (false, is_all_kept) => now.is_some_and(is_granted) && (is_all_kept || was_owner()),
+        let is_allowed = match now {
+            Some(now) => is_granted(now) && (gone.is_empty() || was_owner()),
+            None => was_owner(),
         };
         if is_allowed { Ok(()) } else { Err(denied("table", &then.name)) }
     }

@@ -23,7 +23,7 @@ use crate::positions::Positions;
 use crate::protocol::arrival::{Arrival, Client, Request};
 use crate::protocol::backend::{Authentication, Output, Severity};
 use crate::protocol::frontend::{Body, Input, LOGIN_BYTES_MAX, violation};
-use crate::protocol::scram::{self, Exchange, Verifier};
+use crate::protocol::scram::{self, Binding, Exchange, Verifier};
 use crate::reading::{Reading, View};
 use crate::row_store::RowStore;
 use crate::scan::Files;
@@ -52,6 +52,8 @@ pub struct Server {
     operators_verifier: String,
     /// Of the cluster's secret, which stands for the founder's password once that is too old to trust.
     secrets_verifier: String,
+    /// What an encrypted login can be bound to.
+    certificate_digest: Option<Vec<u8>>,
     pub sessions: Arc<Sessions>,
     pub peers: Peers,
 }
@@ -72,6 +74,7 @@ impl Server {
             operators_verifier: scram_sha_256(key.reveal().as_bytes()),
             secrets_verifier: scram_sha_256(cluster.secret.reveal().as_bytes()),
             temporary_room: Semaphore::new(cluster.query.temporary_bytes() as usize).into(),
+            certificate_digest: crate::protocol::binding::of_endpoint(&cluster.tls),
             files,
             positions,
             engine,
@@ -100,7 +103,7 @@ impl Server {
         else {
             return;
         };
-        let Client { mut input, mut output, opening } = match arrival {
+        let Client { mut input, mut output, is_encrypted, opening } = match arrival {
             Arrival::Client(client) => client,
             Arrival::Node(socket) => return Box::pin(scatter::serve(self, socket, visitor)).await,
         };
@@ -112,7 +115,13 @@ impl Server {
                 }
                 Request::Startup(parameters) => {
                     let (identity, settings) = self
-                        .log_in(visitor.address().ip(), parameters, &mut input, &mut output)
+                        .log_in(
+                            visitor.address().ip(),
+                            parameters,
+                            is_encrypted,
+                            &mut input,
+                            &mut output,
+                        )
                         .await?;
                     let limits = Limits::of(&identity, &self.positions.available()?.catalog);
                     Result::Ok(Some((
@@ -141,6 +150,7 @@ impl Server {
         &self,
         address: std::net::IpAddr,
         mut parameters: BTreeMap<String, String>,
+        is_encrypted: bool,
         input: &mut Input,
         output: &mut Output,
     ) -> Result<(Identity, Settings)> {
@@ -165,8 +175,9 @@ impl Server {
             _ => is_too_old.then_some(&self.secrets_verifier),
         };
         let verifier = key.or_else(|| valid?.verifier.as_ref()).and_then(|it| Verifier::parse(it));
+        let digest = self.certificate_digest.as_deref().filter(|_| is_encrypted);
         let decoy = || Verifier::decoy(&user, self.cluster.secret.reveal().as_bytes());
-        let is_proven = authenticate(input, output, verifier.unwrap_or_else(decoy)).await?;
+        let is_proven = authenticate(input, output, verifier.unwrap_or_else(decoy), digest).await?;
         let role = role.filter(|_| is_proven).ok_or_else(|| {
             account.note_wrong_password();
             let message = format!("password authentication failed for user \"{user}\"");
@@ -239,14 +250,26 @@ impl Server {
 }
 
 /// Whether the client knows the password.
-async fn authenticate(input: &mut Input, output: &mut Output, verifier: Verifier) -> Result<bool> {
-    output.authentication(Authentication::Sasl, format!("{}\0\0", scram::MECHANISM).as_bytes());
+async fn authenticate(
+    input: &mut Input,
+    output: &mut Output,
+    verifier: Verifier,
+    digest: Option<&[u8]>,
+) -> Result<bool> {
+    let offered = digest.map(|_| scram::BOUND_MECHANISM).into_iter().chain([scram::MECHANISM, ""]);
+    output.authentication(
+        Authentication::Sasl,
+        String::from_iter(offered.flat_map(|it| [it, "\0"])).as_bytes(),
+    );
     let mut first = response(input, output).await?;
-    if first.string()? != scram::MECHANISM {
-        return Err(violation("the client chose a mechanism that was not offered"));
-    }
+    let binding = match (&*first.string()?, digest) {
+        (scram::BOUND_MECHANISM, Some(digest)) => Binding::To(digest),
+        (scram::MECHANISM, Some(_)) => Binding::Declined,
+        (scram::MECHANISM, None) => Binding::NotOffered,
+        _ => return Err(violation("the client chose a mechanism that was not offered")),
+    };
     let (first, nonce) = (first.value()?.unwrap_or_default(), rand::random::<[u8; 18]>());
-    let (exchange, challenge) = Exchange::begin(verifier, &first, &nonce)?;
+    let (exchange, challenge) = Exchange::begin(verifier, binding, &first, &nonce)?;
     output.authentication(Authentication::SaslContinue, challenge.as_bytes());
     let Some(signature) = exchange.finish(&response(input, output).await?.rest()) else {
         return Ok(false);

@@ -34,6 +34,8 @@ pub struct Temporaries(Arc<BTreeMap<String, Arc<Temporary>>>);
 pub struct Temporary {
     pub owner: u32,
     pub shape: Arc<Shape>,
+    /// The users' types and collations of its columns. PostgreSQL drops those only along with the columns.
+    pub dependencies: Arc<[u32]>,
     chunks: Vec<Chunk>,
 }
 
@@ -111,11 +113,12 @@ impl Temporaries {
 
 impl Temporary {
     pub fn new(owner: u32, shape: Shape) -> Temporary {
-        Temporary { owner, shape: shape.into(), chunks: vec![] }
+        Temporary { owner, shape: shape.into(), dependencies: Arc::default(), chunks: vec![] }
     }
 
     pub fn emptied(&self) -> Temporary {
-        Temporary { owner: self.owner, shape: self.shape.clone(), chunks: vec![] }
+        let (shape, dependencies) = (self.shape.clone(), self.dependencies.clone());
+        Temporary { owner: self.owner, shape, dependencies, chunks: vec![] }
     }
 
     pub fn rows(&self) -> usize {
@@ -132,14 +135,25 @@ impl Temporary {
         arrays.flat_map(move |all| (0..all.len()).map(move |row| Value::at(all, row, ty)))
     }
 
+    /// The first of these rows that has a null where it must not, with its error.
+    pub fn first_null(&self, columns: &[ArrayRef]) -> Option<(usize, Error)> {
+        let all = self.shape.columns.iter().zip(columns);
+        let (row, name) = all
+            .filter(|(column, values)| {
+                values.null_count() > 0 && self.shape.not_null.contains(&column.name)
+            })
+            .filter_map(|(column, values)| {
+                Some(((0..values.len()).find(|row| values.is_null(*row))?, &column.name))
+            })
+            .min_by_key(|(row, _)| *row)?;
+        let message = format!("null value in column \"{name}\" violates not-null constraint");
+        Some((row, SqlState::NOT_NULL_VIOLATION.error(message)))
+    }
+
     /// They are copied, since they may be slices of something larger.
     pub fn append(&mut self, mut columns: Vec<ArrayRef>, room: &Room) -> Result<()> {
-        let mut with_nulls =
-            self.shape.columns.iter().zip(&columns).filter(|it| it.1.null_count() > 0);
-        if let Some((column, _)) = with_nulls.find(|it| self.shape.not_null.contains(&it.0.name)) {
-            let message =
-                format!("null value in column \"{}\" violates not-null constraint", column.name);
-            return Err(SqlState::NOT_NULL_VIOLATION.error(message));
+        if let Some((_, violation)) = self.first_null(&columns) {
+            return Err(violation);
         }
         let small = self.chunks.pop_if(|last| last.is_small());
         for (place, new) in columns.iter_mut().enumerate() {

@@ -17,6 +17,14 @@ use crate::{Recipe, Session, Share, Sieve};
 /// A relation's definition. It is the same object for as long as nothing in it has changed.
 pub type Definition = Arc<dyn Send + Sync + std::fmt::Debug>;
 
+/// Some of a table's pages.
+#[derive(Clone)]
+pub enum Blocks {
+    Within(Range<u32>),
+    /// Each with this chance.
+    Drawn(f64),
+}
+
 /// One database at one position.
 pub trait Catalog: Send + Sync {
     /// Fails if the relation exists but cannot be read.
@@ -27,7 +35,7 @@ pub trait Catalog: Send + Sync {
         &self,
         _schema: &str,
         _name: &str,
-        _blocks: Range<u32>,
+        _blocks: Blocks,
     ) -> Result<Option<Vec<Part>>> {
         Ok(None)
     }

@@ -27,8 +27,8 @@ mod totals;
 
 pub use bind::read_only;
 pub use catalog::{
-    Catalog, Definition, Estimates, KeptTotals, Part, Policy, Relation, Replicated, Storage,
-    TableColumn, VirtualColumn,
+    Blocks, Catalog, Definition, Estimates, KeptTotals, Part, Policy, Relation, Replicated,
+    Storage, TableColumn, VirtualColumn,
 };
 pub use copy::CopyFormat;
 pub use encode::{Format, decode, encode};

@@ -59,7 +59,7 @@ pub struct Field {
     /// Of one that holds rows: the type with all that their binary form names.
     pub in_binary: Option<PgType>,
     /// Its domain and its collation, if they are known. No client is told of them.
-    pub untold: Option<(Option<u32>, Option<Arc<types::Collation>>)>,
+    pub untold: Option<(Option<u32>, Option<String>)>,
 }
 
 impl Field {
@@ -235,6 +235,7 @@ impl Query {
             let outputs = bound.fields.into_iter().map(|field| Named::fresh(field.value)).collect();
             let rel = bound.rel.sort(bound.order).project(outputs);
             check_ends(&rel)?;
+            crate::bind::check_citext(&rel, catalog.definitions())?;
             Ok(Resolved { columns, rel, query: (self.clone(), parameters.to_vec()) })
         })
     }
@@ -361,7 +362,7 @@ fn fields(bound: &Bound, binder: &Binder) -> Vec<Field> {
         untold: match Collated::of(std::slice::from_ref(value)) {
             _ if *domain == Some(UNKNOWN_DOMAIN) => None,
             Collated::Default => Some((*domain, None)),
-            Collated::By(collation) => Some((*domain, Some(collation))),
+            Collated::By(collation) => Some((*domain, Some(binder.lasting_name(&collation)))),
             _ => None,
         },
     };

@@ -176,7 +176,13 @@ impl Analysts {
 impl Session {
     /// Passes messages to and fro until the node has decided, so that a stranger stays in the lobby.
     async fn log_in(&mut self, mut message: Vec<u8>) -> io::Result<bool> {
+        const SASL: u8 = 10;
         const SASL_FINAL: u8 = 12;
+        if matches!(message[..], [b'R', _, _, _, _, _, _, _, SASL, ..])
+            && !self.client.is_encrypted()
+        {
+            message = protocol::offer_without_binding().into();
+        }
         loop {
             pass(&message, &mut self.client).await?;
             match message[..] {

@@ -177,9 +177,8 @@ impl Dialer {
                     backend.link.send(&protocol::message(b'p', &self.prove(challenge))).await?
                 }
                 (b'R', Some((code @ (SASL | SASL_CONTINUE), _))) => {
-                    // A client that has no TLS takes an offer of channel binding for an attack.
                     let offer = (code == SASL && !is_client_encrypted)
-                        .then(|| protocol::message(b'R', b"\0\0\0\x0aSCRAM-SHA-256\0\0"));
+                        .then(protocol::offer_without_binding);
                     said.extend_from_slice(offer.as_ref().unwrap_or(&message));
                     return Ok(Step::Asks);
                 }

@@ -175,6 +175,11 @@ impl From<io::Error> for End {
     }
 }
 
+/// A client that has no TLS takes an offer of channel binding for an attack.
+pub fn offer_without_binding() -> BytesMut {
+    message(b'R', b"\0\0\0\x0aSCRAM-SHA-256\0\0")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

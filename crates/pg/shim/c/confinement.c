@@ -266,7 +266,7 @@ static Datum clients_statement_start(PG_FUNCTION_ARGS pg_attribute_unused())
     PG_RETURN_TIMESTAMPTZ(statement_start);
 }
 
-/* `numbers` are the starts of the client's transaction and statement. */
+/* `numbers` are the starts of the client's transaction and statement. They come before each of its queries. */
 static void take_times(char *numbers)
 {
     TimestampTz transaction_start = strtoll(numbers, &numbers, 10);
@@ -274,6 +274,7 @@ static void take_times(char *numbers)
     statement_start = strtoll(numbers, &numbers, 10);
     SetParallelStartTimestamps(transaction_start, GetCurrentStatementStartTimestamp());
     visitors_leave_time_to_node();
+    sandbox_enter();
 }
 
 /* `numbers` are the client's count of temporary tables, whether it has named the position, and what is withdrawn. */
@@ -304,6 +305,8 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
         take_times(ExtractSetVariableArgs(set));
     else if (strcmp(name, "tidemark.stored") == 0)
         visitors_replace_stored(set->args);
+    else if (strcmp(name, "tidemark.newcomer") == 0)
+        newcomers_become(set->args);
     else if (strcmp(name, "tidemark.makes_table") == 0)
         visitors_tell_modifiers();
     else if (strcmp(name, "tidemark.temporaries") == 0)

@@ -106,7 +106,7 @@ static void connect_if_needed(void)
     if (supervisor >= 0)
         close(supervisor);
     answered_count = sent_count;
-    supervisor = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+    supervisor = REAL(socket)(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
     while (connect(supervisor, (const struct sockaddr *) &address, sizeof(address)) < 0)
         if (errno != EINTR)
             lose_supervisor();

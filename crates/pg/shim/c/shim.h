@@ -309,6 +309,9 @@ struct PlannedStmt *datestyle_complete(struct PlannedStmt *plan);
 /* loans.c */
 void loans_check(Oid relation);
 
+/* sandbox.c */
+void sandbox_enter(void);
+
 /* visitors.c */
 struct List;
 void visitors_replace_stored(struct List *pairs);
@@ -319,6 +322,10 @@ struct Query;
 void visitors_note_reading(struct Query *query);
 void visitors_leave_time_to_node(void);
 void visitors_init(void);
+
+/* newcomers.c */
+void newcomers_become(struct List *arguments);
+struct Query *newcomers_name_in(struct Query *query);
 
 /* chains.c */
 void chains_init(void);

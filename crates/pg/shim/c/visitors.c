@@ -17,6 +17,7 @@
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/timeout.h"
+#include "utils/varlena.h"
 
 /* The query node knows this code. */
 #define MODIFIERS MAKE_SQLSTATE('T', 'M', '0', '0', '1')
@@ -115,6 +116,21 @@ static bool is_name_of_temporary(Node *node, void *context)
     return expression_tree_walker(node, is_name_of_temporary, context);
 }
 
+/* Of a name as SQL writes it, whose case counts only in quotes. */
+static bool spells_temporary(Const *name)
+{
+    List *parts;
+    ListCell *cell;
+
+    if (name->constisnull || !SplitIdentifierString(TextDatumGetCString(name->constvalue), '.', &parts) || parts == NIL)
+        return false;
+    foreach (cell, temporaries) {
+        if (strcmp(llast(parts), strVal(&lfirst_node(A_Const, cell)->val)) == 0)
+            return true;
+    }
+    return false;
+}
+
 static bool search_for_temporaries(Node *node, void *context)
 {
     Search *search = context;
@@ -132,6 +148,8 @@ static bool search_for_temporaries(Node *node, void *context)
     if (IsA(node, FuncExpr)) {
         FuncExpr *call = (FuncExpr *) node;
 
+        if (call->funcid == F_TO_REGCLASS && IsA(linitial(call->args), Const))
+            return spells_temporary(linitial(call->args));
         if ((call->funcid == F_TO_REGCLASS || call->funcid == F_TO_REGTYPE) && is_name_of_temporary(node, search))
             return true;
         /* A temporary table comes as a WITH query, whose rows have no type. */
@@ -166,7 +184,7 @@ static PlannedStmt *on_plan(Query *query, const char *text, int options, ParamLi
     if (temporaries != NIL && (search_for_temporaries((Node *) query, &search) || (search.looks_up_names && search.names_temporary)))
         ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
                 errmsg("looking up a temporary table in the catalogs is not supported on the analytic endpoint"));
-    plan = (next_planner_hook ? next_planner_hook : standard_planner)(query, text, options, parameters);
+    plan = (next_planner_hook ? next_planner_hook : standard_planner)(newcomers_name_in(query), text, options, parameters);
     if (is_for_table)
         tell_modifiers(plan);
     return plan;

@@ -200,7 +200,10 @@ impl PgType {
             (PgType::Varchar(Some(length)) | PgType::Bpchar(Some(length)), _) => {
                 format!("({length})")
             }
-            (PgType::Interval(_), _) => return None,
+            (PgType::Interval(_), modifier) => match (modifier >> 16, modifier & 0xffff) {
+                (fields, crate::Interval::FULL_PRECISION) => format!("({fields})"),
+                (fields, precision) => format!("({fields}, {precision})"),
+            },
             (_, modifier) => format!("({modifier})"),
         })
     }

@@ -97,7 +97,7 @@ fn catalog_rows(tuple: Tuple) {
         )*};
     }
     read_as!(PgAttribute, PgClass, PgCollation, PgEnum, PgIndex, PgInherits, PgNamespace);
-    read_as!(PgOperator, PgProc, PgRange, PgRewrite, PgType);
+    read_as!(PgAggregate, PgAmProc, PgOpClass, PgOperator, PgProc, PgRange, PgRewrite, PgType);
     read_as!(PgAuthId, PgAuthMembers, PgDatabase, PgDbRoleSetting);
 }
 

@@ -217,6 +217,7 @@ SELECT rate FROM rates JOIN wanted USING (code) LIMIT 1
 SELECT rate, row_number() OVER () FROM rates, wanted
 SELECT array_agg(rate) FROM wanted w, LATERAL (SELECT rate FROM rates WHERE code = w.code) r
 SELECT DISTINCT ON (code) rate FROM rates JOIN wanted USING (code)
+SELECT ARRAY(SELECT n FROM unnest(ARRAY[30, s.amount, 20]) n JOIN sale ON sale.amount = n) FROM sale s
 WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r) SELECT 0 UNION ALL TABLE r LIMIT 3
 ";
     Twins::of(&cluster, "postgres").await.play(&format!("{setup}\n{}", queries.repeat(3))).await;

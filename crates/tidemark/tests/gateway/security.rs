@@ -62,9 +62,7 @@ async fn a_cluster_works_with_everything_encrypted_and_with_the_users_own_certif
     cluster.checkpoint().await;
     cluster.failover().await;
     let leader = cluster.leader().await.name;
-    let strict =
-        format!("{}?sslmode=verify-full&sslrootcert={authority}", cluster.url_of("query-1"));
-    for url in [verified("gateway-1"), verified(&leader), strict] {
+    for url in [verified("gateway-1"), verified(&leader), verified("query-1")] {
         assert_eq!(psql(&url, "SELECT count(*) FROM t").await, "100");
     }
 

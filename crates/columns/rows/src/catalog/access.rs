@@ -155,9 +155,15 @@ impl Roles {
         holder.roles.contains(&READ_ALL_DATA_ROLE)
             || allows(&access.grants)
             || match columns {
-                [] => access.column_grants.values().any(allows),
+                [] => access.column_grants.range(1..).any(|(_, grants)| allows(grants)),
                 _ => columns.iter().all(allows_column),
             }
+    }
+
+    /// Whether the role has a grant on one of a table's system columns, which does not let it count the rows.
+    pub fn has_system_column(&self, role: Oid, database: &Database, table: &Table) -> bool {
+        let mut granted = table.access.column_grants.range(..0);
+        granted.any(|(_, grants)| self.holder(role, database).has(Privilege::Select, grants))
     }
 
     /// Whether the role may call one of PostgreSQL's own functions or operators on values of these

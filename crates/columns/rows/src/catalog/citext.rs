@@ -12,6 +12,9 @@ pub const CITEXT: &str = "citext";
 /// An extension's objects get their oids one after another, and `citext` has about a hundred.
 pub const CITEXT_OIDS_MAX: Oid = 200;
 
+const BTREE: Oid = 403;
+const HASH: Oid = 405;
+
 const BOOL: Oid = 16;
 const TEXT: Oid = 25;
 const INET: Oid = 869;
@@ -30,12 +33,26 @@ impl Builder<'_, '_> {
     /// The extension's objects are a superuser's, whoever installs it.
     pub fn is_citext_function(&self, row: &PgProc) -> bool {
         let Some((&ty, others)) = row.argument_types.split_first() else { return false };
-        let has_signature = match row.name.as_str() {
-            // Replacing an aggregate shows only in who has written it. So does a grant on it.
-            "min" | "max" => {
-                others.is_empty() && (row.acl.is_some() || self.is_as_old_as_citext(ty, row))
-            }
+        let is_beside =
+            |ty: &catalog::PgType| (ty.owner, ty.namespace) == (row.owner, row.namespace);
+        if !row.is_compiled || !self.citext(ty, row.oid).is_some_and(is_beside) {
+            return false;
+        }
+        match row.name.as_str() {
+            "min" => others.is_empty() && self.is_extreme(row, "citext_smaller", "<"),
+            "max" => others.is_empty() && self.is_extreme(row, "citext_larger", ">"),
             _ if !row.runs_its_namesake => false,
+            // Query nodes take this one to stand for all that sorting and grouping use.
+            "citext_cmp" => {
+                others == [ty]
+                    && self.class_function(ty, BTREE).is_some_and(|it| it.oid == row.oid)
+                    && self
+                        .class_function(ty, HASH)
+                        .is_some_and(|it| it.name == "citext_hash" && self.is_citext_function(it))
+                    && (ty..row.oid).any(|oid| self.is_citexts(oid, "citext_eq"))
+            }
+            "citext_hash" => others.is_empty(),
+            "citext_smaller" | "citext_larger" => others == [ty],
             "citext_eq" | "citext_ne" | "citext_lt" | "citext_le" | "citext_gt" | "citext_ge" => {
                 others == [ty]
             }
@@ -43,16 +60,29 @@ impl Builder<'_, '_> {
                 others == [ty] || others == [TEXT]
             }
             _ => false,
-        };
-        let is_beside =
-            |ty: &catalog::PgType| (ty.owner, ty.namespace) == (row.owner, row.namespace);
-        has_signature && row.is_compiled && self.citext(ty, row.oid).is_some_and(is_beside)
+        }
     }
 
-    /// The type's input function is made right after it.
-    fn is_as_old_as_citext(&self, ty: Oid, row: &PgProc) -> bool {
-        self.under(|rows| &rows.functions, ty.saturating_add(1))
-            .all(|it| it.name != "citextin" || it.xmin == row.xmin)
+    fn is_citexts(&self, function: Oid, name: &str) -> bool {
+        self.under(|rows| &rows.functions, function)
+            .any(|it| it.name == name && self.is_citext_function(it))
+    }
+
+    fn is_extreme(&self, aggregate: &PgProc, step: &str, operator: &str) -> bool {
+        self.under(|rows| &rows.aggregates, aggregate.oid).any(|it| {
+            let mut sorts = self.under(|rows| &rows.operators, it.sort_operator);
+            it.only_step.is_some_and(|own| self.is_citexts(own, step))
+                && sorts.all(|own| own.name == operator)
+        })
+    }
+
+    /// The one by which a type's default class compares or hashes.
+    fn class_function(&self, ty: Oid, method: Oid) -> Option<&PgProc> {
+        let class = self.under(|rows| &rows.default_classes, ty).find(|it| it.method == method)?;
+        let mut all = self.under(|rows| &rows.class_functions, ty);
+        let first =
+            all.find(|it| (it.family, it.operand_types, it.number) == (class.family, [ty, ty], 1))?;
+        self.under(|rows| &rows.functions, first.function).next()
     }
 
     pub fn is_citext_operator(&self, row: &PgOperator) -> bool {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use pgformat::Version;
 use pgformat::catalog::{
-    FIRST_USER_OID, Grant, PgAttrDef, PgAttribute, PgCast, PgClass, PgCollation, PgConstraint,
-    PgDatabase, PgEnum, PgIndex, PgInherits, PgNamespace, PgOperator, PgPolicy, PgProc, PgRange,
-    PgRewrite, PgType, Privilege,
+    FIRST_USER_OID, Grant, PgAggregate, PgAmProc, PgAttrDef, PgAttribute, PgCast, PgClass,
+    PgCollation, PgConstraint, PgDatabase, PgEnum, PgIndex, PgInherits, PgNamespace, PgOpClass,
+    PgOperator, PgPolicy, PgProc, PgRange, PgRewrite, PgType, Privilege,
 };
 use pgformat::relation::Oid;
 use pgformat::state::ClusterState;
@@ -60,6 +60,11 @@ pub struct Rows {
     pub functions: Kept<PgProc>,
     pub operators: Kept<PgOperator>,
     pub casts: Kept<PgCast>,
+    /// Users' and extensions', as are the next two.
+    pub aggregates: Kept<PgAggregate>,
+    /// Under their types, as are their functions.
+    pub default_classes: Kept<PgOpClass>,
+    pub class_functions: Kept<PgAmProc>,
 }
 
 impl Reading {
@@ -174,7 +179,7 @@ impl Rows {
         let class = |oid| classes.first(oid).map(|_| oid);
         let within = |schema, oid| namespaces.first(schema).filter(|it| !is_temporary(it)).and(oid);
         scanner.advance(&mut self.attributes, touched, |it| {
-            let is_wanted = it.number > 0 || it.number == UNCHANGING_COLUMN;
+            let is_wanted = it.number > 0 || it.number == UNCHANGING_COLUMN || it.acl.is_some();
             let class = is_wanted.then(|| classes.first(it.relation)).flatten();
             class.filter(|class| !b"iIt".contains(&class.kind)).map(|class| class.oid)
         })?;
@@ -199,6 +204,13 @@ impl Rows {
         scanner.advance(&mut self.collations, touched, |it| Some(it.oid))?;
         scanner.advance(&mut self.functions, touched, |it| within(it.namespace, Some(it.oid)))?;
         scanner.advance(&mut self.operators, touched, |it| within(it.namespace, Some(it.oid)))?;
+
+        let of_user = |oid| (oid >= FIRST_USER_OID).then_some(oid);
+        scanner.advance(&mut self.aggregates, touched, |it| of_user(it.function))?;
+        scanner.advance(&mut self.default_classes, touched, |it| {
+            of_user(it.input_type).filter(|_| it.is_default)
+        })?;
+        scanner.advance(&mut self.class_functions, touched, |it| of_user(it.operand_types[0]))?;
 
         let of_type = |oid| self.types.first(oid).map(|_| oid);
         scanner.advance(&mut self.labels, touched, |it| of_type(it.enum_type))?;

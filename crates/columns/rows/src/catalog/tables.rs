@@ -48,6 +48,7 @@ impl Builder<'_, '_> {
         let links = self.under(|rows| &rows.children, oid).filter(|link| !link.is_detaching);
         let mut children = Vec::from_iter(links.map(|link| link.child));
         children.sort_unstable();
+        let of_system = self.under(|rows| &rows.attributes, oid).filter(|it| it.number < 0);
         let mut all_attributes = self.under(|rows| &rows.attributes, oid);
         Some(Table {
             id: TableId { database: self.database, oid },
@@ -65,7 +66,11 @@ impl Builder<'_, '_> {
                     .find(|it| it.number == UNCHANGING_COLUMN)
                     .map(|it| it.xmin),
                 grants: grants(&class.acl, Some(class.owner), Privilege::Select),
-                column_grants: live().filter_map(|it| Some((it.number, it.acl.clone()?))).collect(),
+                column_grants: live()
+                    .copied()
+                    .chain(of_system)
+                    .filter_map(|it| Some((it.number, it.acl.clone()?)))
+                    .collect(),
                 has_row_security: class.has_row_security,
                 forces_row_security: class.forces_row_security,
                 policies: class.has_row_security.then(|| self.policies(oid)),

@@ -66,7 +66,7 @@ impl Lane {
             niceness,
             pools: Mutex::new(vec![Pool { threads: threads.into(), role: 0 }]).into(),
             pools_max,
-            shares: Shares::new(share),
+            shares: Shares::new(share).with_own_turns(),
             waiting: METRICS.waiting.with_label_values(&[name]),
             running: METRICS.running.with_label_values(&[name]),
         }

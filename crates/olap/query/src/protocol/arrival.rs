@@ -20,6 +20,7 @@ pub enum Arrival {
 pub struct Client {
     pub input: Input,
     pub output: Output,
+    pub is_encrypted: bool,
     /// An error is for the client to be told.
     pub opening: Result<Request>,
 }
@@ -54,7 +55,8 @@ impl Arrival {
             opening = Opening::read(&mut stream).await?;
         }
 
-        let is_exposed = must_encrypt && !stream.is_encrypted();
+        let is_encrypted = stream.is_encrypted();
+        let is_exposed = must_encrypt && !is_encrypted;
         let (reading, writing) = stream.into_split()?;
         let mut output = Output::new(writing);
         let opening = opening.and_then(|opening| match opening {
@@ -74,6 +76,6 @@ impl Arrival {
                 Ok(Request::Startup(parameters))
             }
         });
-        Ok(Arrival::Client(Client { input: Input::new(reading), output, opening }))
+        Ok(Arrival::Client(Client { input: Input::new(reading), output, is_encrypted, opening }))
     }
 }

@@ -2,5 +2,6 @@
 
 pub mod arrival;
 pub mod backend;
+pub mod binding;
 pub mod frontend;
 pub mod scram;

@@ -11,6 +11,15 @@ use types::Result;
 use super::frontend::violation;
 
 pub const MECHANISM: &str = "SCRAM-SHA-256";
+pub const BOUND_MECHANISM: &str = "SCRAM-SHA-256-PLUS";
+
+/// What has become of binding the exchange to the channel.
+pub enum Binding<'a> {
+    NotOffered,
+    Declined,
+    /// The digest of the certificate.
+    To(&'a [u8]),
+}
 
 /// What PostgreSQL gives a new password.
 const USUAL_ITERATIONS: u32 = 4096;
@@ -61,7 +70,8 @@ pub fn is_verifier_of(stored: &str, password: &[u8]) -> bool {
         let verifier = Verifier::parse(stored)?;
         BASE64.decode(&verifier.salt).ok().filter(|salt| salt.len() == USUAL_SALT_BYTES)?;
         let mut client = ScramSha256::new(password, ChannelBinding::unsupported());
-        let (exchange, challenge) = Exchange::begin(verifier, client.message(), b"own").ok()?;
+        let (exchange, challenge) =
+            Exchange::begin(verifier, Binding::NotOffered, client.message(), b"own").ok()?;
         client.update(challenge.as_bytes()).ok()?;
         let proof = exchange.finish(client.message())?;
         client.finish(proof.as_bytes()).ok()
@@ -79,18 +89,32 @@ pub struct Exchange {
 
 impl Exchange {
     /// Takes the client's first message, and gives the challenge.
-    pub fn begin(verifier: Verifier, first: &[u8], own_nonce: &[u8]) -> Result<(Exchange, String)> {
+    pub fn begin(
+        verifier: Verifier,
+        binding: Binding,
+        first: &[u8],
+        own_nonce: &[u8],
+    ) -> Result<(Exchange, String)> {
         let malformed = || violation("malformed SCRAM message");
         let first = str::from_utf8(first).map_err(|_| malformed())?;
-        // Binding to the channel is not offered.
-        let (header, bare) = first.split_at_checked(3).ok_or_else(malformed)?;
+        // By `y` a client says that it saw no offer. If there was one, somebody has taken it out.
+        let (headers, digest): (&[&str], &[u8]) = match binding {
+            Binding::NotOffered => (&["n,,", "y,,"], &[]),
+            Binding::Declined => (&["n,,"], &[]),
+            Binding::To(digest) => (&["p=tls-server-end-point,,"], digest),
+        };
+        let (header, bare) = headers
+            .iter()
+            .find_map(|it| Some((it, first.strip_prefix(it)?)))
+            .ok_or_else(malformed)?;
         let mut fields = bare.split(',');
-        let is_plain = matches!(header, "n,," | "y,,") && bare.starts_with("n=");
+        let is_plain = bare.starts_with("n=");
         let nonce = fields.nth(1).and_then(|field| field.strip_prefix("r=")).filter(|_| is_plain);
         let nonce = format!("{}{}", nonce.ok_or_else(malformed)?, BASE64.encode(own_nonce));
 
         let challenge = format!("r={nonce},s={},i={}", verifier.salt, verifier.iterations);
-        let expected = format!("c={},r={nonce}", BASE64.encode(header));
+        let expected =
+            format!("c={},r={nonce}", BASE64.encode([header.as_bytes(), digest].concat()));
         let transcript = format!("{bare},{challenge},{expected}");
         Ok((Exchange { verifier, expected, transcript }, challenge))
     }

@@ -1,6 +1,7 @@
 //! Speaks to one backend of the row store. Drivers hide the bytes of values, which are passed on here.
 
 use std::os::fd::AsFd;
+use std::sync::Arc;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use postgres_protocol::IsNull;
@@ -13,7 +14,7 @@ use types::named::Kind;
 use types::text::Encoding;
 use types::{Definitions, Error, NamedType, PgType, Result, SqlState};
 
-use crate::engine::Permits;
+use super::turns::Stay;
 use crate::protocol::frontend::{Body, Input, MESSAGE_BYTES_MAX};
 
 /// The hint of a notice by which the shim says that the answer would not be the primary's.
@@ -29,7 +30,7 @@ pub struct Connection {
 }
 
 /// Keeps a turn until its process has gone. One that is in a long call notices only afterwards that nobody waits.
-struct Backend(Option<(UnixStream, Permits)>, tokio::runtime::Handle);
+struct Backend(Option<(UnixStream, Arc<Stay>)>, tokio::runtime::Handle);
 
 impl Drop for Backend {
     fn drop(&mut self) {
@@ -53,7 +54,7 @@ impl Connection {
     pub async fn open(
         socket: &std::path::Path,
         parameters: &[(&str, &str)],
-        turn: Permits,
+        turn: Arc<Stay>,
     ) -> Result<Connection> {
         let socket = UnixStream::connect(socket).await.map_err(lost)?;
         let copy =

@@ -8,6 +8,7 @@
 mod connection;
 mod enclosed;
 mod relay;
+mod turns;
 mod withdrawn;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -26,20 +27,19 @@ use rows::Catalog;
 use sql::{Description, Query};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 use types::{Error, Result, SqlState};
 
 use crate::engine::work::{apart, canceled};
-use crate::engine::{Permits, Shares};
 use crate::session::{IDENTIFIER_BYTES_MAX, is_made_up, only_tunes};
 use crate::tables::Tables;
 use connection::Connection;
 pub use relay::{Form, Relayed};
+use turns::{Stay, Turns};
 
 /// Of one role. Each may need a server of its own.
 const CATALOG_QUERIES_MAX: usize = 8;
 const FALLBACKS_MAX: usize = 4;
-/// Of each kind, for the roles that have no other query of it.
-const SPARE_TURNS: usize = 4;
 const SERVERS_KEPT_MAX: usize = 2;
 const SERVER_KEPT: Duration = Duration::from_secs(10);
 /// After this an error goes to the client as the binder made it.
@@ -79,8 +79,8 @@ type Server = Arc<OnceCell<PrivateRows>>;
 pub struct RowStore {
     cluster: ClusterConfig,
     dir: PathBuf,
-    catalog_turns: Shares,
-    fallback_turns: Shares,
+    catalog_turns: Turns,
+    fallback_turns: Turns,
     /// The most recently asked for first.
     servers: Mutex<VecDeque<Kept>>,
 }
@@ -105,8 +105,12 @@ pub struct Request {
     /// The made-up ones that were stored for it when it began.
     pub stored: Arc<BTreeMap<String, String>>,
     pub reach: Reach,
+    /// It is run only to see how it fails.
+    pub is_review: bool,
     /// From asking for a turn to the last row.
     pub time_max: Duration,
+    /// Cancelled when its turn goes to another role.
+    pub eviction: CancellationToken,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -125,8 +129,7 @@ struct Visit {
 
 impl RowStore {
     pub fn new(cluster: ClusterConfig, dir: PathBuf) -> RowStore {
-        let [catalog_turns, fallback_turns] =
-            [CATALOG_QUERIES_MAX, FALLBACKS_MAX].map(|it| Shares::new(it).with_spare(SPARE_TURNS));
+        let [catalog_turns, fallback_turns] = [CATALOG_QUERIES_MAX, FALLBACKS_MAX].map(Turns::new);
         RowStore { cluster, dir, catalog_turns, fallback_turns, servers: Mutex::default() }
     }
 
@@ -198,7 +201,15 @@ impl Request {
     }
 
     async fn in_time<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        timeout(self.time_max, work).await.map_err(|_| canceled("tidemark.fallback_timeout"))?
+        let evicted = || {
+            Err(SqlState::INSUFFICIENT_RESOURCES.error(
+                "this query was ended to make room in the row store for a role that had none: run it again",
+            ))
+        };
+        let work = async { self.eviction.run_until_cancelled(work).await.unwrap_or_else(evicted) };
+        timeout(self.time_max, Box::pin(work))
+            .await
+            .map_err(|_| canceled("tidemark.fallback_timeout"))?
     }
 
     async fn describe_on(
@@ -223,11 +234,15 @@ impl Request {
         let request = self.clone();
         let (sql, beginning, has_enclosed) =
             apart(&self.memory, move || request.statements(will_run)).await?;
+        let (role, RowStore { catalog_turns, fallback_turns, .. }) =
+            (self.tables.login(), &*self.store);
+        // It would spend its little time behind its role's own cursors.
+        let cannot_wait = self.is_review && fallback_turns.is_used_up_by(role);
         let turns = match self.reach {
-            Reach::Everything if will_run => &self.store.fallback_turns,
-            _ => &self.store.catalog_turns,
+            Reach::Everything if will_run && !cannot_wait => fallback_turns,
+            _ => catalog_turns,
         };
-        let turn = turns.take(self.tables.login(), 0).await;
+        let turn = turns.take(role, self.eviction.clone()).await;
         let server = server.unwrap_or_else(|| self.store.server_at(&self.tables));
         let mut connection = self.connect(&server, turn).await?;
         connection.command(&beginning).await??;
@@ -274,7 +289,7 @@ impl Request {
             beginning += &format!("; SET tidemark.temporaries = {}", names.format(", "));
         }
         if self.reach == Reach::Everything {
-            let mut closed = withdrawn::objects(&self.tables)?;
+            let mut closed = withdrawn::objects(&self.tables, &self.session)?;
             closed.extend(self.tables.hidden_by_temporaries().map(|it| it.id.oid));
             let temporaries = self.tables.temporaries.count();
             let is_past = u8::from(self.tables.is_in_the_past);
@@ -284,7 +299,7 @@ impl Request {
         Ok((sql, beginning, !enclosed.is_empty()))
     }
 
-    async fn connect(&self, server: &Server, turn: Permits) -> Result<Connection> {
+    async fn connect(&self, server: &Server, turn: Arc<Stay>) -> Result<Connection> {
         let (store, position) = (&self.store, self.tables.reading.position());
         let mut parameters = Vec::from(self.tables.login_at_position()?);
         let start = || PrivateRows::start(&store.cluster, &store.dir, position);
@@ -308,6 +323,18 @@ impl Request {
             }
         })?;
 
+        if self.tables.is_newcomer() {
+            let (login, reader) = (self.tables.login(), self.tables.readers_rights().role);
+            let names =
+                [&self.session.login, &self.session.user].map(|it| escape_literal(it)).join(", ");
+            let granted = match self.reach {
+                Reach::Catalogs => String::new(),
+                Reach::Everything => withdrawn::granted_in_full(&self.tables).iter().join(" "),
+            };
+            connection
+                .command(&format!("SET tidemark.newcomer = {names}, '{login} {reader} {granted}'"))
+                .await??;
+        }
         // A list cannot be empty, so one more item ends it.
         let pairs = self.stored.iter().flat_map(|(name, value)| [&**name, &**value]).chain([""]);
         let pairs = pairs.map(escape_literal).join(", ");

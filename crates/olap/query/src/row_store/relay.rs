@@ -72,7 +72,7 @@ impl Request {
         parameters: Vec<(PgType, Value)>,
         columns: Vec<Field>,
     ) -> Option<Error> {
-        self.time_max = self.time_max.min(super::REVIEW_TIME_MAX);
+        (self.is_review, self.time_max) = (true, self.time_max.min(super::REVIEW_TIME_MAX));
         let form =
             Form { formats: vec![Format::Text; columns.len()], encoding: Encoding::default() };
         self.run(parameters, columns, form).try_for_each(|_| async { Ok(()) }).await.err()

@@ -1,10 +1,12 @@
 //! Some of a table's rows, chosen by their addresses.
 
+use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 
 use datafusion::arrow::buffer::BooleanBuffer;
 use lake::{AddressMap, DataFile};
 use rows::HeapAddress;
+use sql::Blocks;
 
 use super::Stripes;
 use crate::tail::Part;
@@ -15,12 +17,22 @@ pub enum Selection {
     Stripes(Stripes),
     /// The query asks for no others.
     Blocks(Range<u32>),
+    /// Each block has this chance, and the same luck in every file and in the tail.
+    Sample(f64, RandomState),
 }
 
 impl Selection {
+    pub fn of(blocks: Blocks) -> Selection {
+        match blocks {
+            Blocks::Within(range) => Selection::Blocks(range),
+            Blocks::Drawn(chance) => Selection::Sample(chance, RandomState::new()),
+        }
+    }
+
     pub fn may_be_in(&self, file: &DataFile) -> bool {
         match self {
             Selection::Stripes(own) => own.may_be_in(file),
+            Selection::Sample(..) => true,
             Selection::Blocks(blocks) => {
                 file.first_address.block < blocks.end && blocks.start <= file.last_address.block
             }
@@ -32,6 +44,7 @@ impl Selection {
         let block_of = |row| addresses.spans(row..row + 1, 1).map(|(block, _)| block);
         match self {
             Selection::Stripes(own) => own.are_among(addresses, rows),
+            Selection::Sample(..) => true,
             Selection::Blocks(blocks) => {
                 !rows.is_empty()
                     && block_of(rows.start).all(|first| first < blocks.end)
@@ -44,9 +57,20 @@ impl Selection {
     pub fn among(&self, addresses: &AddressMap, rows: Range<usize>) -> BooleanBuffer {
         match self {
             Selection::Stripes(own) => own.among(addresses, rows),
-            Selection::Blocks(blocks) => {
-                let bits = |(block, count)| std::iter::repeat_n(blocks.contains(&block), count);
+            _ => {
+                let bits = |(block, count)| std::iter::repeat_n(self.has_block(block), count);
                 addresses.spans(rows, 1).flat_map(bits).collect()
+            }
+        }
+    }
+
+    /// Whether the query asks for it, whichever node reads it.
+    fn has_block(&self, block: u32) -> bool {
+        match self {
+            Selection::Stripes(_) => true,
+            Selection::Blocks(blocks) => blocks.contains(&block),
+            Selection::Sample(chance, luck) => {
+                (luck.hash_one(block) as f64) < chance * u64::MAX as f64
             }
         }
     }
@@ -54,8 +78,8 @@ impl Selection {
     pub fn in_tail(&self, part: &Part) -> BooleanBuffer {
         match self {
             Selection::Stripes(own) => own.in_tail(part),
-            Selection::Blocks(blocks) => {
-                let is_chosen = |bits: &u64| blocks.contains(&HeapAddress::from_bits(*bits).block);
+            _ => {
+                let is_chosen = |bits: &u64| self.has_block(HeapAddress::from_bits(*bits).block);
                 part.addresses().iter().map(is_chosen).collect()
             }
         }

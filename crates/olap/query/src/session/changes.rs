@@ -127,6 +127,10 @@ impl Session {
             }
             let context = self.context_to_describe().await?;
             match context.tables.temporary(schema, name, &context.session) {
+                Some(table) if matches!(change.action, Ok(Action::Drop { .. })) => {
+                    context.tables.check_owns_temporary(name, table)?;
+                    targets.push((name.clone(), table.clone()))
+                }
                 Some(table) => {
                     targets.push((name.clone(), context.tables.open_temporary(name, table)?))
                 }
@@ -183,6 +187,7 @@ impl Session {
             .await?;
         }
         let mut table = Temporary::new(rights.role, creation.shape(columns)?);
+        table.dependencies = context.tables.dependencies(&table.shape.columns);
         if creation.has_data {
             let rows = self.start_giving(&described, &creation.query, parameters).await?;
             self.take_rows(&mut table, rows, &[]).await?;
@@ -198,26 +203,73 @@ impl Session {
         insertion: &Insertion,
         parameters: &Parameters,
     ) -> Result<usize> {
-        let (mut table, shape) = (before.clone(), &before.shape);
+        let (mut table, drawn) = (before.clone(), before.shape.drawn());
+        let outcome = match self.add_rows(&mut table, insertion, parameters).await {
+            Ok(()) => self.keep(name, table.clone()).await,
+            failure => failure,
+        };
+        match outcome {
+            Ok(()) => Ok(table.rows() - before.rows()),
+            // PostgreSQL numbers and checks each row in turn, and so never comes to those after a bad one.
+            Err(error)
+                if [UNIQUE_VIOLATION, SqlState::NOT_NULL_VIOLATION].contains(&error.code) =>
+            {
+                let (row, error) = self.first_violation(name, &table, error).await?;
+                let counted = insertion.counted(&before.shape)?;
+                before.shape.give_back(&drawn);
+                counted.iter().for_each(|place| {
+                    drop(before.shape.draw(*place, (row + 1).saturating_sub(before.rows())))
+                });
+                Err(error)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The first row that repeats a key, or else the one that `error` has kept from following them.
+    async fn first_violation(
+        &mut self,
+        name: &str,
+        table: &Temporary,
+        error: Error,
+    ) -> Result<(usize, Error)> {
+        let mut first = (table.rows(), error);
+        self.temporaries.set(EDITED, Some(table.to_edit_in_row_store()));
+        for key in &table.shape.keys {
+            let mut rows = self.start_query(&table.shape.first_duplicate(key)?, &[]).await?;
+            if let [Value::Int8(row)] = rows.only_row(&mut self.output).await?[..]
+                && (row as usize) < first.0
+            {
+                first = (row as usize, duplicate(name, key));
+            }
+        }
+        Ok(first)
+    }
+
+    async fn add_rows(
+        &mut self,
+        table: &mut Temporary,
+        insertion: &Insertion,
+        parameters: &Parameters,
+    ) -> Result<()> {
+        let (before, shape) = (table.clone(), &table.shape.clone());
         let (counted, drawn, query) =
             (insertion.counted(shape)?, shape.drawn(), insertion.query(shape)?);
         let rows = self.start_giving(&shape.columns, &query, parameters).await;
         let is_doubted = doubt_of(&rows);
-        match async { self.take_rows(&mut table, rows?, &counted).await }.await {
+        match async { self.take_rows(table, rows?, &counted).await }.await {
             Err(error)
                 if (may_fall_back(&error) || is_doubted(&error)) && insertion.can_be_staged() =>
             {
-                table = before.clone();
+                *table = before;
                 let source = self.stage(&insertion.source, None, parameters, error).await?;
                 let query = Insertion { source, ..insertion.clone() }.query(shape)?;
                 let rows = self.start_giving(&shape.columns, &query, &vec![]).await?;
-                shape.give_back(drawn);
-                self.take_rows(&mut table, rows, &counted).await?
+                shape.give_back(&drawn);
+                self.take_rows(table, rows, &counted).await
             }
-            outcome => outcome?,
+            outcome => outcome,
         }
-        let count = table.rows() - before.rows();
-        self.keep(name, table).await.map(|()| count)
     }
 
     /// Has the row store give the rows that the engine has failed to, which then only has to convert them.
@@ -330,6 +382,10 @@ impl Session {
                 columns[place] = fitted
                     .ok_or_else(|| SEQUENCE_LIMIT.error("reached maximum value of sequence"))?;
             }
+            if let Some((row, violation)) = table.first_null(&columns) {
+                table.append(columns.iter().map(|it| it.slice(0, row)).collect(), &self.room)?;
+                return Err(violation);
+            }
             table.append(columns, &self.room)?;
         }
         Ok(())
@@ -343,10 +399,7 @@ impl Session {
         for key in &shape.keys {
             let mut duplicates = self.start_query(&Shape::duplicates(name, key)?, &[]).await?;
             if duplicates.skip(None, &mut self.output).await? > 0 {
-                let key = key.join(", ");
-                return Err(UNIQUE_VIOLATION.error(format!(
-                    "duplicate key value violates unique constraint on {name} ({key})"
-                )));
+                return Err(duplicate(name, key));
             }
         }
         Ok(())
@@ -361,6 +414,12 @@ impl Context {
             _ => self.tables.table(schema, name),
         }
     }
+}
+
+fn duplicate(table: &str, key: &[String]) -> Error {
+    let key = key.join(", ");
+    UNIQUE_VIOLATION
+        .error(format!("duplicate key value violates unique constraint on {table} ({key})"))
 }
 
 /// Tells whether an error of these rows may be one that PostgreSQL never comes to.

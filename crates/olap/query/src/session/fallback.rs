@@ -8,8 +8,8 @@ use super::Session;
 use super::portal::Parameters;
 use super::queries::{Context, oids};
 use super::rows::{Rows, text_column};
-use crate::choice::Choice;
 use crate::engine::work::apart;
+use crate::rights::Rights;
 use crate::row_store::{Reach, Request, blames_query};
 
 /// A query that the row store is to answer.
@@ -46,8 +46,8 @@ impl Session {
                     refusal = catalogs.review(types, refusal).await;
                 }
                 let is_denial = refusal.code == SqlState::INSUFFICIENT_PRIVILEGE;
-                if is_denial && !requests.is_empty() && self.may_have_unknown_grant(query) {
-                    refusal = Error::unsupported("a grant on tableoid");
+                if is_denial && !requests.is_empty() && context.may_use_system_grant(query) {
+                    refusal = Error::unsupported("a grant on a system column");
                 }
                 requests.retain(|_| refusal.code == SqlState::FEATURE_NOT_SUPPORTED);
             }
@@ -65,13 +65,6 @@ impl Session {
             requests.remove(0);
         }
         Err(refusal)
-    }
-
-    /// Only the row store knows of grants on `tableoid`, and those are today's only at the latest position.
-    fn may_have_unknown_grant(&self, query: &Query) -> bool {
-        self.settings.read_at() == Choice::Latest
-            && !self.settings.is_repeatable()
-            && query.text().is_some_and(|it| it.to_lowercase().contains("tableoid"))
     }
 
     /// One, or none if the session or the query does not allow it.
@@ -157,8 +150,7 @@ impl Session {
             AND attrelid OPERATOR(pg_catalog.=) '{table}' AND attgenerated OPERATOR(pg_catalog.<>) ''"
         ))?;
         let column = Field { ty: PgType::Name, ..text_column("attname") };
-        let mut request = self.request(&query, context, Reach::Catalogs);
-        request.tables.is_for_node = true;
+        let request = self.request(&query, context, Reach::Catalogs);
         let mut rows = Rows::refused(vec![column], String::new()).or_else(vec![request], &[]);
         let mut names = vec![];
         while let Some((columns, _)) = rows.values(u64::MAX, &mut self.output).await? {
@@ -177,12 +169,25 @@ impl Session {
             defaulted: self.settings.defaulted.clone(),
             stored: self.settings.stored.clone(),
             reach,
+            is_review: false,
+            eviction: Default::default(),
             time_max: self.settings.fallback_timeout(),
         }
     }
 }
 
 impl Context {
+    /// The engine lets a query name a table only if it may count its rows.
+    fn may_use_system_grant(&self, query: &Query) -> bool {
+        let Rights { role, catalog, database } = self.tables.readers_rights();
+        let text = query.text().unwrap_or_default().to_lowercase();
+        ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"].iter().any(|it| text.contains(it))
+            && database
+                .tables
+                .values()
+                .any(|it| catalog.roles.has_system_column(role, &database, it))
+    }
+
     /// A query that was refused, if it is one for the system catalogs.
     fn introspection(&self, query: &Query, refusal: &Error) -> Option<Introspection> {
         let unknown = [

@@ -6,6 +6,7 @@ mod copy_in;
 mod extended;
 mod fallback;
 mod fetch;
+mod nans;
 mod portal;
 mod queries;
 mod rows;

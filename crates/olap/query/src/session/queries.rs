@@ -162,7 +162,7 @@ impl Session {
                 let mut rows = self
                     .stream(planned, context.tables.reading, drop)
                     .or_else(fallback, parameters);
-                rows.guards_too_late = guards_too_late;
+                rows.may_fail_late = guards_too_late;
                 if may_not_end {
                     rows.prefer_row_store("a LIMIT of UNION ALL with a recursion");
                 }

@@ -13,6 +13,7 @@ use types::text::Style;
 use types::{ColumnBuilder, Error, PgType, Result, SqlState, Value, Zone};
 
 use super::fetch::Claim;
+use super::nans;
 use super::portal::Parameters;
 use super::settings::MESSAGE_LEVEL;
 use crate::metrics::METRICS;
@@ -33,8 +34,9 @@ pub struct Rows {
     pub computed_in: Option<Zone>,
     /// The plan may compute what PostgreSQL would spare, so the row store has the last word on a bad value.
     pub may_fail_needlessly: bool,
-    /// That may come after the first row, though a condition is there to prevent it.
-    pub guards_too_late: bool,
+    /// The row store may turn out to be needed after the first row.
+    pub may_fail_late: bool,
+    checks_nans: bool,
     /// The engine's rows, while the row store is asked for better ones.
     last_resort: Option<BoxStream<'static, Result<Relayed>>>,
     /// An error that is in doubt. It stands if the row store cannot run the query.
@@ -56,7 +58,8 @@ impl Rows {
             command: None,
             computed_in: None,
             may_fail_needlessly: false,
-            guards_too_late: false,
+            may_fail_late: false,
+            checks_nans: false,
             last_resort: None,
             doubted: None,
             batches: batches.map_ok(Relayed::Rows).fuse().boxed(),
@@ -142,7 +145,7 @@ impl Rows {
         if form.zip(self.relayed_as.as_ref()).is_some_and(|(now, first)| now != first) {
             return Err(Error::unsupported("reading on from the row store in another format"));
         }
-        if rows_max > 0 && std::mem::take(&mut self.guards_too_late) && !self.instead.is_empty() {
+        if rows_max > 0 && std::mem::take(&mut self.may_fail_late) && !self.instead.is_empty() {
             self.look_ahead(if rows_max == u64::MAX { Duration::MAX } else { HELD_TIME_MAX }).await;
         }
         while self.rest.is_none() && rows_max > 0 {
@@ -217,13 +220,32 @@ impl Rows {
         Ok(())
     }
 
-    /// A stored composite is held as its text, which has neither the sign nor the payload of a NaN.
-    fn leave_floats_to_row_store(&mut self, formats: &[Format]) {
-        let is_float = |ty: &PgType| matches!(ty, PgType::Float4 | PgType::Float8);
-        let holds_floats = |ty: &PgType| matches!(ty.kind(), Kind::Composite { fields, .. } if fields.iter().any(|it| it.1.has_part(&is_float)));
-        let mut sent = self.columns.iter().zip(formats).filter(|it| *it.1 == Format::Binary);
-        if sent.any(|it| it.0.ty.has_part(&holds_floats)) {
-            self.prefer_row_store("the binary form of a composite's floats");
+    /// The engine sends a value that it holds as text only if that has all the bits of its floats.
+    fn leave_nans_to_row_store(&mut self, formats: &[Format]) {
+        let sent = self.columns.iter().zip(formats).enumerate();
+        let doubted = sent.filter(|(_, (column, format))| {
+            **format == Format::Binary && nans::may_hide_in(&column.ty)
+        });
+        let doubted =
+            Vec::from_iter(doubted.map(|(place, (column, _))| (place, column.ty.clone())));
+        if doubted.is_empty() || self.is_refused || std::mem::replace(&mut self.checks_nans, true) {
+            return;
+        }
+        let is_composite = |ty: &PgType| matches!(ty.kind(), Kind::Composite { .. });
+        let has_composite = doubted.iter().any(|(_, ty)| ty.has_part(&is_composite));
+        let check = move |next: Result<Relayed>| {
+            if let Ok(Relayed::Rows(batch)) = &next {
+                doubted.iter().try_for_each(|(place, ty)| nans::check(batch.column(*place), ty))?;
+            }
+            next
+        };
+        let first = futures::stream::iter(self.rest.take().map(|it| Ok(Relayed::Rows(it))));
+        let rest = std::mem::replace(&mut self.batches, futures::stream::empty().boxed());
+        self.batches = first.chain(rest).map(check).boxed();
+        // In a composite a NaN is likely enough, and one that came late would end the query.
+        match has_composite {
+            true => self.prefer_row_store("the binary form of a composite's floats"),
+            false => self.may_fail_late = true,
         }
     }
 
@@ -253,11 +275,15 @@ impl Rows {
             }
             Result::Ok(())
         };
+        let is_own = self.last_resort.is_none();
         let failure = tokio::time::timeout(time_max, look).await.ok().and_then(Result::err);
         held.extend(failure.clone().map(Err));
         let rest = std::mem::replace(&mut self.batches, futures::stream::empty().boxed());
         self.batches = futures::stream::iter(held).chain(rest).boxed();
-        failure.filter(is_of_value).into_iter().for_each(|error| self.put_aside(error));
+        failure
+            .filter(|it| is_of_value(it) || it.code == SqlState::FEATURE_NOT_SUPPORTED && is_own)
+            .into_iter()
+            .for_each(|error| self.put_aside(error));
     }
 
     /// Appends one value, unless it is null. Says whether it has.
@@ -341,7 +367,7 @@ impl Rows {
     ) -> Result<u64> {
         let formats = formats.for_each_of(self.columns.len())?;
         let (form, mut count) = (Form { formats, encoding: zone.style.encoding }, 0);
-        self.leave_floats_to_row_store(&form.formats);
+        self.leave_nans_to_row_store(&form.formats);
         while let Some(batch) =
             self.next(rows_max.unwrap_or(u64::MAX) - count, Some(&form), output).await?
         {
@@ -381,7 +407,7 @@ impl Rows {
         }
         let formats = vec![format.format; self.columns.len()];
         let form = Form { formats, encoding: zone.style.encoding };
-        self.leave_floats_to_row_store(&form.formats);
+        self.leave_nans_to_row_store(&form.formats);
         while let Some(batch) = self.next(u64::MAX, Some(&form), output).await? {
             for row in 0..batch.num_rows() {
                 let write = |index, out: &mut _| {

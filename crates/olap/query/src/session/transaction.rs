@@ -243,7 +243,9 @@ impl Session {
 
     pub(super) fn release_savepoint(&mut self, name: &str) -> Result<()> {
         let block = self.block("RELEASE SAVEPOINT")?;
-        block.savepoints.truncate(block.savepoint(name)?);
+        let released = block.savepoints.split_off(block.savepoint(name)?);
+        // Unlike any other setting, this one ends with its subtransaction.
+        self.settings.is_read_only = released[0].settings.is_read_only;
         Ok(())
     }
 

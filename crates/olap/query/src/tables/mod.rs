@@ -6,14 +6,13 @@ mod policies;
 mod temporaries;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use rows::catalog::{CAST, Role, View};
 use rows::{Catalog, Column, Database, Table, TableId, TableKind};
-use sql::{Introspection, Part, Relation, TEMPORARY_SCHEMA, TableColumn};
+use sql::{Blocks, Introspection, Part, Relation, TEMPORARY_SCHEMA, TableColumn};
 use types::definitions::Routine;
 use types::{Definitions, Error, Result, SqlState};
 
@@ -125,8 +124,6 @@ pub struct Tables {
     pub reading: Reading,
     /// The session has named the position.
     pub is_in_the_past: bool,
-    /// The query is the node's own, so it need not run as a role that is newer than the position.
-    pub is_for_node: bool,
     /// At the position.
     database: Arc<Database>,
     /// The session's current role.
@@ -202,7 +199,6 @@ impl Tables {
             database,
             rights,
             is_in_the_past: matches!(settings.read_at(), Choice::Exactly(_) | Choice::AtTime(_)),
-            is_for_node: false,
             reader: neighbours.role,
             view_role: None,
             is_in_present_view: false,
@@ -243,6 +239,11 @@ impl Tables {
         then.is_some_and(|then| self.rights.may_use(now.get(&then.oid).unwrap_or(then)))
     }
 
+    /// Whether one of the session's roles was made after the position. The shim's `newcomers.c` then takes it on after the login.
+    pub fn is_newcomer(&self) -> bool {
+        [self.login(), self.reader].iter().any(|it| self.reading.catalog().roles.get(*it).is_none())
+    }
+
     /// The names that the roles and the database had then. Their present ones may have been others'.
     pub fn login_at_position(&self) -> Result<[(&str, &str); 3]> {
         let name = |oid| match self.reading.catalog().roles.get(oid) {
@@ -250,7 +251,7 @@ impl Tables {
             None => Err(SqlState::INVALID_AUTHORIZATION
                 .error(format!("this role does not exist at {}", self.reading.position()))),
         };
-        if self.is_for_node && (name(self.login()).is_err() || name(self.reader).is_err()) {
+        if self.is_newcomer() {
             return Ok([
                 ("user", name(BOOTSTRAP_ROLE)?),
                 ("database", &self.database.name),
@@ -358,11 +359,12 @@ impl Tables {
         table: &Arc<Table>,
         rights: &Rights,
         policys_columns: &[i16],
-        only: Option<Selection>,
+        only: Option<Blocks>,
     ) -> Result<Vec<Part>> {
         let mut parts = Vec::new();
         for member in self.database.family(table) {
-            let rows = self.part(table, member, rights, policys_columns, only.clone())?;
+            let rows =
+                self.part(table, member, rights, policys_columns, only.clone().map(Selection::of))?;
             let oid = member.id.oid;
             parts.extend(rows.map(|rows| Part { oid, rows: rows.clone(), storage: Some(rows) }));
         }
@@ -474,10 +476,10 @@ impl sql::Catalog for Tables {
         &self,
         schema: &str,
         name: &str,
-        blocks: Range<u32>,
+        blocks: Blocks,
     ) -> Result<Option<Vec<Part>>> {
         let Some(table) = self.database.table(schema, name) else { return Ok(None) };
-        self.parts(table, &self.rights_on(table)?, &[], Some(Selection::Blocks(blocks))).map(Some)
+        self.parts(table, &self.rights_on(table)?, &[], Some(blocks)).map(Some)
     }
 
     fn virtual_columns(&self, schema: &str, name: &str) -> Vec<sql::VirtualColumn> {

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use rows::Database;
+use sql::TableColumn;
 use types::{Error, PgType, Result, Value};
 
 use super::Tables;
@@ -27,11 +29,45 @@ impl Tables {
         self.temporaries.get(name).filter(|_| is_first || schema == sql::TEMPORARY_SCHEMA)
     }
 
+    /// See [`Temporary::dependencies`]. What has already gone since the position is left out.
+    pub fn dependencies(&self, columns: &[TableColumn]) -> Arc<[u32]> {
+        let Database { definitions, tables, .. } = &*self.database;
+        let types = definitions
+            .types
+            .values()
+            .map(|it| it.oid)
+            .chain(tables.values().map(|it| it.row_type[0]));
+        let types = types.filter(|oid| {
+            columns
+                .iter()
+                .any(|it| it.domain == Some(*oid) || it.ty.has_part(&|ty| ty.oid() == *oid))
+        });
+        let collations = definitions.collations.values().filter(|named| {
+            columns.iter().any(|it| it.collation.as_ref() == Some(&named.collation))
+        });
+        types.chain(collations.map(|it| it.oid)).filter(|oid| self.is_defined_now(*oid)).collect()
+    }
+
+    fn is_defined_now(&self, oid: u32) -> bool {
+        let Database { definitions, tables, .. } = &*self.rights.database;
+        definitions.types.get(&oid).is_some()
+            || definitions.collations.get(&oid).is_some()
+            || tables.values().any(|it| it.row_type[0] == oid)
+    }
+
+    pub fn check_owns_temporary(&self, name: &str, table: &Temporary) -> Result<()> {
+        let Rights { catalog, database, .. } = &self.rights;
+        let is_own = catalog.roles.has_privileges_of(self.reader, table.owner, database);
+        if is_own { Ok(()) } else { Err(denied("table", name)) }
+    }
+
     /// Fails unless it is the reader's. The primary does not know of it, and so may have changed its types.
     pub fn open_temporary(&self, name: &str, table: &Temporary) -> Result<Temporary> {
-        let Rights { catalog, database, .. } = &self.rights;
-        if !catalog.roles.has_privileges_of(self.reader, table.owner, database) {
-            return Err(denied("table", name));
+        self.check_owns_temporary(name, table)?;
+        if !table.dependencies.iter().all(|oid| self.is_defined_now(*oid)) {
+            return Err(Error::unsupported(format!(
+                "\"{name}\", which has a column whose type or collation has been dropped,"
+            )));
         }
         let (mut renewed, known) = (table.clone(), &self.database.definitions);
         let shape = Arc::make_mut(&mut renewed.shape);
@@ -49,7 +85,7 @@ impl Tables {
             let ty = known.renewed(&old.ty);
             let (element, mut lacks_values) = (ty.element().unwrap_or(&ty), false);
             if old.ty.has_part(&has_lost_label) {
-                shape.forget_literal_default(&old.name);
+                shape.respell_default(old, &ty);
                 lacks_values = table.values(place).flatten().any(|it| lacks_label(&it, element));
             }
             // A composite is held as its text, with the labels of then.

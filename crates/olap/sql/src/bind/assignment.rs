@@ -140,12 +140,19 @@ fn may_be_decided(condition: &Scalar, from: &Rel) -> bool {
     quota::checkpoint();
     match condition.op {
         Op::Column(id) => definitions(from, id).iter().any(is_decided),
-        Op::Inlined(_) => true,
+        Op::Inlined(ref function) => {
+            parts.clone().any(is_null)
+                || parts.all(is_decided)
+                || is_decided(&function.expanded(condition.args.clone()))
+        }
         Op::Subquery(_) | Op::Aggregate(_) | Op::Window(_) => false,
         // It stays a `CASE` for as long as its first condition does.
         Op::Case => parts.take(1).any(is_decided),
-        Op::And | Op::Or if !parts.clone().all(is_null) => {
-            parts.any(|it| !is_null(it) && is_decided(it))
+        Op::And | Op::Or => {
+            let neutral = Value::Bool(condition.op == Op::And);
+            let mut others =
+                parts.filter(|it| !is_null(it) && it.value() != Some(&neutral)).peekable();
+            others.peek().is_none() || others.any(is_decided)
         }
         _ => parts.clone().any(is_null) || parts.all(is_decided),
     }

@@ -1,7 +1,5 @@
 //! The `FROM` clause: tables, views, subqueries and joins.
 
-use std::ops::Range;
-
 use datafusion::common::Constraint;
 use types::NamedType;
 use types::named::Kind;
@@ -13,7 +11,7 @@ use crate::plan::subquery::{Guarded, has_subquery};
 use crate::plan::{
     Column, Comparison, JoinKind, Named, Node, Over, Rel, Scan, SortKey, bounds, filters,
 };
-use crate::{Part, Query, ROW_NUMBER, Relation, TEMPORARY_SCHEMA, TableColumn};
+use crate::{Blocks, Part, Query, ROW_NUMBER, Relation, TEMPORARY_SCHEMA, TableColumn};
 
 /// Joins are made only once the `WHERE` is known, which keeps rows from the lateral items after them.
 pub struct Joined {
@@ -127,7 +125,8 @@ impl Binder<'_> {
         let (nodes, mut condition) = (&select.from_clause, select.where_clause.as_deref());
         // A schema that is searched earlier may have operators of its own.
         let is_plain = nodes.len() == 1 && self.schemas("").first() == Some(&"pg_catalog");
-        let mut blocks = condition.filter(|_| is_plain).and_then(blocks::chosen_by);
+        let mut blocks =
+            condition.filter(|_| is_plain).and_then(blocks::chosen_by).map(Blocks::Within);
         let mut all: Option<Joined> = None;
         for node in nodes {
             let Item { rel, sources, order } = match (ast(node)?, &blocks) {
@@ -209,7 +208,7 @@ impl Binder<'_> {
     }
 
     /// It takes `blocks` if it gives only their rows.
-    fn table(&mut self, table: &pb::RangeVar, blocks: &mut Option<Range<u32>>) -> Result<Item> {
+    fn table(&mut self, table: &pb::RangeVar, blocks: &mut Option<Blocks>) -> Result<Item> {
         let name = &table.relname;
         let mut source = Source { name: Some(name.clone()), ..Source::default() };
         let common = self.common_tables.iter().rev().find(|common| common.name == *name);
@@ -253,7 +252,9 @@ impl Binder<'_> {
             Relation::Table { columns, mut parts, policy, .. } => {
                 // `ctid` takes the same privilege.
                 source.denies_table_oid = self.catalog.denies_table_oid(&schema, name);
-                if let Some(chosen) = blocks.clone().filter(|_| !source.denies_table_oid)
+                if let Some(chosen) = blocks
+                    .clone()
+                    .filter(|it| matches!(it, Blocks::Drawn(_)) || !source.denies_table_oid)
                     && policy.is_none()
                     && let Some(narrower) = self.catalog.parts_in_blocks(&schema, name, chosen)?
                 {
@@ -318,24 +319,36 @@ impl Binder<'_> {
 
     /// Both methods draw single rows, which is a sample that `SYSTEM` could give of other pages.
     fn sample(&mut self, sample: &pb::RangeTableSample) -> Result<Item> {
-        let item = self.item(child(&sample.relation)?)?;
-        let is_of_table = item.sources.iter().all(|source| source.table_oid.is_some());
-        let ("bernoulli" | "system", [percent], None, true) =
-            (builtin_name(&sample.method)?, &sample.args[..], &sample.repeatable, is_of_table)
-        else {
-            return Err(Error::unsupported("this form of TABLESAMPLE"));
+        let refusal = || Error::unsupported("this form of TABLESAMPLE");
+        let (method @ ("bernoulli" | "system"), [percent], None, Ast::RangeVar(table)) = (
+            builtin_name(&sample.method)?,
+            &sample.args[..],
+            &sample.repeatable,
+            ast(child(&sample.relation)?)?,
+        ) else {
+            return Err(refusal());
         };
         let percent = self.expr(percent)?;
         let percent = self.assign(percent, &PgType::Float4, "TABLESAMPLE")?;
         let percent = match self.evaluate(percent, "the size of a sample")? {
-            Some(percent @ Value::Float4(0.0..=100.0)) => Scalar::constant(percent, PgType::Float4),
-            None => return Ok(item),
+            Some(Value::Float4(percent @ 0.0..=100.0)) => percent,
+            None => 100.0,
             _ => {
                 return Err(
                     SqlState(*b"2202H").error("sample percentage must be between 0 and 100")
                 );
             }
         };
+        // All rows of a page that is drawn pass the filter, which still tells the planner that they vary.
+        let (mut pages, percent) = match method {
+            "system" if percent < 100.0 => (Some(Blocks::Drawn(f64::from(percent) / 100.0)), 100.0),
+            _ => (None, percent),
+        };
+        let item = self.deeper(|binder| binder.table(table, &mut pages))?;
+        if pages.is_some() || item.sources.iter().any(|source| source.table_oid.is_none()) {
+            return Err(refusal());
+        }
+        let percent = Scalar::constant(Value::Float4(percent), PgType::Float4);
         let kernel =
             kernel!(|call| (draw: Float8, percent: Float4) draw < f64::from(percent) / 100.0);
         let arguments = vec![self.function("random", vec![])?, percent];

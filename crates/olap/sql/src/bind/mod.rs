@@ -49,6 +49,7 @@ pub use query::Bound;
 
 use crate::plan::{Id, Op, Scalar, fold::fold};
 use crate::{Catalog, Session};
+pub use user_defined::check_citext;
 
 /// How deep expressions, joins, subqueries and views may nest.
 const DEPTH_MAX: usize = 500;

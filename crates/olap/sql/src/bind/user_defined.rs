@@ -10,7 +10,7 @@ use super::*;
 use crate::Query;
 use crate::functions::text::quote_identifier;
 use crate::functions::{Call, Declared, Function, system};
-use crate::plan::{Collated, Comparison};
+use crate::plan::{Collated, Comparison, Rel};
 
 /// What built-in functions cast their arguments to as they run.
 const TEXT_AND_JSON: [PgType; 3] = [PgType::Text, PgType::Json, PgType::Jsonb];
@@ -119,6 +119,12 @@ impl<'a> Binder<'a> {
         })
     }
 
+    /// What tells a collation from others, even once it is renamed.
+    pub fn lasting_name(&self, collation: &types::Collation) -> String {
+        let listed = self.definitions.collations.values().find(|it| it.collation == *collation);
+        listed.map_or_else(|| collation.name.clone(), |it| it.oid.to_string())
+    }
+
     /// Checks a value that has a domain's base type.
     pub(super) fn constrain(
         &mut self,
@@ -187,6 +193,20 @@ impl<'a> Binder<'a> {
                 quote_identifier(self.session.into(), name)
             ),
         }
+    }
+}
+
+/// Refuses a plan with a `citext` that is not ordered and hashed as the extension has it.
+pub fn check_citext(rel: &Rel, known: &Definitions) -> Result<()> {
+    let is_altered = |ty: &PgType| {
+        let orders = |it: &Routine| {
+            it.is_of_citext && it.parameters.iter().flatten().any(|own| own.oid() == ty.oid())
+        };
+        *ty.kind() == Kind::CaseInsensitive && !known.routines("citext_cmp").any(orders)
+    };
+    match rel.any_scalar(&|it| it.any(&mut |part| part.ty.has_part(&is_altered))) {
+        true => Err(Error::unsupported("citext, whose operator classes have been altered,")),
+        false => Ok(()),
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
-use types::{PgType, SqlState};
+use types::{PgType, SqlState, Zone, text};
 
 use super::*;
 use crate::TableColumn;
@@ -80,6 +80,20 @@ impl Shape {
         ))
     }
 
+    /// A query on [`EDITED`] for the number of the first row that repeats a key, or null.
+    pub fn first_duplicate(&self, key: &[String]) -> Result<Query> {
+        let key = Vec::from_iter(self.places(key)?.into_iter().map(|it| quoted(&hidden_name(it))));
+        let number = quoted(&hidden_name(self.columns.len()));
+        Query::parse(&format!(
+            "SELECT pg_catalog.min({number}) FROM (
+                SELECT {number}, pg_catalog.lag({number}) OVER (PARTITION BY {} ORDER BY {number}) AS earlier
+                FROM {TEMPORARY_SCHEMA}.\"{EDITED}\" WHERE {} IS DISTINCT FROM NULL
+            ) keyed WHERE earlier IS NOT NULL",
+            key.join(", "),
+            key.join(" IS DISTINCT FROM NULL AND ")
+        ))
+    }
+
     pub(super) fn count(&mut self, column: &str, is_sole: bool) {
         self.not_null.insert(column.to_owned());
         self.counters.insert(column.to_owned(), Counter { last: 0.into(), is_sole }.into());
@@ -91,12 +105,20 @@ impl Shape {
         (counter.last.fetch_add(rows as i64, Ordering::Relaxed) + 1..).take(rows)
     }
 
-    /// For one that may no longer be read as it was. Using it is then refused.
-    pub fn forget_literal_default(&mut self, column: &str) {
-        let is_literal =
-            |it: &&mut AstNode| matches!(&it.node, Some(Ast::AConst(it)) if !it.isnull);
-        if let Some(default) = self.defaults.get_mut(column).filter(is_literal) {
-            *default = node(Ast::SetToDefault(Default::default()));
+    /// Keeps the value of a column's literal default, under the labels that its type has `now`.
+    /// Using one that has no such spelling is refused.
+    pub fn respell_default(&mut self, column: &TableColumn, now: &PgType) {
+        let Some(default) = self.defaults.get_mut(&column.name) else { return };
+        if let Some(Ast::AConst(pb::AConst {
+            val: Some(pb::a_const::Val::Sval(literal)), ..
+        })) = &mut default.node
+        {
+            let zone = Zone::utc();
+            let value = text::parse(&literal.sval, &column.ty, &zone);
+            match value.and_then(|it| text::to_string(&it, now, &zone)) {
+                Ok(spelling) => literal.sval = spelling,
+                Err(_) => *default = node(Ast::SetToDefault(Default::default())),
+            }
         }
     }
 
@@ -105,12 +127,12 @@ impl Shape {
         self.counters.values().map(|it| it.last.load(Ordering::Relaxed)).collect()
     }
 
-    /// For a statement that begins again.
-    pub fn give_back(&self, drawn: Vec<i64>) {
+    /// Puts them where they were.
+    pub fn give_back(&self, drawn: &[i64]) {
         self.counters
             .values()
             .zip(drawn)
-            .for_each(|(it, last)| it.last.store(last, Ordering::Relaxed));
+            .for_each(|(it, last)| it.last.store(*last, Ordering::Relaxed));
     }
 
     /// Gives its columns the names that they have in [`EDITED`].

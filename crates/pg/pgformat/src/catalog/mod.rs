@@ -8,6 +8,7 @@ mod locales;
 mod objects;
 mod row;
 mod shared;
+mod support;
 
 pub use functions::{PgProc, SqlSource};
 pub use locales::Locales;
@@ -17,6 +18,7 @@ pub use objects::{
 };
 pub use row::{Fetch, Grant, Packed, Privilege, Row};
 pub use shared::{PgAuthId, PgAuthMembers, PgDatabase, PgDbRoleSetting};
+pub use support::{PgAggregate, PgAmProc, PgOpClass};
 
 use crate::Version;
 use crate::heap::{Malformed, Tuple};

@@ -174,9 +174,9 @@ impl Scope<'_> {
     }
 
     fn constant(&self, node: &Node) -> Result {
-        let type_oid = node.number("consttype")?;
+        let (type_oid, modifier) = (node.number("consttype")?, node.number("consttypmod")?);
         let bytes = match node.values("constvalue") {
-            [Tree::Nothing] => return self.cast("NULL".into(), type_oid, -1),
+            [Tree::Nothing] => return self.cast("NULL".into(), type_oid, modifier),
             [_length, Tree::Bytes(bytes)] => bytes,
             _ => return Err(malformed()),
         };
@@ -193,7 +193,7 @@ impl Scope<'_> {
         match type_oid {
             BOOL => Ok((text == "t").to_string()),
             INT4 if !text.starts_with('-') => Ok(text),
-            _ => self.cast(format!("'{}'", text.replace('\'', "''")), type_oid, -1),
+            _ => self.cast(format!("'{}'", text.replace('\'', "''")), type_oid, modifier),
         }
     }
 
