@@ -27,8 +27,8 @@ impl Holders {
         let saved = fs::read(config.dir.join(FILE_NAME)).unwrap_or_default();
         let saved: Vec<Holder> = serde_json::from_slice(&saved).unwrap_or_default();
         let (known, mut asking) = (Arc::new(Mutex::new(saved)), JoinSet::new());
-        for primary in config.cluster.with_role(Role::Primary).cloned() {
-            let (config, known) = (config.clone(), known.clone());
+        for primary in config.cluster.with_role(Role::Primary) {
+            let (config, known, primary) = (config.clone(), known.clone(), primary.clone());
             asking.spawn(async move {
                 loop {
                     if let Ok(holders) = roles_lease::holders(&config.cluster, &primary).await
