@@ -111,6 +111,18 @@ static void cover_next_stretch(Relation table)
     }
 }
 
+static bool is_inherited(Relation table)
+{
+    const Oid database = table->rd_rel->relisshared ? InvalidOid : MyDatabaseId;
+    const ListedPlaceholder *first = listed_from(database, table->rd_node.relNode);
+    const ListedPlaceholder *any = listed_from(database, 0);
+
+    /* A database that is newer than the boot is a copy, maps and all. */
+    if (any == NULL || any->database != database)
+        return true;
+    return first != NULL && first->database == database && first->number == table->rd_node.relNode;
+}
+
 /* There is no hook in a vacuum. But as it is about to commit, its lock tells which table it was for. */
 void recover_free_space(void)
 {
@@ -126,7 +138,7 @@ void recover_free_space(void)
             !(lock->holdMask & LOCKBIT_ON(ShareUpdateExclusiveLock)) ||
             (table = try_relation_open(lock->locktag.locktag_field2, AccessShareLock)) == NULL)
             continue;
-        if (table->rd_rel->relam == HEAP_TABLE_AM_OID && table->rd_node.relNode < channel->first_new_oid)
+        if (table->rd_rel->relam == HEAP_TABLE_AM_OID && is_inherited(table))
             cover_next_stretch(table);
         relation_close(table, AccessShareLock);
     }

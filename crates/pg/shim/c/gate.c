@@ -120,6 +120,7 @@ void gate_note_request(void)
 {
     written_at_request = channel->written;
     is_request_new = true;
+    stragglers_await();
 }
 
 /*

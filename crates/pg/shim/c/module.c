@@ -75,6 +75,7 @@ static void pin(const char *name)
 
 void _PG_init(void)
 {
+    stragglers_init();
     cache_init();
     placeholders_init();
     segments_init();

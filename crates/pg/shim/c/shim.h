@@ -292,6 +292,12 @@ void messages_init(void);
 void messages_begin_reading_log(void);
 void messages_end_reading_log(void);
 
+/* stragglers.c */
+void stragglers_init(void);
+void stragglers_begin_commit(bool is_of_prepared);
+void stragglers_end_commit(void);
+void stragglers_await(void);
+
 /* reloads.c */
 void reloads_init(void);
 void reloads_note_reading(FILE *file);

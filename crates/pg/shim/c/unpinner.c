@@ -40,7 +40,6 @@ void tidemark_unpinner(Datum unused pg_attribute_unused())
     pqsignal(SIGTERM, die);
     pqsignal(SIGHUP, SignalHandlerForConfigReload);
     BackgroundWorkerUnblockSignals();
-    channel->first_new_oid = ShmemVariableCache->nextOid;
     hugepages_free_unused();
     for (;; tick()) {
         uint64 epoch;

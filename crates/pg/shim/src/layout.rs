@@ -245,8 +245,6 @@ channel_words! {
     forked,
     /// How many backends are preparing a transaction. The supervisor does not use it.
     preparing,
-    /// Files with lower numbers were there at the boot, unless the numbers have wrapped around.
-    first_new_oid,
     /// The log that has been written names the transaction id before this one, or a later one.
     logged_next_xid,
     /// The first that this incarnation gives out.

@@ -1,0 +1,21 @@
+# W164: the primary lacked a commit that an analyst had read
+
+**Found by** independent testing of clients' records against the promises.
+
+**How it showed.** A committing backend was paused at random moments. About once in 200, an analyst read its row, and a later `UPDATE` on the primary did not find it. Nothing was lost.
+
+**Cause.** Analysts see a commit by its record, and the primary by its list of running transactions, which the backend leaves a moment later. Any other reply sends the record on.
+
+**Fix.** A backend notes where the gate would stand as it begins to commit. A request that finds the gate open beyond such a note waits until that commit is visible (`stragglers.c`).
+So a request waits only for a backend that has been held up for a round trip to the safekeepers, and only once that is past every lock.
+
+| Not taken | Why not |
+|---|---|
+| Holding the log back at a commit that is not visible | Under load there always is one, and the ring could fill behind it |
+| Waiting for every commit that has been handed to the supervisor | Exact, but under load most requests would sleep |
+
+**Cost,** not measured. Two atomic operations for each commit, and a bit for each backend is read for each request. A backend that is frozen in those microseconds holds all requests up, as one with a lock of the log does.
+
+**Remains.** By reading: the supervisor could be frozen after it has told a safekeeper of the commit and before it has opened the gate, while that backend is too.
+
+**Test.** `tests/bugs/history/primary_lacks_what_an_analyst_has_seen.sh`, which fails at 1669b5b.
