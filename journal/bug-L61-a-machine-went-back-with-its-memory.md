@@ -46,5 +46,7 @@ Keeping only the newest would not do: the gateway hears of the new leader within
 The commit is missed if all who know better stay away for 30 s. No fix is possible: every message that the others get is the same as in a cluster whose third safekeeper died before that commit, and that one must go on.
 `tests/bugs/admitted/machine_goes_back_while_all_who_know_stay_away.sh` is expected to fail.
 
-A pageserver that has restarted knows no term. It now stops writes if it has read beyond the commit position of a leader whose lease holds (`restarted_pageserver_stops_no_writes.sh`, which fails at 1669b5b).
-If the new log is longer by then, it does not, and nor does a query node. That would take a term in the layers' format, and was not tried.
+A query node knows no term, and does not stop writes. Nor does a restarted pageserver that had the commits only in memory.
+
+**Wrong guess.** One that has them on disk seemed not to either, so the leader was made to refuse writes while a pageserver is beyond its commit position. But the script's rows had never left that memory.
+With more rows, 1669b5b stops writes too, by the comparison with the bucket, and the rule was taken out again. `restarted_pageserver_stops_no_writes.sh` keeps that case.

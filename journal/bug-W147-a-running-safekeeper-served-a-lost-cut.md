@@ -30,6 +30,7 @@ A start also takes no unnoted tail from a scar, and trimming stops before one or
 
 **Cost.** Two more CRCs of a group while it is in a scar. Plain damage in a scar makes all of it unreadable on that member. `progress` has a further part, with a version of its own, which earlier releases pass over.
 
-**Remains.** By reading: a member that has also lost `progress` knows no scars, and nor does one whose cut an earlier release made.
+**Remains.** A member that has also lost `progress` knows no scars, and keeps the dead records: `safekeeper_without_progress_serves_a_lost_cut.sh` is expected to fail. By reading, so does one whose cut an earlier release made.
+It could give up all its log after a change of terms, but that may be the last copy, which `restore` would want. That was not tried.
 
 **Test.** `tests/bugs/ledger/restarted_safekeeper_serves_a_lost_cut.sh`, which fails at 1669b5b.

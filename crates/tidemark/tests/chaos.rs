@@ -30,6 +30,11 @@ async fn faults_at_random() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn all_safekeepers_disks_go_back() {
+    replay(14).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_commit_that_is_overtaken_in_a_failover() {
     replay(13).await
 }

@@ -4,11 +4,11 @@
 # Control: the write before it returns. Emptying its directory gives the commit up, and writes go on.
 # Cases: WITNESS=safekeeper-3, WITNESS=safekeeper-3 RESTARTED=1, WITNESS=pageserver-2
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/nodes.inc"
-up --query-nodes 0; q "$OLTP" -c "CREATE TABLE t (note text)" || exit 2
+up --query-nodes 0 ${MEMORY_TABLE:+--memory-table "$MEMORY_TABLE"}; q "$OLTP" -c "CREATE TABLE t (note text)" || exit 2
 memory=("$(imprint safekeeper-1)" "$(imprint safekeeper-2)")
 crash store-1 safekeeper-1 safekeeper-2; mkdir "$DIR/old" "$DIR/memory"
 cp -a --sparse=always "$DIR"/c/nodes/safekeeper-{1,2} "$DIR/old" && cp -p "${memory[@]}" "$DIR/memory" || exit 2
-launch safekeeper-{1,2}; ask_within 120 "INSERT INTO t SELECT 'b' FROM generate_series(1, 1000)" || exit 2
+launch safekeeper-{1,2}; ask_within 120 "INSERT INTO t SELECT 'b' FROM generate_series(1, ${ROWS:-1000})" || exit 2
 end=$((SECONDS + 60))
 until [ "$(st "{n['safekeeper-3']['commit'], n['pageserver-2']['consumed']} == {x['commit'] for x in n.values() if x['state'] == 'leading'}")" = True ]; do
     [ $SECONDS -lt $end ] && sleep 0.2 || exit 2

@@ -21,6 +21,7 @@ X=$(ask "$OLTP" -c "INSERT INTO t SELECT 'second' FROM generate_series(1, 4000)"
 stop safekeeper-1 pageserver-1
 segment=wal/$(printf '%08X%016X' 1 $((0x$joint >> 24))) offset=$((0x$joint % (1 << 24)))
 dd if="$DIR/before/$segment" of="$DISK/$segment" bs=1M skip=$offset seek=$offset iflag=skip_bytes oflag=seek_bytes conv=notrunc status=none || exit 2
+[ -z "${ALSO_LOST:-}" ] || rm "$DISK/$ALSO_LOST"
 # A reader begins with any safekeeper. This pause makes it the first.
 start store-1; kill -STOP "${sound[@]}"; start safekeeper-1 & start pageserver-2 & sleep 8; kill -CONT "${sound[@]}"; wait
 got=$(notes_at "$X"); [ "$got" = "first second" ] || bad "the commits up to $X are 'first second', and rows-at gives '$got'"

@@ -1,15 +1,15 @@
 #!/bin/bash
 # L79 rest. Promised: a handover ends no unlogged rows without --discard-unlogged (P156). A leader of $OLD (a6a0212) cannot hold writers back,
-# so it acknowledges a row after the command has looked. The pause of the pageservers only widens that gap.
-. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../answers/asking.sh"
+# so it acknowledges a row after the command has looked. The firewall only widens that gap, so this runs only in a network namespace of its own.
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../admitted/nodes.inc"
 [ -x "${OLD:-}" ] || { echo "set OLD to the program of a6a0212"; exit 2; }
-NEW=$BIN BIN=$OLD; up; open writer "$OLTP"
-# The primary can write on only with pages that it has, so all is done beforehand.
-said=$(tell writer "CREATE UNLOGGED TABLE u (n int); INSERT INTO u VALUES (1); TRUNCATE u; CREATE TABLE t (); INSERT INTO t SELECT; TABLE u; CHECKPOINT")
-paused=$(pids pageserver); kill -STOP $paused; said+=$(tell writer "INSERT INTO t SELECT")
-"$NEW" handover --dir "$DIR/c" & handover=$!
-sleep 2; said+=$(tell writer "INSERT INTO u VALUES (1) RETURNING n")
-[ "$said" = 1 ] || { echo "$said"; exit 2; }
-kill -CONT $paused; wait $handover
-[ "$(ask "$OLTP" "SELECT count(*) FROM u")" != 0 ] || bad "the row is gone"
+[ "$(ip -o link show up | wc -l)" = 1 ] || exit 2
+NEW=$BIN BIN=$OLD; up; q "$OLTP" -c "CREATE UNLOGGED TABLE u (n int)" || exit 2
+ports=$(st "','.join(x['address'].split(':')[1] for x in n.values() if x['role'] == 'safekeeper')")
+nft "table ip late { chain out { type filter hook output priority 0; meta skgid 61000 tcp dport { $ports } drop; }; }" || exit 2
+setpriv --regid 61000 --clear-groups "$NEW" handover --dir "$DIR/c" & handover=$!
+end=$((SECONDS + 30)); until ss -tnp state syn-sent | grep -q "pid=$handover,"; do [ $SECONDS -lt $end ] && sleep 0.1 || exit 2; done
+ask "INSERT INTO u VALUES (1)" && nft delete table ip late || exit 2
+wait $handover
+[ "$(ask_within 30 "SELECT count(*) FROM u")" != 0 ] || bad "the row is gone"
 exit $FAILED

@@ -3,10 +3,8 @@
 
 use std::time::Duration;
 
-use base::Term;
 use futures::future::join_all;
-use logclient::{Directory, Leader, Progress};
-use node::clock::BootTime;
+use logclient::{Directory, Leader};
 use node::testimony::{self, Commits, Testimony};
 use node::{ClusterConfig, Member, Role};
 use tokio::sync::watch;
@@ -40,12 +38,8 @@ impl Dissent {
             is_silent && at.elapsed() < FINDING_AGE_MAX
         });
         self.found = leader.contradicted_by(&census).map(|it| (it, Instant::now())).or(earlier);
-        // One that has restarted knows no term. But while this lease holds, no other leader has committed.
-        let Progress { commit, lease_until, .. } = *leader.progress().borrow();
-        let is_ahead = |term, end| term == Term(0) && end > commit && BootTime::now() < lease_until;
-        let knows_better = |it: &Testimony| {
-            it.consumed.is_some_and(|end| leader.lacks(it.term, end) || is_ahead(it.term, end))
-        };
+        let knows_better =
+            |it: &Testimony| it.consumed.is_some_and(|end| leader.lacks(it.term, end));
         let pageserver = findings.testimonies.iter().find(|(_, it)| knows_better(it));
         let name = self.found.as_ref().map(|it| &it.0).or(pageserver.map(|it| &it.0));
         let has_passed_on = |it: &Commits| it.iter().any(|(term, end)| leader.lacks(*term, *end));
