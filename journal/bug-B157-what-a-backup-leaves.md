@@ -10,6 +10,9 @@
 
 **Considered.** Setting it in every copy. That would undo an `ALTER ROLE`, and bring a withdrawn password back.
 
-**Left.** In a bucket, a failed backup's objects still go only after a success, since a rival may need them. `restore --to` keeps the password of then.
+**In a bucket** there is no lock, and a rival that began earlier may need those objects. So the backup first writes the index with a random name among its loose objects. The rival's conditional write then fails, also where a tag is the hash of the bytes.
+`operator/failed_backups_pile_up_in_a_bucket` is the test.
+
+**Left.** A bucket that takes no write at all is not cleared. `restore --to` keeps the password of then.
 
 **Test.** The three scripts of B157 in `tests/bugs/operator`. Each failed before the fix.

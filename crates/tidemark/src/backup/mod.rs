@@ -277,16 +277,22 @@ async fn update(
 
 /// Deletes what a failed backup left and this one does not need, since that may have filled the disk.
 async fn make_room(to: &Destination, image: &Image, earlier: &mut Earlier) -> Result<()> {
-    if !to.is_locked() || to.is_being_read().await? {
+    if to.is_being_read().await? {
         return Ok(());
     }
-    let Earlier { index, objects, .. } = earlier;
+    let Earlier { index, objects, condition } = earlier;
     let left = objects.extract_if(|path, _| {
         index.loose.contains(path.as_ref())
             && !image.contents.contains_key(path)
             && !image.records.contains_key(path)
     });
-    Ok(node::bucket::delete_all(&*to.store, left.map(|(path, _)| path).collect()).await?)
+    let left = HashSet::from_iter(left.map(|(path, _)| path));
+    if !left.is_empty() && !to.is_locked() {
+        // Only a rival that began earlier may need them. It cannot finish once the index has other bytes.
+        index.loose.insert(format!("pages/{:032x}", rand::random::<u128>()));
+        *condition = to.replace(&index::KEY.into(), index.encode(), condition.clone()).await?;
+    }
+    Ok(node::bucket::delete_all(&*to.store, left).await?)
 }
 
 /// Copies the objects that `sizes` lacks, and enters each there.
