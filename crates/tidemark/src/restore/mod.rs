@@ -365,9 +365,10 @@ async fn begin_epoch(
     let restore = survey.restore().await?;
     (cluster.epoch, cluster.shards) = (restore.epoch, shards);
     home::note(dir, restore.epoch)?;
-    dir.save(cluster)?;
-    // Should the disks be lost again before they are used, `up` can do all this once more.
+    // Should this be interrupted, or the disks be lost before they are used, `up` can do it all once more.
+    // A copy exists from the moment that its file does, so the note comes first.
     clean_stop::note(dir, restore.position)?;
+    dir.save(cluster)?;
     let found = async |member: &Member| {
         processes::end(&dir.homes_of(&member.name)).await?;
         nodes::ensure_node_dir(dir, member)?;
