@@ -6,9 +6,19 @@
 `everything_survives_eviction_and_failovers` failed in the same run: its rounds of maintenance took 45 to 102 s, and then one over 120 s. So the floor of read-ahead is not enough.
 That run had ten of the bugs' scripts and several builds beside the suite.
 
-**Cause.** Not measured. By reading, the workers that make images lower their priority, and the writers beside them have no limit. B160's fix may add to it.
+**Cause.** Measured at loads of 80 to 190 on 32 cores, on a kernel that shares the cores among sessions first. Each backend is a session, and a whole pageserver is one too.
 
-**Left to try.** Run a compaction that somebody waits for at normal priority, and measure what that costs commits.
+- *Eviction.* A fetch took 9.2 ms on average, over 258,000 of them: 2.9 ms in the pageserver, for about 0.2 ms of its CPU, and the rest between the processes. With caches of 1 MB nearly every page is a fetch,
+  and a concurrent reindex waits for other sessions' transactions several times. Rounds took 51, 83, 67 and then over 120 s. Nothing stalled. At a load of about 90 the test passed, in 320 s.
+- *Rebuilding.* In its first 75 s the first pageserver's threads ran for 43 s, and waited 233 s for a core. Its profile is flat. Compactions took up to 91 s.
+- **The guess that the workers' niceness is the cause was wrong.** Those of that pageserver had used less than 1 s of CPU, and waited 8 s in all.
+
+| Attempt | Side by side with the unchanged program | |
+|---|---|---|
+| A session of its own for the publisher, which had run 7 s and waited 71 | The rebuilding test took 142 s against 130 | Not kept |
+| Two threads for each runtime, so that a session's weight is spread less | The longest round of maintenance took 60 s against 63 | Not kept |
+
+**Left to try.** Fewer wake-ups for each fetch. A fetch waits for the log up to the last eviction of *any* page, and beside one that waits, all others change threads twice. Both are on the path of transactions, and need measuring there.
 
 **Test.** Those two, under contention and with their old limit. These timeouts are their expected failure (`until_starved`). After one, the test stops the writers and still makes all its other checks, but has had fewer failovers or compactions.
 `target/long-waits.tsv` shows when it happened. An independent check found the first form too wide: it took any activity's timeout, on an idle machine too, and a compaction could hang unseen.

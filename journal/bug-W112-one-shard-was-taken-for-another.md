@@ -42,3 +42,14 @@ A spoiled table is now written anew as a new Iceberg table, with another UUID. A
 **Not covered.** A table that was dropped or rewritten before any image showed it to be spoiled.
 
 **Test.** `images compaction::an_image_that_differs_from_the_lake_is_not_published` reads the forged cut's position. It also requires again that every cut has the forged files until the table is written anew.
+
+## Between the upgrade and the image: open
+
+`tests/bugs/storage/spoiled_lake_is_read_after_an_upgrade.sh` is the expected failure: 2422e60 spoils the lake, and this release reads it. Nothing but a comparison with the pages tells such a table from a sound one. These were designed, and none was built.
+
+| Option | Why not |
+|---|---|
+| Write every table of a sharded cluster anew at the upgrade, under a new UUID | It is right, and all who never moved a pageserver pay: the whole lake is written and imaged again, and for a retention each read of the past takes all of a table's pages |
+| The same for cuts of format 10 alone | d792f16 and 1669b5b have carried such tables into cuts of format 11, and no table says which release wrote its rows |
+| Image every changed stripe once, at the upgrade | That is `checkpoint --compact`, the upgrade step. Analysts get the wrong rows until it has ended |
+| In the past, read every dropped or rewritten table from its pages | For want of that mark it would be for ever, and a large table that was dropped by mistake is just what the past is read for |

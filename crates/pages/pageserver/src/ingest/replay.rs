@@ -65,7 +65,7 @@ impl Replay {
         let mut writer = disk.create_layer()?;
         layer::merge::<anyhow::Error>(&self.pieces, &mut writer)?;
         ensure!(
-            self.lost.ends_as(&writer.stripes()),
+            self.lost.ends_as(writer.stripes()),
             "the archived log has other changes than the layer had"
         );
         disk.store_makeshift(&self.lost, writer)

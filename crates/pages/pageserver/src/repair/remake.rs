@@ -275,7 +275,7 @@ async fn take_back(shard: &Arc<Shard>, lost: &Arc<Layer>) -> Result<bool, Refusa
             return Ok(false);
         };
         let writer = changes_in(shard, &inputs, lost.span.start + 1..=lost.span.end)?;
-        let is_same = lost.ends_as(&writer.stripes());
+        let is_same = lost.ends_as(writer.stripes());
         if is_same {
             shard.disk.store_makeshift(&lost, writer)?;
         }
