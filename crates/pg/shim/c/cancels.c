@@ -11,9 +11,11 @@
 #include <signal.h>
 
 #include "access/xact.h"
+#include "catalog/pg_proc.h"
 #include "executor/executor.h"
 #include "storage/proc.h"
 #include "tcop/tcopprot.h"
+#include "utils/lsyscache.h"
 #include "utils/timeout.h"
 #include "utils/timestamp.h"
 
@@ -124,6 +126,8 @@ static void take_cancel(void)
 
 static void take_cancel_after_work(void)
 {
+    /* So PostgreSQL marks a command that no rollback undoes. */
+    has_lasting_effect |= is_at_work && (MyXactFlags & XACT_FLAGS_NEEDIMMEDIATECOMMIT);
     if (requests_left > 0 && is_at_work && !has_lasting_effect && !has_set_stage)
         take_cancel();
 }
@@ -140,10 +144,27 @@ void cancels_note_setting(void)
     has_set_stage = true;
 }
 
-void cancels_note_lasting_effect(void)
+static void note_lasting_effect(void)
 {
     /* Not while a session moves in. */
     has_lasting_effect |= QueryCancelHoldoffCount == 0;
+}
+
+/* Of PostgreSQL's volatile functions, those that run the server are named pg_. They count unless they are known not to. */
+void cancels_note_function(Oid function)
+{
+    static const char *const HARMLESS[] = {"_sleep", "_notify", "_xact_", "_current_", "_size"};
+    const char *name;
+    bool lasts;
+
+    if (requests_left == 0 || function >= FirstNormalObjectId || func_volatile(function) != PROVOLATILE_VOLATILE)
+        return;
+    name = get_func_name(function);
+    lasts = strncmp(name, "pg_", 3) == 0 || strcmp(name, "setval") == 0 || strcmp(name, "setseed") == 0 || strcmp(name, "lo_export") == 0;
+    for (size_t i = 0; i < lengthof(HARMLESS); i++)
+        lasts &= strstr(name, HARMLESS[i]) == NULL;
+    if (lasts)
+        note_lasting_effect();
 }
 
 void cancels_note_reply(char type)
@@ -196,8 +217,8 @@ static void before_command(Node *statement)
     before_statement();
     if (may_last && exchange_is_at_last_message())
         take_cancel_after_work();
-    if (may_last || IsA(statement, PrepareStmt))
-        cancels_note_lasting_effect();
+    if (IsA(statement, PrepareStmt) || IsA(statement, LoadStmt))
+        note_lasting_effect();
 }
 
 /* What only sets the stage never takes the cancel. Its statement may still be on the way. */
@@ -217,7 +238,7 @@ void cancels_before_utility(Node *statement)
     } else if (IsA(statement, VariableSetStmt)) {
         cancels_note_setting();
     } else if (IsA(statement, DiscardStmt) || IsA(statement, DeallocateStmt)) {
-        cancels_note_lasting_effect();
+        note_lasting_effect();
     } else {
         before_command(statement);
     }

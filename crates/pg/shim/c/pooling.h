@@ -174,7 +174,7 @@ void cancels_owe_requests_in_hand(void);
 void cancels_between_messages(void);
 void cancels_note_reply(char type);
 void cancels_note_setting(void);
-void cancels_note_lasting_effect(void);
+void cancels_note_function(Oid function);
 void cancels_forget(void);
 void cancels_before_utility(struct Node *statement);
 

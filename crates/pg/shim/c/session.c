@@ -86,14 +86,12 @@ void session_pin(void)
 void session_note_function(Oid function)
 {
     caches_note_function(function);
+    cancels_note_function(function);
     switch (function) {
     case F_SET_CONFIG:
         /* It may make a custom setting, which cannot be watched until the statement has ended. */
         caches_drop_foreign();
         cancels_note_setting();
-        break;
-    case F_PG_ADVISORY_LOCK_INT8 ... F_PG_ADVISORY_UNLOCK_ALL:
-        cancels_note_lasting_effect();
         break;
     case F_LASTVAL:
     case F_SETVAL_REGCLASS_INT8:

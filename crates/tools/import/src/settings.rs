@@ -179,11 +179,8 @@ impl Inherited {
                     .chain(MEANINGS.split('|'))
                     .any(|it| it.eq_ignore_ascii_case(name))
         };
-        let orders = theirs
-            .servers("DateStyle")
-            .map(date_order)
-            .zip(ours.servers("DateStyle").map(date_order));
-        let date_order = orders.filter(|(theirs, ours)| theirs != ours).map(|it| it.0);
+        let orders = tokio::try_join!(date_order(source), date_order(cluster))?;
+        let date_order = Some(orders.0).filter(|it| *it != orders.1);
         let mut inherited = Inherited { date_order, ..Inherited::default() };
         for Setting { name, value, .. } in &theirs.stored {
             // The others, and those that the cluster pins, are about running the server.
@@ -289,16 +286,11 @@ impl Inherited {
     }
 }
 
-fn date_order(style: &str) -> &'static str {
-    let style = style.to_lowercase();
-    let has = |words: &[&str]| {
-        style.split(',').any(|it| words.iter().any(|word| it.trim().starts_with(word)))
-    };
-    match (has(&["ymd"]), has(&["dmy", "euro", "german"]) && !has(&["mdy", "us", "noneuro"])) {
-        (true, _) => "YMD",
-        (_, true) => "DMY",
-        _ => "MDY",
-    }
+/// That of a login which gives only a style. No stored setting hides it.
+async fn date_order(server: &Server) -> Result<&'static str> {
+    let ask = "SELECT reset_val AS name FROM pg_settings WHERE name = 'DateStyle'";
+    let style = server.with_options("-c DateStyle=ISO").text(ask).await?;
+    Ok(["YMD", "DMY"].into_iter().find(|it| style.ends_with(it)).unwrap_or("MDY"))
 }
 
 /// One spelling for values that mean the same.

@@ -10,6 +10,7 @@ use crate::Name;
 use crate::extensions::{self, ExtensionTable};
 use crate::heirs::{self, Heir, Mould};
 use crate::indexes::{self, Index};
+use crate::omissions::{self, Trait};
 use crate::sequences::{self, Sequence};
 use crate::server::{Server, as_json, ask, finish, literal};
 use crate::values::{self, EXACT_CAST, Part};
@@ -222,6 +223,7 @@ pub struct Snapshot {
     pub indexes: Vec<Index>,
     pub parts: Vec<Part>,
     pub heirs: Vec<Heir>,
+    pub traits: Vec<Trait>,
     pub with_row_security: Vec<Name>,
     pub scans_page_ranges: bool,
     /// Rows stay in it, since a conversion may merge characters.
@@ -260,6 +262,7 @@ impl Snapshot {
         let (holder, indexes) = ask(holder, &as_json(&indexes::listing())).await?;
         let (holder, parts) = ask(holder, &as_json(&values::listing(version))).await?;
         let (holder, heirs) = ask(holder, &as_json(heirs::LISTING)).await?;
+        let (holder, traits) = ask(holder, &as_json(omissions::LISTING)).await?;
         let (holder, moulds) = ask(holder, &as_json(&heirs::moulds(version, cluster))).await?;
         let (holder, of_extensions) = ask(holder, &as_json(&extensions::listing())).await?;
         let (holder, not_dumped) = ask(holder, &as_json(NOT_DUMPED)).await?;
@@ -292,6 +295,7 @@ impl Snapshot {
             indexes,
             parts,
             heirs,
+            traits,
             with_row_security,
             scans_page_ranges: version >= 140000,
             encoding,

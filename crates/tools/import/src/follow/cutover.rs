@@ -11,7 +11,7 @@ use super::unfollowed::{self, Digests};
 use super::{Sides, Stopped, rights, tables};
 use crate::server::run;
 use crate::snapshot::Snapshot;
-use crate::{Import, Imported, Name, heirs, indexes, rows, sequences, undumped, values};
+use crate::{Import, Imported, Name, heirs, indexes, omissions, rows, sequences, undumped, values};
 
 const POLL_EVERY: Duration = Duration::from_millis(50);
 /// The source's writers are waiting.
@@ -104,6 +104,7 @@ impl Import<'_> {
         let followed = Vec::from_iter(source.tables.iter().filter(|it| !it.is_view).cloned());
         let tables = followed.len();
         heirs::require_same_columns(&source.heirs, copy).await?;
+        omissions::require_none(&source.traits, copy).await?;
         let rows = rows::read(&source, followed, rows::Key::random(), self.jobs)
             .await?
             .check(copy, self.jobs)

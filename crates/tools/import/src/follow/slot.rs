@@ -62,7 +62,7 @@ impl Slot {
         database: &str,
     ) -> Result<Slot> {
         let unmarked = format!(
-            "SELECT 'tidemark_' || md5(system_identifier || {}) AS name FROM pg_control_system()",
+            "SELECT 'tidemark_' || md5(system_identifier::text || {}) AS name FROM pg_control_system()",
             literal(database)
         );
         let name = format!(

@@ -67,7 +67,7 @@ fn obstacle() -> String {
 /// Names all that is in the way at once.
 pub async fn require_followable(source: &Server) -> Result<()> {
     let obstacles = format!(
-        "SELECT * FROM (SELECT c.oid::regclass || ' ' || {} AS name FROM {USERS_TABLES} OFFSET 0) it WHERE name <> ''
+        "SELECT * FROM (SELECT c.oid::regclass::text || ' ' || {} AS name FROM {USERS_TABLES} OFFSET 0) it WHERE name <> ''
          UNION ALL SELECT format('the event trigger %I is enabled for replicas', evtname)
                    FROM pg_event_trigger WHERE evtenabled IN ('A', 'R')
          UNION ALL SELECT format('the domain %s has a check that is not validated', contypid::regtype)
@@ -89,7 +89,7 @@ pub async fn require_followable(source: &Server) -> Result<()> {
 /// A query for the end of `CREATE PUBLICATION`.
 pub fn to_publish() -> String {
     format!(
-        "SELECT coalesce('FOR TABLE ' || string_agg('ONLY ' || c.oid::regclass, ', ') FILTER (WHERE ({}) IS NULL), '') AS name
+        "SELECT coalesce('FOR TABLE ' || string_agg('ONLY ' || c.oid::regclass::text, ', ') FILTER (WHERE ({}) IS NULL), '') AS name
          FROM {USERS_TABLES}",
         obstacle()
     )
@@ -147,7 +147,7 @@ pub fn descriptions(publication: &str) -> String {
                            SELECT above.attname FROM pg_partition_ancestors(c.oid) JOIN pg_attribute above ON above.attrelid = relid
                            WHERE above.attidentity = 'a') AS is_always_identity, (
                     SELECT jsonb_build_object('equals', format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname),
-                               'cast', concat('::' || format_type(key.type, -1), ' COLLATE ' || key.collation::regcollation))
+                               'cast', concat('::' || format_type(key.type, -1), ' COLLATE ' || key.collation::regcollation::text))
                     FROM {KEYS} WHERE key.column = attnum LIMIT 1) AS key
                 FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') it) AS columns
          FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid AND pubname = '{publication}'

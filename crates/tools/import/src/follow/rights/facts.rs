@@ -74,7 +74,7 @@ pub fn query(copy: &str, cluster: Version, reads_passwords: bool, inherited: &[S
             SELECT 1, oid::bigint, rolname, '{EXISTENCE}', '', format('CREATE ROLE %I', rolname), format('DROP ROLE %I', rolname), true, NULL::name
             FROM pg_roles
             UNION ALL SELECT 2, 0, rolname, what, clause, format('ALTER ROLE %I %s', rolname, clause), '', is_right, NULL
-            FROM pg_roles, LATERAL (VALUES {attributes}, ('connection limit', 'CONNECTION LIMIT ' || rolconnlimit, false),
+            FROM pg_roles, LATERAL (VALUES {attributes}, ('connection limit', 'CONNECTION LIMIT ' || rolconnlimit::text, false),
                 ('VALID UNTIL', format('VALID UNTIL %L', coalesce(rolvaliduntil, 'infinity')), true)) its (what, clause, is_right)
             UNION ALL SELECT 2, 0, rolname, '{PASSWORD}', regexp_replace(rolpassword, '^md5.*', 'md5'),
                 format('ALTER ROLE %I PASSWORD %L', rolname, rolpassword), format('ALTER ROLE %I PASSWORD NULL', rolname), false, NULL
@@ -87,7 +87,7 @@ pub fn query(copy: &str, cluster: Version, reads_passwords: bool, inherited: &[S
                 format('REVOKE %I FROM %I%s', r.rolname, who.rolname, by), true, CASE WHEN NOT {IS_TRUSTED} THEN r.rolname END
             FROM pg_auth_members m JOIN pg_roles r ON r.oid = roleid JOIN pg_roles who ON who.oid = member, to_jsonb(m) fields,
                  coalesce(fields ->> 'inherit_option', who.rolinherit::text) inherits, coalesce(fields ->> 'set_option', 'true') sets,
-                 concat(CASE WHEN fields ? 'set_option' AND grantor <> 10 THEN ' GRANTED BY ' || grantor::regrole END) by
+                 concat(CASE WHEN fields ? 'set_option' AND grantor <> 10 THEN ' GRANTED BY ' || grantor::regrole::text END) by
             UNION ALL SELECT 4, 0, NULL, what, statement, statement, '', false, NULL
             FROM own, LATERAL (VALUES ('owner', format('ALTER DATABASE %I OWNER TO %s', {copy}, datdba::regrole)),
                 ('connection limit', format('ALTER DATABASE %I CONNECTION LIMIT %s', {copy}, datconnlimit)),
