@@ -38,6 +38,6 @@ At first each text search configuration had readings of its own on both sides, u
 It takes 9 s now, and took 4.5 s on 1669b5b: one run each, on a busy machine.
 A GiST index that goes by the configuration is refused, even if every writer had the database's.
 
-**Not seen.** A setting that is read only by dynamic SQL, or by a function in C that the index's function calls.
+So is one whose function has `EXECUTE`. A function in C is taken at its word about its library's own settings.
 
 **Test.** `tests/bugs/import/index_goes_by_a_writers_session.sh`, which fails on 1669b5b.

@@ -29,7 +29,8 @@ index odd_own "bool[]" "ARRAY[current_setting('app.mode', true) = x]" "text 'str
 index odd_mixed "bool[]" "ARRAY[x = 'new']" "citext 'NEW'"
 index odd_schema "text[]" "ARRAY[upper(x)]" "varchar 'a'" "SET search_path = public, own"
 index odd_caught "text[]" "ARRAY[x::mood::text]; EXCEPTION WHEN others THEN RETURN NULL" "text 'sad'"
-refuses odd_dates odd_late odd_own odd_mixed odd_schema odd_caught
+index odd_made_up "text[]" "ARRAY[x]; EXECUTE x" "text 'a'"
+refuses odd_made_up odd_dates odd_late odd_own odd_mixed odd_schema odd_caught
 
 index odd_thirds "text[]" "ARRAY[initcap(x)]" "varchar 'a'"
 refuses odd_thirds

@@ -12,7 +12,7 @@ pub struct Reading {
 /// For `FROM`, in sight of `pg_index` and `users_functions`: the index's [`Reading`].
 ///
 /// No catalog says what a function calls, so every function counts whose name it has. An index is opaque if one of them reads a setting
-/// by name that none sets, since any value may matter. It is also opaque if one catches errors and names something that only a path finds.
+/// by name that none sets, since any value may matter, or makes up a statement. It is also opaque if one catches errors and names something that only a path finds.
 pub const READING: &str = r#"(
     WITH RECURSIVE reached (oid) AS (
         SELECT called[1]::oid FROM regexp_matches(concat(indexprs, indpred), ':(?:op)?funcid (\d+)', 'g') called
@@ -26,7 +26,7 @@ pub const READING: &str = r#"(
         FROM pg_proc WHERE oid IN (TABLE reached))
     SELECT array(SELECT proname FROM pg_proc p, functions WHERE p.oid >= 16384 AND strpos(lower(text), lower(proname)) > 0
                  UNION SELECT oprname FROM pg_operator WHERE oid >= 16384) AS names, EXISTS (
-        SELECT FROM functions, regexp_matches(lower(text), '\m(?:current_setting[\s"('']*([\w.]*)|pg_settings\M)', 'g') found
+        SELECT FROM functions, regexp_matches(lower(text), '\m(?:current_setting[\s"('']*([\w.]*)|pg_settings\M|execute\M)', 'g') found
         WHERE concat(found[1]) NOT IN (SELECT unnest(sets || '{server_version,server_version_num,server_encoding}') FROM functions)
     ) OR EXISTS (
         SELECT FROM functions, regexp_matches(lower(prosrc), '(?:::\s*|\m(?:as|from|join)\s+)"?(\w+)\M(?!"?\.)|[^."\w]"?(\w+)(?="?\s*\()', 'g') found
