@@ -10,3 +10,5 @@
 Comparing two dumps would not do, since both lack the same things. An extension's other members are not compared, as the copy may have a later version. So a function that was added to one is still missed.
 
 **Test.** `tests/bugs/runbook/import_leaves_a_users_table_behind.sh`.
+
+**Open.** `tests/bugs/import/function_added_to_an_extension_is_left_behind.sh`. Comparing all members was not tried: it would refuse an extension that differs between two builds, with no way round.

@@ -31,7 +31,7 @@ impl Import<'_> {
     pub async fn cut_over(&self) -> Result<Imported> {
         self.while_leading(async {
             let sides = self.sides().await?;
-            let progress = sides.progress().await?.context("that database follows no source")?;
+            let progress = sides.progress().await?.context("that database follows no source; if it did, its cutover is complete")?;
             if !progress.is_cut_over {
                 let origin = Origin::of(&sides.copy).await?;
                 let opening = tokio::select! {
