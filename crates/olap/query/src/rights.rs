@@ -21,6 +21,8 @@ pub struct Rights {
     /// The newest that the node has, as is the database.
     pub catalog: Arc<Catalog>,
     pub database: Arc<Database>,
+    /// The session has named the position, which may be from before it had any rights.
+    pub is_in_the_past: bool,
 }
 
 impl Rights {
@@ -39,7 +41,9 @@ impl Rights {
         self.present(then).is_some_and(|now| {
             let is_kept = |it: &Column| {
                 now.column(&it.name).is_none_or(|c| {
-                    c.number == it.number && !it.loses_field(c) && has_kept_labels(it, c)
+                    c.number == it.number
+                        && !it.loses_field(c)
+                        && has_kept_labels(it, c, self.is_in_the_past)
                 })
             };
             (&now.schema, &now.name) == (&then.schema, &then.name)
@@ -214,7 +218,8 @@ pub fn is_whole(then: &Table, now: &Table, number: i16) -> bool {
 }
 
 /// Whether no label has passed to another value, and no field's name to another field.
-fn has_kept_labels(then: &Column, now: &Column) -> bool {
+/// If it `is_strict`, none may have gone either, since today's query may hide by the new name's text.
+fn has_kept_labels(then: &Column, now: &Column, is_strict: bool) -> bool {
     fn meanings(ty: &PgType) -> HashMap<&String, u32> {
         match (ty, ty.kind()) {
             (PgType::Enum(own), _) => own.labels.iter().map(|(oid, label)| (label, *oid)).collect(),
@@ -224,12 +229,12 @@ fn has_kept_labels(then: &Column, now: &Column) -> bool {
     }
     !has_altered_part(then, now, |old, new| {
         let new = meanings(new);
-        meanings(old).iter().any(|(name, meant)| new.get(name).is_some_and(|it| it != meant))
+        meanings(old).iter().any(|(name, meant)| new.get(name).map_or(is_strict, |it| it != meant))
     })
 }
 
 /// `test` gets each type that is in both, as it was and as it is.
-fn has_altered_part(then: &Column, now: &Column, test: fn(&PgType, &PgType) -> bool) -> bool {
+fn has_altered_part(then: &Column, now: &Column, test: impl Fn(&PgType, &PgType) -> bool) -> bool {
     then.pg_type != now.pg_type
         && then
             .pg_type

@@ -35,9 +35,12 @@ pub struct Temporary {
     pub owner: u32,
     pub shape: Arc<Shape>,
     /// The users' types and collations of its columns. PostgreSQL drops those only along with the columns.
-    pub dependencies: Arc<[u32]>,
+    pub dependencies: Arc<[Dependency]>,
     chunks: Vec<Chunk>,
 }
+
+/// An oid, and the columns of the table whose row type it is.
+pub type Dependency = (u32, Arc<[rows::Column]>);
 
 #[derive(Clone)]
 struct Chunk {

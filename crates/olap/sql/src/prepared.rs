@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use types::{Error, Result, Zone};
 
-use crate::{Catalog, Definition, Session};
+use crate::{Definition, Session};
 
 /// What each literal with an enum's labels was read as, by its type and its text.
 pub type Labels = BTreeMap<(u32, String), String>;
@@ -52,12 +52,12 @@ impl LastAnalysis {
     /// now. Gives whether that stands. If not, it must be bound again.
     pub fn confirm(
         &self,
-        catalog: &dyn Catalog,
+        relations: Vec<Definition>,
         session: &Session,
         read_otherwise: bool,
         labels: &Labels,
     ) -> Result<bool> {
-        let (relations, search_path) = (catalog.looked_up(), session.search_path.clone());
+        let search_path = session.search_path.clone();
         let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let holds = last.as_ref().is_some_and(|it| {
             let mut pairs = it.relations.iter().zip(&relations);

@@ -248,7 +248,11 @@ impl Query {
         let (catalog, session, fresh) = (binder.catalog, binder.session, binder.restarted());
         binder.read_literals_in(&last.zone(session));
         let bound = self.bind_once(binder)?;
-        if last.confirm(catalog, session, binder.has_read_otherwise, &binder.labels)? {
+        let mut relations = catalog.looked_up();
+        if let Purpose::Stored(to) = &self.1 {
+            relations.push(to.target.clone());
+        }
+        if last.confirm(relations, session, binder.has_read_otherwise, &binder.labels)? {
             return Ok(bound);
         }
         *binder = fresh;

@@ -1,8 +1,8 @@
 //! What a statement's answer depends on, apart from the tables.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use types::{Collation, Result, Version, Zone};
 
@@ -42,6 +42,8 @@ pub struct Session {
 #[derive(Debug, Default)]
 pub struct Consulted {
     is_set: AtomicBool,
+    /// The settings that were read, as the first original has them.
+    settings: Mutex<BTreeSet<String>>,
     /// That of the session that this one is a copy of, which is set with it.
     original: Option<Arc<Consulted>>,
 }
@@ -54,8 +56,14 @@ impl Session {
 
     /// A copy that notes for itself whether it is consulted.
     pub fn unconsulted(&self) -> Session {
-        let consulted = Consulted { is_set: false.into(), original: Some(self.consulted.clone()) };
+        let consulted = Consulted { original: Some(self.consulted.clone()), ..Default::default() };
         Session { consulted: consulted.into(), ..self.clone() }
+    }
+
+    /// Those that its statement is known to read.
+    pub fn read_settings(&self) -> MutexGuard<'_, BTreeSet<String>> {
+        let first = std::iter::successors(Some(&self.consulted), |it| it.original.as_ref()).last();
+        first.unwrap_or(&self.consulted).settings.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn was_consulted(&self) -> bool {
@@ -87,6 +95,12 @@ impl<'a> Circumstances<'a> {
     #[inline]
     pub fn infinity(self, interval: types::Interval) -> Option<bool> {
         interval.infinity(self.zone.style.version)
+    }
+
+    /// For what a setting decides.
+    pub fn by(self, setting: &str) -> &'a Session {
+        self.whole.read_settings().insert(setting.to_ascii_lowercase());
+        self.whole()
     }
 
     pub fn whole(self) -> &'a Session {

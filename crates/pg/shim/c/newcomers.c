@@ -21,16 +21,21 @@ static NameData login_name, reader_name;
 static List *granted;
 
 /* What a view reads is checked as its owner, and stays so. */
-static void on_start(QueryDesc *query, int flags)
+static void waive_granted(List *permissions)
 {
     ListCell *cell;
 
-    foreach (cell, plans_permissions(query->plannedstmt)) {
+    foreach (cell, permissions) {
         Permissions *wanted = lfirst(cell);
 
         if (GetUserId() == reader && !OidIsValid(wanted->checkAsUser) && list_member_oid(granted, wanted->relid))
             wanted->requiredPerms &= ~ACL_SELECT;
     }
+}
+
+static void on_start(QueryDesc *query, int flags)
+{
+    waive_granted(plans_permissions(query->plannedstmt));
     (next_start_hook ? next_start_hook : standard_ExecutorStart)(query, flags);
 }
 
@@ -53,22 +58,24 @@ void newcomers_become(List *arguments)
     ExecutorStart_hook = on_start;
 }
 
-static Node *with_names(Node *node, void *unused)
+static Node *adapted(Node *node, void *unused)
 {
     SQLValueFunction *call = (SQLValueFunction *) node;
 
     if (node == NULL)
         return NULL;
-    if (IsA(node, Query))
-        return (Node *) query_tree_mutator((Query *) node, with_names, unused, 0);
+    if (IsA(node, Query)) {
+        waive_granted(querys_permissions((Query *) node));
+        return (Node *) query_tree_mutator((Query *) node, adapted, unused, 0);
+    }
     if (IsA(node, SQLValueFunction) && call->op >= SVFOP_CURRENT_ROLE && call->op <= SVFOP_SESSION_USER)
         return (Node *) makeConst(NAMEOID, -1, C_COLLATION_OID, NAMEDATALEN,
                                   NameGetDatum(call->op == SVFOP_SESSION_USER ? &login_name : &reader_name), false, false);
-    return expression_tree_mutator(node, with_names, unused);
+    return expression_tree_mutator(node, adapted, unused);
 }
 
-/* `current_user` and the like would fail to find the role. */
-Query *newcomers_name_in(Query *query)
+/* `current_user` and the like would fail to find the role, and the planner checks views itself. */
+Query *newcomers_adapt(Query *query)
 {
-    return GetUserId() == reader ? (Query *) with_names((Node *) query, NULL) : query;
+    return GetUserId() == reader ? (Query *) adapted((Node *) query, NULL) : query;
 }

@@ -331,7 +331,7 @@ void visitors_init(void);
 
 /* newcomers.c */
 void newcomers_become(struct List *arguments);
-struct Query *newcomers_name_in(struct Query *query);
+struct Query *newcomers_adapt(struct Query *query);
 
 /* chains.c */
 void chains_init(void);

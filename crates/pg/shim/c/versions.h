@@ -57,6 +57,7 @@
 #define PERMISSIONS_ARGUMENTS range_table, permissions, reports
 #define Permissions RTEPermissionInfo
 #define plans_permissions(plan) ((plan)->permInfos)
+#define querys_permissions(query) ((query)->rteperminfos)
 #define permissions_field(entry, field) \
     ((entry)->perminfoindex == 0 ? 0 : list_nth_node(RTEPermissionInfo, permissions, (entry)->perminfoindex - 1)->field)
 
@@ -85,6 +86,7 @@
 #define PERMISSIONS_ARGUMENTS range_table, reports
 #define Permissions RangeTblEntry
 #define plans_permissions(plan) ((plan)->rtable)
+#define querys_permissions(query) ((query)->rtable)
 #define permissions_field(entry, field) ((entry)->field)
 
 #define cached(function) (function)

@@ -184,7 +184,7 @@ static PlannedStmt *on_plan(Query *query, const char *text, int options, ParamLi
     if (temporaries != NIL && (search_for_temporaries((Node *) query, &search) || (search.looks_up_names && search.names_temporary)))
         ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
                 errmsg("looking up a temporary table in the catalogs is not supported on the analytic endpoint"));
-    plan = (next_planner_hook ? next_planner_hook : standard_planner)(newcomers_name_in(query), text, options, parameters);
+    plan = (next_planner_hook ? next_planner_hook : standard_planner)(newcomers_adapt(query), text, options, parameters);
     if (is_for_table)
         tell_modifiers(plan);
     return plan;

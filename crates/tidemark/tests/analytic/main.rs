@@ -8,6 +8,7 @@ mod functions;
 mod hostile;
 mod isolation;
 mod large_transactions;
+mod leases;
 mod levels;
 mod load;
 mod outages;

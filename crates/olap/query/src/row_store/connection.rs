@@ -186,7 +186,11 @@ fn ty(oid: u32, size: i16, modifier: i32, known: &Definitions) -> PgType {
     let builtin = builtin.filter(|ty| !ty.has_part(&|part| part.oid() == types::named::JSONPATH));
     let users = known.types.get(&oid).map(|it| &it.ty);
     let listed = users.filter(|ty| matches!(ty, PgType::Enum(own) if own.oid == oid));
-    builtin.or(listed.cloned()).unwrap_or_else(|| {
+    let of_labels = || {
+        let mut all = known.types.values();
+        all.find(|it| matches!(&it.ty, PgType::Enum(own) if own.array_oid == oid))?.ty.array()
+    };
+    builtin.or(listed.cloned()).or_else(of_labels).unwrap_or_else(|| {
         let name = known.types.get(&oid).map_or_else(|| oid.to_string(), |it| it.name.clone());
         let kind = Kind::Described { size, modifier };
         PgType::Opaque(NamedType { oid, array_oid: 0, name, kind }.into())

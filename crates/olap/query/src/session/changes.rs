@@ -86,6 +86,10 @@ impl Session {
             tag = format!("SELECT {count}");
         }
         for (name, mut table) in targets {
+            if is_definition || matches!(action, Action::Analyze) {
+                std::sync::Arc::make_mut(&mut table.shape).version = Default::default();
+                self.temporaries.set(&name, Some(table.clone()));
+            }
             match action {
                 Action::Insert(it) => {
                     tag += &format!(" 0 {}", self.insert(&name, table, it, parameters).await?)
@@ -132,7 +136,13 @@ impl Session {
                     targets.push((name.clone(), table.clone()))
                 }
                 Some(table) => {
-                    targets.push((name.clone(), context.tables.open_temporary(name, table)?))
+                    let (mut table, known) = (
+                        context.tables.open_temporary(name, table)?,
+                        sql::Catalog::definitions(&context.tables),
+                    );
+                    std::sync::Arc::make_mut(&mut table.shape)
+                        .look_up_callees(known, &context.session.search_path);
+                    targets.push((name.clone(), table))
                 }
                 None if context.table(schema, name).is_some() || !if_exists => {
                     return Err(refusal());
@@ -186,7 +196,12 @@ impl Session {
             )
             .await?;
         }
-        let mut table = Temporary::new(rights.role, creation.shape(columns)?);
+        let mut shape = creation.shape(columns)?;
+        shape.look_up_callees(
+            sql::Catalog::definitions(&context.tables),
+            &context.session.search_path,
+        );
+        let mut table = Temporary::new(rights.role, shape);
         table.dependencies = context.tables.dependencies(&table.shape.columns);
         if creation.has_data {
             let rows = self.start_giving(&described, &creation.query, parameters).await?;
@@ -204,7 +219,7 @@ impl Session {
         parameters: &Parameters,
     ) -> Result<usize> {
         let (mut table, drawn) = (before.clone(), before.shape.drawn());
-        let outcome = match self.add_rows(&mut table, insertion, parameters).await {
+        let outcome = match self.add_rows(name, &mut table, insertion, parameters).await {
             Ok(()) => self.keep(name, table.clone()).await,
             failure => failure,
         };
@@ -248,6 +263,7 @@ impl Session {
 
     async fn add_rows(
         &mut self,
+        name: &str,
         table: &mut Temporary,
         insertion: &Insertion,
         parameters: &Parameters,
@@ -256,6 +272,9 @@ impl Session {
         let (counted, drawn, query) =
             (insertion.counted(shape)?, shape.drawn(), insertion.query(shape)?);
         let rows = self.start_giving(&shape.columns, &query, parameters).await;
+        if !insertion.is_of_one_row() {
+            self.check_is_unwatched(name, watchers(name, &rows)).await?;
+        }
         let is_doubted = doubt_of(&rows);
         match async { self.take_rows(table, rows?, &counted).await }.await {
             Err(error)
@@ -307,6 +326,9 @@ impl Session {
     ) -> Result<usize> {
         self.temporaries.set(STAGED, Some(table.numbered()));
         let rows = self.start_query(&edit.query(&table.shape)?, parameters).await;
+        if table.rows() > 1 {
+            self.check_is_unwatched(name, watchers(name, &rows)).await?;
+        }
         let is_doubted = doubt_of(&rows);
         let (is_kept, new) = match async { self.take_edits(&table, rows?).await }.await {
             Err(error) if error.code == SqlState::FEATURE_NOT_SUPPORTED || is_doubted(&error) => {
@@ -414,6 +436,11 @@ impl Context {
             _ => self.tables.table(schema, name),
         }
     }
+}
+
+fn watchers(table: &str, rows: &Result<Rows>) -> Vec<u32> {
+    rows.as_ref()
+        .map_or(vec![], |it| it.watchers.get(table).into_iter().flatten().copied().collect())
 }
 
 fn duplicate(table: &str, key: &[String]) -> Error {

@@ -60,7 +60,7 @@ impl Session {
             Work::Fetch(fetch) => self.fetch(fetch, rows_max, &portal.formats).await?,
             Work::Nothing => self.output.signal(Signal::EmptyQuery),
             Work::Rows(rows) => {
-                rows.resume(portal.claim.take(), self.settings.zone(), &mut self.output).await?;
+                rows.resume(portal.claim.take(), &self.settings, &mut self.output).await?;
                 let count = rows
                     .send(rows_max, &portal.formats, self.settings.zone(), &mut self.output)
                     .await?;

@@ -159,6 +159,34 @@ impl Session {
         Ok(names)
     }
 
+    /// Refuses a change of a table that these functions read, if one is volatile and so would see each row as it is written.
+    pub(super) async fn check_is_unwatched(
+        &mut self,
+        table: &str,
+        functions: Vec<u32>,
+    ) -> Result<()> {
+        if functions.is_empty() {
+            return Ok(());
+        }
+        let query = Query::parse(&format!(
+            "SELECT FROM pg_catalog.pg_proc WHERE oid OPERATOR(pg_catalog.=) ANY ('{{{}}}') AND provolatile OPERATOR(pg_catalog.=) 'v'",
+            itertools::join(functions, ",")
+        ))?;
+        let mut context = self.context_to_describe().await?;
+        context.tables.temporaries = Default::default();
+        let request = self.request(&query, &context, Reach::Catalogs);
+        match Rows::refused(vec![], String::new())
+            .or_else(vec![request], &[])
+            .skip(None, &mut self.output)
+            .await?
+        {
+            0 => Ok(()),
+            _ => Err(Error::unsupported(format!(
+                "changing \"{table}\" while a volatile function reads it"
+            ))),
+        }
+    }
+
     fn request(&self, query: &Query, context: &Context, reach: Reach) -> Request {
         Request {
             store: self.server.row_store.clone(),
@@ -179,7 +207,7 @@ impl Session {
 impl Context {
     /// The engine lets a query name a table only if it may count its rows.
     fn may_use_system_grant(&self, query: &Query) -> bool {
-        let Rights { role, catalog, database } = self.tables.readers_rights();
+        let Rights { role, catalog, database, .. } = self.tables.readers_rights();
         let text = query.text().unwrap_or_default().to_lowercase();
         ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"].iter().any(|it| text.contains(it))
             && database

@@ -39,7 +39,7 @@ impl Session {
         // It is put back only if all goes well, so one that was interrupted cannot skip rows.
         let mut cursor = self.portals.remove(name).ok_or_else(|| no_portal("cursor", name))?;
         let Work::Rows(rows) = &mut cursor.work else { return Err(no_portal("cursor", name)) };
-        rows.resume(cursor.claim.take(), self.settings.zone(), &mut self.output).await?;
+        rows.resume(cursor.claim.take(), &self.settings, &mut self.output).await?;
         let moved = (rows.skip(count, &mut self.output).await?, rows.columns.clone());
         self.portals.insert(name.to_owned(), cursor);
         Ok(moved)
@@ -68,7 +68,7 @@ impl Session {
             held.filter(|it| Arc::ptr_eq(&it.owner, &claim.owner)).ok_or_else(lost)?;
             let mut cursor = self.portals.remove(name).ok_or_else(lost)?;
             let Work::Rows(rows) = &mut cursor.work else { return Err(lost()) };
-            rows.check_settings(self.settings.zone())?;
+            rows.check_settings(&self.settings)?;
             let wanted = claim.count.into_iter().chain(rows_max).min();
             sent = rows.send(wanted, formats, self.settings.zone(), &mut self.output).await?;
             claim.count =

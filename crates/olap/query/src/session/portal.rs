@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sql::Statement;
 use tokio::time::Instant;
-use types::{PgType, Value, Zone};
+use types::{PgType, Value};
 
 use super::fetch::{Claim, Fetch};
 use super::rows::Rows;
@@ -54,11 +54,11 @@ impl Portal {
         Some(name)
     }
 
-    pub fn outlives_transaction(&mut self, is_commit: bool, zone: &Zone) -> bool {
+    pub fn outlives_transaction(&mut self, is_commit: bool, settings: &super::Settings) -> bool {
         if self.life == Life::UnlessRolledBack && is_commit {
             self.life = Life::Session;
             if let Work::Rows(rows) = &mut self.work {
-                rows.hold(zone);
+                rows.hold(settings);
             }
         }
         self.life == Life::Session

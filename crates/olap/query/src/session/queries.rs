@@ -158,11 +158,13 @@ impl Session {
         let refusal = match planned {
             Ok(planned) => {
                 let fallback = self.fallback(query, &context);
+                let watchers = context.tables.read_temporaries();
                 let Planned { guards_too_late, may_not_end, .. } = planned;
                 let mut rows = self
                     .stream(planned, context.tables.reading, drop)
                     .or_else(fallback, parameters);
                 rows.may_fail_late = guards_too_late;
+                (rows.asked_in, rows.watchers) = (Some(context.session), watchers);
                 if may_not_end {
                     rows.prefer_row_store("a LIMIT of UNION ALL with a recursion");
                 }
@@ -184,6 +186,7 @@ impl Session {
         let referral = self.refer(query, &oids(parameters), refusal, context).await?;
         let mut rows = Rows::refused(referral.description.columns, referral.why);
         rows.computed_in = Some(context.session.zone.clone());
+        rows.asked_in = Some(context.session.clone());
         self.note_seen(context);
         Ok(rows.or_else(referral.requests, parameters))
     }

@@ -1,6 +1,6 @@
 //! A statement's rows, from the engine or from the row store, and their sending.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use types::{ColumnBuilder, Error, PgType, Result, SqlState, Value, Zone};
 use super::fetch::Claim;
 use super::nans;
 use super::portal::Parameters;
-use super::settings::MESSAGE_LEVEL;
+use super::settings::{MESSAGE_LEVEL, ROLE, SEARCH_PATH, Settings, is_made_up};
 use crate::metrics::METRICS;
 use crate::protocol::backend::{Output, Signal};
 use crate::protocol::frontend::Formats;
@@ -32,6 +32,10 @@ pub struct Rows {
     pub command: Option<&'static str>,
     /// The settings that a plan goes on computing under.
     pub computed_in: Option<Zone>,
+    /// The same for its role, and the settings that it may read by name.
+    pub asked_in: Option<Arc<sql::Session>>,
+    /// By temporary table, the users' functions that read it.
+    pub watchers: BTreeMap<String, BTreeSet<u32>>,
     /// The plan may compute what PostgreSQL would spare, so the row store has the last word on a bad value.
     pub may_fail_needlessly: bool,
     /// The row store may turn out to be needed after the first row.
@@ -57,6 +61,8 @@ impl Rows {
             columns,
             command: None,
             computed_in: None,
+            asked_in: None,
+            watchers: BTreeMap::new(),
             may_fail_needlessly: false,
             may_fail_late: false,
             checks_nans: false,
@@ -107,14 +113,20 @@ impl Rows {
 
     /// PostgreSQL computes the rest of a cursor as its transaction ends, so later settings change only how
     /// that is printed. But the row store prints too.
-    pub fn hold(&mut self, zone: &Zone) {
+    pub fn hold(&mut self, settings: &Settings) {
+        let zone = settings.zone();
+        if self.check_read_settings(settings).is_ok() {
+            self.asked_in = None;
+        }
         if !self.is_refused {
             self.computed_in.take_if(|then| computes_alike(then, zone));
         }
     }
 
     /// PostgreSQL would compute some of the rest under the new settings, and its plan decides which.
-    pub fn check_settings(&mut self, zone: &Zone) -> Result<()> {
+    pub fn check_settings(&mut self, settings: &Settings) -> Result<()> {
+        let zone = settings.zone();
+        self.check_read_settings(settings)?;
         self.instead.retain(|(request, _)| computes_alike(&request.session.zone, zone));
         match self.computed_in.as_ref().is_none_or(|then| computes_alike(then, zone)) {
             true => Ok(()),
@@ -124,14 +136,31 @@ impl Rows {
         }
     }
 
+    fn check_read_settings(&mut self, now: &Settings) -> Result<()> {
+        let Some(then) = self.asked_in.clone() else { return Ok(()) };
+        let names =
+            then.settings.keys().chain(now.all().keys()).filter(|it| !it.starts_with("tidemark."));
+        for name in names.filter(|it| then.settings.get(*it) != now.all().get(*it)) {
+            // What the row store reads is not known.
+            let is_for_queries = is_made_up(name) || [ROLE, SEARCH_PATH].contains(&name.as_str());
+            self.instead.retain(|_| !is_for_queries);
+            if self.is_refused && is_for_queries || then.read_settings().contains(name) {
+                return Err(Error::unsupported(format!(
+                    "reading this cursor after a change of {name}"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Gets ready to read on, after the rows that a `FETCH` has left unsent.
     pub async fn resume(
         &mut self,
         claim: Option<Claim>,
-        zone: &Zone,
+        settings: &Settings,
         output: &mut Output,
     ) -> Result<()> {
-        self.check_settings(zone)?;
+        self.check_settings(settings)?;
         self.skip(claim.map_or(Some(0), |it| it.count), output).await.map(drop)
     }
 

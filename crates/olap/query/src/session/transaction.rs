@@ -218,7 +218,7 @@ impl Session {
 
     fn end_transaction(&mut self, commit: bool) {
         let Some(ended) = self.transaction.take() else { return };
-        self.portals.retain(|_, portal| portal.outlives_transaction(commit, self.settings.zone()));
+        self.portals.retain(|_, portal| portal.outlives_transaction(commit, &self.settings));
         self.settings.restore(if commit { ended.settings_after } else { ended.settings_before });
         match commit {
             true => self.temporaries.commit(),

@@ -144,7 +144,10 @@ pub struct Tables {
     applies_policies: bool,
     hides_rows: Arc<AtomicBool>,
     pub temporaries: Temporaries,
-    has_read_temporary: Arc<AtomicBool>,
+    /// By name, each with the functions that it is read in.
+    read_temporaries: Arc<Mutex<BTreeMap<String, BTreeSet<u32>>>>,
+    /// The users' functions inside whose bodies this is.
+    callers: Vec<u32>,
     missing: Arc<Mutex<Vec<Arc<Source>>>>,
     keeping_statement: Option<u64>,
     looked_up: Arc<Mutex<BTreeMap<TableId, Arc<Table>>>>,
@@ -190,7 +193,9 @@ impl Tables {
             }
             None => database_in(&now, &"present")?,
         };
-        let rights = Rights { role: neighbours.role, database: present, catalog: now };
+        let is_in_the_past = matches!(settings.read_at(), Choice::Exactly(_) | Choice::AtTime(_));
+        let rights =
+            Rights { is_in_the_past, role: neighbours.role, database: present, catalog: now };
         let database = database_in(reading.catalog(), &position)?;
         Ok(Tables {
             files,
@@ -198,7 +203,7 @@ impl Tables {
             reading,
             database,
             rights,
-            is_in_the_past: matches!(settings.read_at(), Choice::Exactly(_) | Choice::AtTime(_)),
+            is_in_the_past,
             reader: neighbours.role,
             view_role: None,
             is_in_present_view: false,
@@ -208,7 +213,8 @@ impl Tables {
             applies_policies: settings.applies_policies(),
             hides_rows: Arc::default(),
             temporaries: Temporaries::default(),
-            has_read_temporary: Arc::default(),
+            read_temporaries: Arc::default(),
+            callers: vec![],
             looked_up: Arc::default(),
             missing: Arc::default(),
             keeping_statement: settings.keeps_totals().then(fresh_id),
@@ -306,7 +312,7 @@ impl Tables {
 
     pub fn rights_at_position(&self) -> Rights {
         let (catalog, database) = (self.reading.catalog().clone(), self.database.clone());
-        Rights { role: self.reader, catalog, database }
+        Rights { catalog, database, ..self.readers_rights() }
     }
 
     pub fn table(&self, schema: &str, name: &str) -> Option<&Arc<Table>> {
@@ -335,8 +341,9 @@ impl Tables {
         let refusal =
             |construct| Error::unsupported(format!("{construct}, in the view \"{}\",", table.name));
         let now = rights.present(table).map(|now| &now.kind);
-        // What a view no longer says has gone, like a dropped column.
-        if let (Ok(old), Some(TableKind::View(View { sql: new, .. }))) = (&view.sql, now)
+        // What a view no longer says has gone, like a dropped column. What a barrier says, it may say only to some.
+        if let (Ok(old), Some(TableKind::View(View { sql: new, is_security_barrier, .. }))) =
+            (&view.sql, now)
             && self.is_in_the_past
             && view.sql != *new
             && !rights.catalog.roles.has_privileges_of(
@@ -344,7 +351,9 @@ impl Tables {
                 table.access.owner,
                 &rights.database,
             )
-            && !sql::constants(old).is_subset(&sql::constants(new.as_deref().unwrap_or_default()))
+            && !sql::constants(old).is_subset(&sql::constants(
+                new.as_deref().ok().filter(|_| !is_security_barrier).unwrap_or_default(),
+            ))
         {
             return Err(denied("the earlier definition of view", &table.name));
         }
@@ -440,7 +449,7 @@ impl sql::Catalog for Tables {
         }
         if schema == TEMPORARY_SCHEMA {
             let Some(table) = self.temporaries.get(name) else { return Ok(None) };
-            self.has_read_temporary.store(true, Ordering::Relaxed);
+            self.read_temporaries.lock().entry(name.to_owned()).or_default().extend(&self.callers);
             return self.open_temporary(name, table)?.relation().map(Some);
         }
         let Some(table) = self.database.table(schema, name) else {
@@ -492,7 +501,11 @@ impl sql::Catalog for Tables {
     }
 
     fn looked_up(&self) -> Vec<sql::Definition> {
-        self.looked_up.lock().values().map(|table| table.clone() as _).collect()
+        let read = self.read_temporaries.lock();
+        let temporary = read.keys().filter_map(|name| {
+            Some(self.temporaries.get(name)?.shape.version.clone() as sql::Definition)
+        });
+        temporary.chain(self.looked_up.lock().values().map(|table| table.clone() as _)).collect()
     }
 
     fn denies_table_oid(&self, schema: &str, name: &str) -> bool {
@@ -548,6 +561,7 @@ impl sql::Catalog for Tables {
             self.hides_rows.store(true, Ordering::Relaxed);
         }
         inside.rights.role = inside.reader;
+        inside.callers.push(then.oid);
         Ok(Some(Box::new(inside)))
     }
 

@@ -51,7 +51,8 @@ impl Tables {
         let is_as_then = |column: &Column| {
             let parts =
                 |it: &Column| (it.number, it.pg_type.clone(), it.domain, it.collation.clone());
-            then.column(&column.name).map(parts) == Some(parts(column))
+            then.column(&column.name)
+                .is_some_and(|it| parts(it) == parts(column) && !it.loses_field(column))
         };
         let is_virtual = |column: &Column| {
             now.virtual_columns.iter().any(|it| it.column.number == column.number)

@@ -1,19 +1,24 @@
 //! The session's temporary tables, as one statement sees them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
-use rows::Database;
+use rows::{Column, Database};
 use sql::TableColumn;
 use types::{Error, PgType, Result, Value};
 
 use super::Tables;
 use crate::rights::{Rights, denied};
-use crate::temporary::Temporary;
+use crate::temporary::{Dependency, Temporary};
 
 impl Tables {
     pub fn has_read_temporary(&self) -> bool {
-        self.has_read_temporary.load(Ordering::Relaxed)
+        !self.read_temporaries.lock().is_empty()
+    }
+
+    /// Each with the functions that it is read in.
+    pub fn read_temporaries(&self) -> BTreeMap<String, BTreeSet<u32>> {
+        self.read_temporaries.lock().clone()
     }
 
     /// The one that a name means, if it means one. The schema is empty unless it was written.
@@ -30,7 +35,7 @@ impl Tables {
     }
 
     /// See [`Temporary::dependencies`]. What has already gone since the position is left out.
-    pub fn dependencies(&self, columns: &[TableColumn]) -> Arc<[u32]> {
+    pub fn dependencies(&self, columns: &[TableColumn]) -> Arc<[Dependency]> {
         let Database { definitions, tables, .. } = &*self.database;
         let types = definitions
             .types
@@ -45,14 +50,11 @@ impl Tables {
         let collations = definitions.collations.values().filter(|named| {
             columns.iter().any(|it| it.collation.as_ref() == Some(&named.collation))
         });
-        types.chain(collations.map(|it| it.oid)).filter(|oid| self.is_defined_now(*oid)).collect()
-    }
-
-    fn is_defined_now(&self, oid: u32) -> bool {
-        let Database { definitions, tables, .. } = &*self.rights.database;
-        definitions.types.get(&oid).is_some()
-            || definitions.collations.get(&oid).is_some()
-            || tables.values().any(|it| it.row_type[0] == oid)
+        types
+            .chain(collations.map(|it| it.oid))
+            .filter(|oid| fields_of(&self.rights.database, *oid).is_some())
+            .filter_map(|oid| Some((oid, fields_of(&self.database, oid)?)))
+            .collect()
     }
 
     pub fn check_owns_temporary(&self, name: &str, table: &Temporary) -> Result<()> {
@@ -64,9 +66,18 @@ impl Tables {
     /// Fails unless it is the reader's. The primary does not know of it, and so may have changed its types.
     pub fn open_temporary(&self, name: &str, table: &Temporary) -> Result<Temporary> {
         self.check_owns_temporary(name, table)?;
-        if !table.dependencies.iter().all(|oid| self.is_defined_now(*oid)) {
+        let is_kept = |(oid, then): &Dependency| {
+            let is_same = |(a, b): (&Column, &Column)| {
+                (a.number, &a.name) == (b.number, &b.name) && !a.loses_field(b)
+            };
+            fields_of(&self.rights.database, *oid).is_some()
+                && fields_of(&self.database, *oid).is_none_or(|now| {
+                    then.len() == now.len() && then.iter().zip(&*now).all(is_same)
+                })
+        };
+        if !table.dependencies.iter().all(is_kept) {
             return Err(Error::unsupported(format!(
-                "\"{name}\", which has a column whose type or collation has been dropped,"
+                "\"{name}\", which has a column whose type or collation has been dropped or altered,"
             )));
         }
         let (mut renewed, known) = (table.clone(), &self.database.definitions);
@@ -104,6 +115,14 @@ impl Tables {
         let all = self.database.tables.values().take_while(|_| self.temporaries.count() > 0);
         all.filter(|it| self.temporaries.get(&it.name).is_some())
     }
+}
+
+/// `None` if there is no such type or collation.
+fn fields_of(Database { definitions, tables, .. }: &Database, oid: u32) -> Option<Arc<[Column]>> {
+    let is_defined =
+        definitions.types.get(&oid).is_some() || definitions.collations.get(&oid).is_some();
+    let table = tables.values().find(|it| it.row_type[0] == oid);
+    table.map(|it| it.columns.clone()).or_else(|| is_defined.then(Arc::default))
 }
 
 /// As at a position from before it was added.

@@ -18,10 +18,10 @@ pub fn register(table: &mut Table) {
             micros: local_now(call).rem_euclid(MICROS_PER_DAY),
             seconds_west: -call.session.zone.offset_at(call.session.whole().transaction_start),
         };
-        "current_user" | "current_role" | "user"() -> Name = call.session.whole().user.as_str();
+        "current_user" | "current_role" | "user"() -> Name = call.session.by("role").user.as_str();
         "session_user"() -> Name = call.session.whole().login.as_str();
         "current_database" | "current_catalog"() -> Name = call.session.whole().database.as_str();
-        "current_schema"() -> Name = call.session.whole().search_path.first().map(String::as_str);
+        "current_schema"() -> Name = call.session.by("search_path").search_path.first().map(String::as_str);
         "version"() -> Text = format!("PostgreSQL {} (Tidemark's analytic endpoint)", setting(call, "server_version")?);
         "current_setting"(name: Text) -> Text = setting(call, name)?;
         "current_setting"(name: Text, missing_ok: Bool) -> Text = match setting(call, name) {
@@ -45,7 +45,7 @@ pub fn register(table: &mut Table) {
         Function::expanding(vec![], Declared::Exact(PgType::Text), unlock),
     );
     let schemas = super::kernel!(|call| (with_implicit: Bool) {
-        let path = &call.session.whole().search_path;
+        let path = &call.session.by("search_path").search_path;
         let implicit = (with_implicit && !path.iter().any(|s| s == "pg_catalog")).then(|| "pg_catalog".to_owned());
         Array::list(implicit.into_iter().chain(path.iter().cloned()).map(Value::Text).collect())
     });
@@ -82,7 +82,7 @@ fn local_now(call: &Call) -> i64 {
 }
 
 fn setting<'a>(call: &Call<'a>, name: &str) -> Result<&'a str> {
-    match (name.to_ascii_lowercase().as_str(), &call.session.whole().settings) {
+    match (name.to_ascii_lowercase().as_str(), &call.session.by(name).settings) {
         ("timezone", _) => Ok(call.session.zone.name()),
         (name, all) => all
             .get(name)

@@ -19,7 +19,11 @@ pub struct Shape {
     pub keys: Vec<Vec<String>>,
     pub primary_key: Vec<String>,
     pub on_commit: OnCommit,
+    /// It is another after whatever makes PostgreSQL analyse the table's prepared statements anew.
+    pub version: Arc<()>,
     pub(super) defaults: BTreeMap<String, AstNode>,
+    /// By column, the users' functions that its default's call might have meant at first, and might now.
+    pub(super) callees: BTreeMap<String, [Vec<u32>; 2]>,
     /// Of `serial` and identity columns.
     pub(super) counters: BTreeMap<String, Arc<Counter>>,
 }
@@ -122,6 +126,23 @@ impl Shape {
         }
     }
 
+    /// PostgreSQL keeps the function that a default found at first, and we look for it at each use.
+    pub fn look_up_callees(&mut self, known: &types::Definitions, search_path: &[String]) {
+        for (column, default) in &self.defaults {
+            let Some(Ast::FuncCall(call)) = &default.node else { continue };
+            let (schemas, name) = match names(&call.funcname)[..] {
+                [.., schema, name] => (vec![schema], name),
+                [name] => (search_path.iter().map(String::as_str).collect(), name),
+                [] => continue,
+            };
+            let within =
+                |schema| known.functions.named("", name).filter(move |it| it.schema == schema);
+            let now = Vec::from_iter(schemas.into_iter().flat_map(within).map(|it| it.oid));
+            self.callees.entry(column.clone()).or_insert_with(|| [now.clone(), vec![]])[1]
+                .clone_from(&now);
+        }
+    }
+
     /// How far its counters are.
     pub fn drawn(&self) -> Vec<i64> {
         self.counters.values().map(|it| it.last.load(Ordering::Relaxed)).collect()
@@ -157,13 +178,24 @@ impl Shape {
         let TableColumn { name, domain, .. } = &self.columns[place];
         let given = value.filter(|it| self.counters.contains_key(name) || !is_default(it));
         let unknown = domain.map(|_| node(Ast::SetToDefault(Default::default())));
-        given.or(self.defaults.get(name)).cloned().or(unknown).unwrap_or_else(null)
+        let stale = self.callees.get(name).filter(|[first, now]| first != now);
+        let stale = stale.map(|_| node(Ast::SetToDefault(Default::default())));
+        given
+            .cloned()
+            .or(stale)
+            .or(self.defaults.get(name).cloned())
+            .or(unknown)
+            .unwrap_or_else(null)
     }
 }
 
 impl Insertion {
     pub(super) fn of(insert: &pb::InsertStmt) -> Result<Insertion> {
         refuse_if(insert.on_conflict_clause.is_some(), "ON CONFLICT")?;
+        refuse_if(
+            insert.r#override() == pb::OverridingKind::OverridingUserValue,
+            "OVERRIDING USER VALUE",
+        )?;
         refuse_if(insert.returning_clause.is_some(), "RETURNING")?;
         let columns =
             insert.cols.iter().map(|it| Ok(assigned(it)?.name.clone())).collect::<Result<_>>()?;
@@ -216,6 +248,10 @@ impl Insertion {
         }
     }
 
+    pub fn is_of_one_row(&self) -> bool {
+        self.source.tree().values_lists.len() == 1
+    }
+
     /// It gives the new rows.
     pub fn query(&self, shape: &Shape) -> Result<Query> {
         let (places, mut select) = (self.places(shape)?, self.source.tree().clone());
@@ -236,6 +272,7 @@ impl Insertion {
             places,
             are_all_given,
             defaults,
+            target: shape.version.clone(),
             is_numbered: !self.counted(shape)?.is_empty(),
         }))
     }
@@ -244,14 +281,20 @@ impl Insertion {
 impl Query {
     /// One that reads its rows from [`STAGED`], which has that shape. A literal stays, to take its column's type.
     pub fn once_staged(&self, staged: &Shape) -> Query {
-        let pb::SelectStmt { target_list: targets, distinct_clause, group_clause, .. } =
+        let pb::SelectStmt { target_list, values_lists, distinct_clause, group_clause, .. } =
             self.tree();
+        let targets = match &values_lists[..] {
+            [AstNode { node: Some(Ast::List(only)) }] => {
+                Vec::from_iter(only.items.iter().map(Some))
+            }
+            _ => target_list.iter().map(|it| assigned(it).ok()?.val.as_deref()).collect(),
+        };
         // A literal that is a key of grouping sets is null in some rows.
         let has_sets = group_clause.iter().any(|it| matches!(it.node, Some(Ast::GroupingSet(_))));
         let are_aligned =
             targets.len() == staged.columns.len() && distinct_clause.is_empty() && !has_sets;
         let value = |(place, own): (usize, &TableColumn)| {
-            let written = targets.get(place).and_then(|it| assigned(it).ok()?.val.as_deref());
+            let written = targets.get(place).copied().flatten();
             let literal =
                 written.filter(|it| are_aligned && matches!(it.node, Some(Ast::AConst(_))));
             target(literal.cloned().unwrap_or_else(|| column([word(&own.name)])))
@@ -362,6 +405,7 @@ impl Edit {
             places,
             are_all_given: true,
             defaults: vec![],
+            target: shape.version.clone(),
             is_numbered: false,
         })
     }
