@@ -17,4 +17,5 @@
 
 **Tests.** `cut_off_uploader_keeps_its_job.sh` and `slightly_slow_replica_is_never_left.sh` in `tests/bugs/record`, which fail without the fix.
 
-**The log's reader** likewise stayed with a safekeeper that answered within 20 ms. It now asks all at once each second, and stays with the first to answer. That costs two more reads a second, and has no test.
+**The log's reader** likewise stayed with a safekeeper that answered within 20 ms. It now asks all at once each second, and stays with the first to answer. That costs two more reads a second.
+`reader_stays_with_a_slightly_slow_safekeeper.sh` passes, but did so twice at 1669b5b too. On that busy machine, probably, any pause of 20 ms began a race.

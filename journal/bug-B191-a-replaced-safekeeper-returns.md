@@ -12,4 +12,4 @@
 
 **Test.** `tests/bugs/tools/replace_brings_back_the_safekeeper_that_was_replaced.sh`.
 
-**A mark shows no log** if its safekeeper stopped between a vote and following the winner. So the command now also reads the directory. No script hits that moment, which lasts one round trip.
+**A mark shows no log** if its safekeeper stopped between a vote and following the winner. So the command now also reads the directory. A removed member that reboots has such a mark too, and `replace_takes_a_member_whose_mark_shows_no_log.sh` fails that way at 1669b5b.

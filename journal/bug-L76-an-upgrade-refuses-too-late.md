@@ -16,3 +16,14 @@
 
 **Why the rest stays.** The program that loses its pageservers, and takes the rows, is the old release. A new pageserver could refuse to start beside it, but the old one has been stopped by then.
 Keeping one old replica until the handover avoids it. `tests/bugs/upgrades/unlogged_rows_after_prepare_cannot_be_saved.sh` is expected to fail.
+
+To close it, the new release must keep the rows from being written, or keep them readable. Each way was weighed, and none was built:
+
+| Way | Why it does not close it |
+|---|---|
+| Hold the old leader's bar from `prepare` on | A bar is an open stream, and no new process runs yet. `prepare` would have to stay, and stop writers for the hours that an upgrade may take |
+| A new pageserver holds the bar, or refuses to start | Rows can come before the first one starts, and with one replica the old one is gone by then |
+| Read the rows from the old leader's cache | They are in its shared buffers, and only its own SQL writes them out, which needs catalog pages |
+| New pageservers speak the old protocol | **This would close it.** But that handshake names no node, so it reopens W112, in which a wrong pageserver's pages are taken |
+
+So a fix exists, at the price of a wrong answer. As it is, nothing is dropped unasked: `handover` refuses until it is given `--discard-unlogged`.

@@ -16,3 +16,12 @@
 
 **Remains.** Releases before 7f11d97 have no bars, and nothing else by which another process could hold their writers and still let them hand over. In a deployment they need `--discard-unlogged` anyway.
 On one machine the command looks at the leader's files, and a row can come after that. `down` pauses the leader first, and is safe. `tests/bugs/upgrades/handover_from_an_early_release_drops_late_rows.sh` is expected to fail.
+
+The last look and the end of the term must have no commit between them. Each way to that was weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| Pause the leader before the look, as `down` does, and then kill it | It closes the gap, and makes every such upgrade a failover, which `restart` is promised not to be |
+| Always require `--discard-unlogged` | It closes the gap, and refuses the promised `restart` of a cluster that has no unlogged table |
+| Lock each unlogged table through SQL | A table can be made after the locks, and a sequence cannot be locked |
+| Look again afterwards | The rows are gone by then |
