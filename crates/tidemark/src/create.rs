@@ -21,6 +21,7 @@ use crate::nodes::{self, Started};
 use crate::options::{SUPERUSER, UpOptions};
 
 const MARK_FILE: &str = "mark";
+const COPY_FILE: &str = "copy";
 
 /// The caller holds the lock, has found no `cluster.toml`, and removes `creating/` afterwards.
 /// The local store is left running, in `started`.
@@ -29,6 +30,11 @@ pub async fn create(
     options: &UpOptions,
     started: &mut Vec<Started>,
 ) -> Result<ClusterConfig> {
+    ensure!(
+        !dir.creating().join(COPY_FILE).exists(),
+        "a restore into {} has not finished; run it again, or empty the directory for a new cluster",
+        dir.root().display()
+    );
     begin(dir).await?;
     let (password, encoded) = make_or_reuse_genesis(dir, options)?;
     let genesis = Genesis::decode(&encoded)?;
@@ -93,8 +99,14 @@ fn names_in(directory: &Path) -> Vec<String> {
         .collect()
 }
 
+/// For a copy, whose place an empty cluster must not take.
+pub async fn begin_copy(dir: &ClusterDir) -> Result<()> {
+    begin(dir).await?;
+    write_private(&dir.creating().join(COPY_FILE), b"")
+}
+
 /// Marks the directory as unfinished, and clears away what an earlier attempt left.
-pub async fn begin(dir: &ClusterDir) -> Result<()> {
+async fn begin(dir: &ClusterDir) -> Result<()> {
     check_vacancy(dir)?;
     ensure_dir(&dir.creating(), PRIVATE)?;
     processes::end(&dir.homes()).await?;

@@ -29,7 +29,7 @@ impl FromStr for Place {
 
     fn from_str(text: &str) -> Result<Place> {
         ensure!(!text.is_empty(), "it must be a directory or s3://BUCKET/PREFIX");
-        Ok(if text.contains("://") {
+        Ok(if text.contains("://") || text.to_ascii_lowercase().starts_with("s3:") {
             Place::Bucket(text.parse()?)
         } else {
             Place::Directory(text.into())

@@ -187,7 +187,7 @@ async fn make_cluster(
     ensure_dir(dir.root(), PASSABLE)?;
     let _lock = dir.lock().await?;
     check_vacancy()?;
-    create::begin(dir).await?;
+    create::begin_copy(dir).await?;
     let port = options.port.or(Some(PORT_BASE));
     let mut cluster = UpOptions::cluster_like(&source.cluster, dir, port, options.store.clone())?;
     // A backup has none.

@@ -13,6 +13,8 @@ use object_store::{Error, ObjectMeta, ObjectStoreExt};
 use super::{Bucket, Stored, manifest_path};
 use crate::metrics::METRICS;
 
+const LOOKS_MAX: usize = 16;
+
 /// An object that nobody reads. It is deleted when this is dropped, or else by a sweep.
 pub struct Staged {
     bucket: Bucket,
@@ -42,6 +44,7 @@ impl Staged {
         // A round may end between any two requests.
         let (mut accepted, mut beside) = (Vec::new(), Vec::new());
         while !accepted.iter().any(|it| beside.contains(it)) {
+            ensure!(accepted.len() < LOOKS_MAX, "the store lists another manifest than it gives");
             let (stored, listed) = tokio::join!(look(), self.list_from_manifest());
             accepted.push(stored?.tag().map(unquoted));
             ensure!(listed.iter().any(|it| it.location == self.path), Gone);
