@@ -14,7 +14,7 @@ and the log showed one fetch of that image and one of the part. Fetches are shar
 
 **As strict.** The table, the disk, the store's latency, the reads and every assertion are the same. It still counts every fetch of the node.
 
-## `pageservers`: `losses::a_replica_that_has_only_some_of_a_lost_layer_comes_up_and_keeps_that_aside`
+## `pageservers`: `last_copies::a_replica_that_has_only_some_of_a_lost_layer_comes_up_and_keeps_that_aside`
 
 **How it showed.** It failed once at a load of 90: the follower's newest file was not set aside.
 
@@ -25,7 +25,7 @@ relied on it, and the next start deletes it. With the follower frozen at the mom
 
 **As strict.** The loss and the assertions are the same, about the newest layer that the follower has.
 
-## `pageservers`: `losses::a_replica_that_cannot_catch_up_stands_in_for_the_changes_that_it_has`
+## `pageservers`: `last_copies::a_replica_that_cannot_catch_up_stands_in_for_the_changes_that_it_has`
 
 **Cause.** The same, found by reading. If the only file that reaches past the lost layers is not in the catalog, the follower has nothing to stand in with. Frozen at that moment, the test failed.
 
