@@ -21,4 +21,4 @@ That replaces a search of old SQL for what [W122](bug-W122-a-value-is-cut-short.
 
 **Not covered, by reading.** The feed's version is unchanged. A query node that is upgraded before pageservers of d792f16, which `restart` does not do, has their SQL until it restarts again.
 
-**Test.** `tests/bugs/readers/earlier_lake_keeps_a_views_shifted_fields.sh`.
+**Test.** `tests/bugs/readers/earlier_lake_keeps_a_views_shifted_fields.sh`, which fails at 1669b5b.

@@ -6,7 +6,7 @@
 
 **Cause.** A name that a column had given up got a failing field only if another column had that name.
 
-**Fix.** Tables' names and the engines' own count as in use too.
+**Fix.** Tables' names and the engines' own count as in use too. Later testing found that the list lacked Spark's `grouping__id`.
 
 **Cost.** `SELECT *` fails on such a table.
 

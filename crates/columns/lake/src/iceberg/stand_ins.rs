@@ -18,7 +18,8 @@ use crate::cut::Group;
 /// What DuckDB or Spark takes for a value of its own, if the table has no such field.
 const ENGINES_NAMES: &str = "user session_user current_user current_role current_catalog current_schema \
     current_date current_time current_timestamp localtime localtimestamp rowid filename file_index \
-    file_row_number _file _pos _deleted _spec_id _partition _row_id _last_updated_sequence_number";
+    file_row_number _file _pos _deleted _spec_id _partition _row_id _last_updated_sequence_number \
+    grouping__id";
 
 /// The schema as JSON, with a stand-in for each of the table's columns that no field is named after,
 /// if its name is among those `in_use`.
