@@ -1,10 +1,9 @@
 //! The analytic endpoint is no way round PostgreSQL's roles, as they are now.
 
-use futures::future::join_all;
 use testkit::{Cluster, try_connect};
 use tokio_postgres::Client;
 
-use crate::{ONE_POSITION, answer, attempt, refusal};
+use crate::{answer, attempt, refusal};
 
 pub async fn log_in(
     cluster: &Cluster,
