@@ -14,6 +14,6 @@
 | Wait in the backend, for the gateway's clients too | Guessers would fill its 256 places for logins, and the backend does not know their addresses |
 | Count by role alone, or without a bound | Any stranger could keep a role out |
 
-**Cost.** A role's clients that share an address with a guesser wait too. To a query node, all analysts who come by a gateway do. Many connections still get a guess each in 17 s.
+**Cost.** A role's clients that share an address with a guesser wait too. Many connections still get a guess each in 17 s.
 
 **Test.** `tests/bugs/gateway/passwords_are_guessed_at_full_speed.sh`, which fails on 1669b5b.

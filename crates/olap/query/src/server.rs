@@ -159,7 +159,9 @@ impl Server {
         let database =
             parameters.remove("database").filter(|it| !it.is_empty()).unwrap_or(user.clone());
 
-        let account = node::guesses::Account::of(address, user.as_bytes());
+        let client = parameters.remove(node::guesses::CLIENT_PARAMETER);
+        let client = client.and_then(|it| node::guesses::vouched_for(&it, &self.cluster.secret));
+        let account = node::guesses::Account::of(client.unwrap_or(address), user.as_bytes());
         account.wait_out_debt().await;
         let (snapshot, staleness) = self.roles_for(&user).await?;
         let is_too_old = staleness.is_some() && !self.positions.lease.is_held();

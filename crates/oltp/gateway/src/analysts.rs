@@ -8,6 +8,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::future::join_all;
+use node::guesses::{CLIENT_PARAMETER, vouch_for};
 use node::lobby::{self, Visitor};
 use node::roster::{self, Roll};
 use node::{ClusterConfig, NodeConfig, Stream};
@@ -93,6 +94,7 @@ impl Analysts {
     /// `None` unless the client has logged in.
     async fn open(&self, socket: TcpStream) -> io::Result<Option<Session>> {
         let tls = &self.dialer.tls;
+        let voucher = vouch_for(socket.peer_addr()?.ip(), &self.cluster.secret);
         let (mut client, packet) = read_opening(socket.into_std()?, tls).await?;
         let packet = packet?;
         let refusal = if packet.code == protocol::CANCEL_REQUEST {
@@ -105,6 +107,8 @@ impl Analysts {
             let text = "this gateway takes only encrypted connections; use sslmode=require";
             fatal(protocol::INVALID_AUTHORIZATION, text)
         } else {
+            let ours = format!("{CLIENT_PARAMETER}\0{voucher}\0");
+            let packet = Packet { body: [ours.as_bytes(), &packet.body].concat(), ..packet };
             let mut tried = Vec::new();
             while let Some((address, _counted)) = self.choose(&tried) {
                 let greeted = tokio::select! {
