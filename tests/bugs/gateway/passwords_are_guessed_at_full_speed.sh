@@ -3,7 +3,8 @@
 . "$(dirname "$0")/../lib.sh"
 up; role
 PRIMARY=$(st "next(x['url'] for x in n.values() if x['state'] == 'leading')")
-URLS="$U_OLTP $U_OLAP postgresql://u:p@${PRIMARY#*@}" timeout 90 python3 - <<'P'
+ANALYSTS=$(st "s['analysts_url']")
+URLS="$U_OLTP $U_OLAP postgresql://u:p@${ANALYSTS#*@} postgresql://u:p@${PRIMARY#*@}" timeout 90 python3 - <<'P'
 import functools, hashlib
 from concurrent.futures import ThreadPoolExecutor
 import os, subprocess, sys, time
