@@ -11,6 +11,8 @@ If the incarnation ends first, the log has only the line's SQLSTATE and where it
 
 **Wrong guess.** This was first left open, in the belief that sessions would log nothing while the majority is away.
 
+**Failed attempt.** The first form waited at the gate itself, and so for rounds that others had begun. `a_lease_alone_lets_no_read_out` found that. Three other tests signalled by `RAISE LOG` beside held commits, and now use a statement's duration.
+
 **Cost.** Beside writers, a logged error or `RAISE LOG` takes up to one commit's time longer, with its locks held. Not measured.
 
 **Not covered.** What a superuser's C function writes by system calls of its own, which no library can hold back.

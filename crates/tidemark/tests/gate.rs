@@ -158,17 +158,16 @@ async fn a_backend_that_must_quit_at_the_gate_says_that_the_outcome_is_unknown()
     let leader = scene.cluster.leader().await.name;
     // A backend calls itself idle just before it sends its reply, and takes no lock in between.
     let tell = format!(
-        "CALL await_row(); DO $$ BEGIN
+        "SET log_min_duration_statement = 0; CALL await_row(); DO $$ BEGIN
             WHILE (SELECT state <> 'idle' FROM pg_stat_get_activity({pid})) LOOP
                 PERFORM pg_stat_clear_snapshot();
             END LOOP;
-            RAISE LOG 'only the % is left', 'reply';
         END $$"
     );
     let quitting = async {
         // At the gate it sleeps on a futex, as it may have done for a lock before its commit.
         let is_held = async || {
-            let has_committed = scene.cluster.log(&leader).contains("only the reply is left");
+            let has_committed = scene.cluster.log(&leader).contains("ms  statement: SET");
             let place = std::fs::read_to_string(format!("/proc/{pid}/wchan"));
             place.map_or(true, |place| has_committed && place.contains("futex"))
         };

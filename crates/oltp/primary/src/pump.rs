@@ -52,6 +52,7 @@ pub async fn run(
             let news = News { open_to: open_to.max(told.open_to), commit: now.commit };
             std::mem::replace(told, news).open_to < open_to
         });
+        channel.set_safe_log(safe_log);
         let uncommitted_bytes = log.sent().bytes_since(now.commit);
         metrics::UNCOMMITTED_BYTES.set(uncommitted_bytes as i64);
 

@@ -190,13 +190,11 @@ bool gate_admits_message(void)
     if (CritSectionCount > 0 || MyProc == NULL || sigismember(&BlockSig, SIGQUIT))
         return true;
     needed = ring_publish();
-    pg_memory_barrier();
-    needed += channel->rounds_begun;
     owes_farewell = true;
-    for (uint64 changes; changes = channel->gate_changes, channel->open_to < needed && !is_over();)
-        doze(changes, needed);
+    for (long us = 100; channel->safe_log < needed && !is_over(); us = Min(2 * us, 5000))
+        pg_usleep(us);
     owes_farewell = false;
-    return channel->open_to >= needed;
+    return channel->safe_log >= needed;
 }
 
 /* Cancel and terminate do not end this wait: they could only let the reply out early. */

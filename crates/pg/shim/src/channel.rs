@@ -162,6 +162,11 @@ impl Channel {
         });
     }
 
+    /// Lines of the server's log wait for this.
+    pub fn set_safe_log(&self, position: Lsn) {
+        self.words().safe_log.set(position.0);
+    }
+
     /// Bulk writers wait while the pageservers are far behind what has been written.
     pub fn set_applied(&self, applied: Option<Lsn>) {
         self.words().applied.set(applied.map_or(0, |applied| applied.0));

@@ -229,6 +229,8 @@ channel_words! {
     rounds_wanted,
     /// A position up to which every whole record is on a majority, plus the rounds that are over.
     open_to,
+    /// The same, without the rounds.
+    safe_log,
     /// On the boot clock. Nothing may leave after it.
     lease_until_ns,
     /// Grows after either of the two above has changed, or `fenced`. A futex.

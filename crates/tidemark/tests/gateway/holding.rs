@@ -175,7 +175,6 @@ const AWAIT_STANDSTILL: &str = "Q DO $$ DECLARE looks int = 0; BEGIN
                     THEN looks + 1 ELSE 0 END
         INTO looks FROM pg_stat_activity WHERE query LIKE '%lpad' || '(%';
     END LOOP;
-    RAISE LOG 'the long answers % still', 'stand';
 END $$";
 
 fn peak_memory_bytes(pid: u32) -> usize {
@@ -198,6 +197,8 @@ async fn expect_rows(session: &mut Raw, kind: u8, around: impl Fn(&str) -> Vec<u
 async fn hold_much(options: &[&str]) {
     let cluster = start(&[&["--primaries", "1"], options].concat()).await;
     let mut observer = log_in(&cluster, "primary-1").await;
+    // Of all that it could say, only this line waits for no majority.
+    observer.query("SET log_min_duration_statement = 0").await;
     let session = || log_in(&cluster, "gateway-1");
     let (mut pipeline, mut copy, mut select) = tokio::join!(session(), session(), session());
     let gateway = cluster.status().await.node("gateway-1").pids[0];
@@ -214,7 +215,7 @@ async fn hold_much(options: &[&str]) {
     select.send(&encode(&format!("Q {rows}"))).await;
     wait_for_held(&cluster, 3).await;
     observer.send(&encode(AWAIT_STANDSTILL)).await;
-    let stand_still = async || cluster.log("primary-1").contains("the long answers stand still");
+    let stand_still = async || cluster.log("primary-1").contains("ms  statement: DO");
     wait_until("the backends to be kept waiting", stand_still).await;
     assert!([&mut pipeline, &mut copy, &mut select].into_iter().all(Raw::has_heard_nothing));
 
