@@ -50,6 +50,6 @@ It is then written as a replica would write a lost one. It was first under `epoc
 
 **Cost.** One staged write, about 16 times in a retention and after each merge. Earlier releases ignore the object.
 
-**Left.** With the spare lost too, or one of a large manifest's lists, or if the uploader died between a deletion and the spare's write, `restore` refuses as before. No sweep waits for the spare, since a full store must delete.
+**Left.** With the spare lost too, or one of a large manifest's lists, or if the uploader died between a deletion and the spare's write, `restore` refuses as before. No sweep waits for the spare, since a full store must delete. `storage/manifest_is_lost_with_its_spare` is the expected failure.
 
 **A test that changed.** `a_restore_does_not_take_a_lost_manifest_or_record_for_an_empty_one` loses the spare too, since its loss could otherwise be mended. It requires the same.

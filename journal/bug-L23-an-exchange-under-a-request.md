@@ -106,5 +106,5 @@ A deletion's witness is checked likewise, and the local store lists through one 
 **Still open.**
 
 - A deletion that is on its way reaches whichever outside bucket has the address. S3 has no condition on another key, and an older copy has the same key and tag, so no request can tell them apart. The versions keep the object, and a restore takes it back.
-- By reading, `restore`'s last write, `epochs/restores`, can reach a bucket that was exchanged since its last request. It must be conditional against a rival restore, and S3's copy cannot be. That bucket's manifests are then "from before the last restore", and it is refused until the record is taken away.
+- As `storage/restores_record_reaches_an_exchanged_bucket` shows, `restore`'s last write, `epochs/restores`, can reach a bucket that was exchanged since its last request. It must be conditional against a rival restore, and S3's copy cannot be. That bucket's manifests are then "from before the last restore", and it is refused until the record is taken away.
 - By reading, a command's comparison is several requests, and only its manifest is tied to the listing. And a copy that is taken while an object is staged has that object too.

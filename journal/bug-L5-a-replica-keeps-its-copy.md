@@ -71,4 +71,4 @@ And each stripe's last change is where the manifest says. Entries from before th
 **Cost.** None until a layer is lost. `aside/` has one more empty file, which earlier releases ignore.
 
 **Left.** Files whose epoch is unknown, for a layer from after a restore. And old pages of a table whose later image has lost its skeleton, when the log between has expired too: the skeleton was the only record of
-which versions were alive and where, so nothing can show that the old pages are still right. Both need three independent losses, the files are kept, and the error names the object. Neither has a script.
+which versions were alive and where, so nothing can show that the old pages are still right. Both need three independent losses, the files are kept, and the error names the object. `storage/last_copy_stays_aside_after_a_restore` is the expected failure for the first.

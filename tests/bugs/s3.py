@@ -9,7 +9,7 @@ Each request is noted in DIRECTORY/requests. A fault is on while DIRECTORY has a
   no-conditions       PUT ignores If-Match and If-None-Match
   bytes-per-second    all uploads together get no more than the number in the file
   refuses             every request gets 400 with the file's contents as the error's code
-  log-goes-elsewhere  what is written under the first prefix in the file, as log or to be copied there, goes under the second
+  log-goes-elsewhere  what is written under the first prefix in the file, as log, staged, or as the record of restores, goes under the second
   rejects             a PUT whose body has the file's contents gets 403
   unruly              a share of the requests meets SlowDown, 409, a lost answer, a short page or a partial deletion
 """
@@ -40,7 +40,7 @@ fault = lambda name: contents(f"{root}/{name}")
 unruly = lambda share: fault("unruly") is not None and random.random() < share
 def elsewhere(key: str) -> str:
     prefixes = (fault("log-goes-elsewhere") or b"").decode().split()
-    return re.sub(f"^{prefixes[0]}(?=/log/|/pages/0/staged/)", prefixes[1], key) if prefixes else key
+    return re.sub(f"^{prefixes[0]}(?=/log/|/pages/0/staged/|/epochs/restores)", prefixes[1], key) if prefixes else key
 
 class Handler(BaseHTTPRequestHandler):
     protocol_version, disable_nagle_algorithm = "HTTP/1.1", True

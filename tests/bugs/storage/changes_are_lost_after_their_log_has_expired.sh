@@ -9,7 +9,7 @@ q "$OLTP" -c "CREATE FUNCTION skip_to(regclass, bigint) RETURNS int LANGUAGE c A
     INSERT INTO t SELECT n, skip_to('t', n * 8192 + 8191) FROM generate_series(0::bigint, 16) n" && tm checkpoint --compact >/dev/null 2>&1 || exit 2
 q "$OLTP" -c "UPDATE t SET v = 7 WHERE id = 3" && tm checkpoint >/dev/null 2>&1 || exit 2
 RUN=$(find "$BUCKET/log" -type f | sort | tail -1); LAYERS=$(find "$BUCKET/pages" -name 'changes-*')
-while [ -e "$RUN" ]; do [ $SECONDS -lt 80 ] && q "$OLTP" -c "SELECT pg_current_xact_id()" >/dev/null || exit 2; sleep 1; done
+SECONDS=0; while [ -e "$RUN" ]; do [ $SECONDS -lt 80 ] && q "$OLTP" -c "SELECT pg_current_xact_id()" >/dev/null || exit 2; sleep 1; done
 crash pageserver-1 primary-1; rm -r "$DIR"/c/nodes/{pageserver,primary}-1
 [ -n "${CONTROL:-}" ] || { xargs rm -f <<<"$LAYERS"; rm -f "$BUCKET"/pages/0/*/merged-*; }
 start pageserver-1 primary-1

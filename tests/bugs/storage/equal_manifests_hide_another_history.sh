@@ -15,6 +15,7 @@ timeout 80 "$BIN" checkpoint --dir "$DIR/c" >/dev/null 2>&1 &
 until problems | grep -q "another history"; do kill -0 $! 2>/dev/null || break; sleep 0.3; done
 kill $! 2>/dev/null
 diff -r "$DIR/other" "$BUCKET/log" || { bad "the other history's log was added to"; exit 1; }
+grep -q "another history" "$DIR/c/logs/pageserver-1.log" || bad "nothing says why uploads wait: $(problems)"
 tm node stop store-1 2>/dev/null && rm -r "$BUCKET/log" && mv "$DIR/ours" "$BUCKET/log" && tm node start store-1 2>/dev/null || exit 2
 tm checkpoint >/dev/null 2>&1 || bad "uploads do not go on in the right bucket: $(problems)"
 exit $FAILED

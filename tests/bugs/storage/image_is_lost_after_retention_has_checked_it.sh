@@ -8,7 +8,7 @@ q "$OLTP" -c "CREATE TABLE t AS SELECT generate_series(1, 20000) AS n" && tm che
 IMAGED=$(find "$BUCKET/log" -type f -printf '%f\n' | cut -d- -f2 | sort | tail -1)
 echo deletion-allowed >"$HOLD"; up --retention 1s
 has_expired() { [ "$(curl -s "$(st "n['pageserver-1']['metrics_url']")" | awk '/^tidemark_pageserver_oldest/ {printf "%d", $2}')" -gt $((16#$IMAGED)) ]; }
-until has_expired; do [ $SECONDS -lt 70 ] && q "$OLTP" -c "CREATE TABLE s (); DROP TABLE s" && tm checkpoint >/dev/null 2>&1 || exit 2; sleep 1; done
+SECONDS=0; until has_expired; do [ $SECONDS -lt 70 ] && q "$OLTP" -c "CREATE TABLE s (); DROP TABLE s" && tm checkpoint >/dev/null 2>&1 || exit 2; sleep 1; done
 crash pageserver-1 primary-1; rm -r "$DIR"/c/nodes/{pageserver,primary}-1
 [ -n "${CONTROL:-}" ] || rm "$BUCKET"/lake/tables/*/*/data/*-image.parquet || exit 2
 start pageserver-1 primary-1; ask_within 30 "SELECT 1" >/dev/null || exit 2

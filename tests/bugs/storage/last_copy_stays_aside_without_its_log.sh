@@ -5,10 +5,12 @@
 BUCKET=$DIR/c/bucket; FOLLOWER=$DIR/c/nodes/pageserver-2
 objects() { find "$BUCKET"/pages/0 "$BUCKET/log" -name 'changes-*' -o -name '*.zst' | sort; }
 end_in() { find "$1" -name 'changes-*' -printf '%f\n' | cut -d- -f3 | sort | tail -1; }
-up --memory-table 1MB --query-nodes 0; q "$OLTP" -c "CREATE TABLE t AS SELECT 0 AS n" -c "CREATE TABLE filler (n int)" && tm checkpoint >/dev/null 2>&1 || exit 2
+up --memory-table 1MB --query-nodes 0
+[ -z "${RESTORED:-}" ] || { tm down 2>/dev/null && rm -r "$DIR/c/nodes" && up; } || exit 2
+q "$OLTP" -c "CREATE TABLE t AS SELECT 0 AS n" -c "CREATE TABLE filler (n int)" && tm checkpoint >/dev/null 2>&1 || exit 2
 crash pageserver-2; BEFORE=$(objects)
 q "$OLTP" -c "INSERT INTO t SELECT generate_series(1, 100000)" && tm checkpoint >/dev/null 2>&1 && tm store-faults --stall >/dev/null 2>&1 || exit 2
-start pageserver-2
+start pageserver-2; SECONDS=0
 until [[ $(end_in "$FOLLOWER") > $(end_in "$BUCKET/pages") ]]; do
     [ $SECONDS -lt 60 ] && q "$OLTP" -c "INSERT INTO filler SELECT generate_series(1, 10000)" || exit 2; sleep 0.3
 done

@@ -8,6 +8,7 @@ q "$OLTP" -c "CREATE TABLE t AS SELECT generate_series(1, 50000) AS n" && tm che
 up --retention 1h
 for n in 1 2; do q "$OLTP" -c "CREATE TABLE t$n AS TABLE t" -c "INSERT INTO t VALUES (0)" && tm checkpoint >/dev/null 2>&1 || exit 2; done
 tm down --now 2>/dev/null; rm -r "$DIR/c/nodes" "$BUCKET/pages/0/manifest" && truncate -s 9 "$BUCKET/pages/1/manifest" || exit 2
+[ -z "${NO_SPARES:-}" ] || rm "$BUCKET"/pages/?/spare || exit 2
 LAST=$(find "$BUCKET/log" -type f | sort | tail -1); mv "$LAST" "$DIR/last"
 tm restore 2>&1 | grep -q manifest || bad "without the last log, restore does not name the manifest"
 mv "$DIR/last" "$LAST"

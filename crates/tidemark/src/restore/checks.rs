@@ -6,7 +6,7 @@ use logclient::LogReader;
 use pageserver::restore::{Lost, Missing, ReplicaDir, Survey};
 use quorum::Roster;
 
-use super::{as_client, check_history, list_log, with_survivors};
+use super::{as_client, check_surveyed, with_survivors};
 use crate::progress;
 
 /// Any more are only counted.
@@ -27,7 +27,7 @@ pub async fn all(survey: &Survey, reach: Lsn, roster: &Roster, losses: Losses<'_
     let cluster = &survey.cluster;
     if reach > survey.reach {
         let leads_on = async {
-            check_history(cluster, list_log(cluster).await?, reach).await?;
+            check_surveyed(survey, reach).await?;
             Ok(LogReader::new(&as_client(cluster), survey.reach).next().await.map(drop)?)
         };
         with_survivors(cluster, roster, leads_on).await?;

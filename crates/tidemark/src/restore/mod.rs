@@ -452,11 +452,10 @@ async fn salvage(
     let mut reach = committed.max(counted.reach);
     if let Some(tail) = Tail::find(&survey, &stopped, replicas).await {
         reach = reach.max(tail.commit(&survey.cluster).await.context("run the restore again")?);
-        let runs = list_log(&survey.cluster).await?;
-        with_survivors(&survey.cluster, &roster, check_history(&survey.cluster, runs, reach))
-            .await?;
+        with_survivors(&survey.cluster, &roster, check_surveyed(&survey, reach)).await?;
     }
     if reach > survey.reach {
+        survey.write_lost_records().await?;
         let archive = archive_log(&survey.cluster, survey.reach..reach, reach);
         with_survivors(&survey.cluster, &roster, archive).await?;
         survey = Survey::take_with_deleted(&survey.cluster).await?;
@@ -504,7 +503,12 @@ async fn list_log(cluster: &ClusterConfig) -> Result<Vec<Run>> {
 /// Comes before [`archive_log`].
 async fn check_history(cluster: &ClusterConfig, runs: Vec<Run>, end: Lsn) -> Result<()> {
     let store = node::bucket::open(&cluster.store)?;
-    archive::check_history(&*store, &as_client(cluster), runs, end).await
+    archive::check_history(&store, &as_client(cluster), runs, end).await
+}
+
+/// Likewise, of the bucket as a restore will have made it.
+async fn check_surveyed(survey: &Survey, end: Lsn) -> Result<()> {
+    survey.check_history(&as_client(&survey.cluster), end).await
 }
 
 async fn archive_log(cluster: &ClusterConfig, range: std::ops::Range<Lsn>, end: Lsn) -> Result<()> {

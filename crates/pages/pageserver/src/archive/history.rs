@@ -51,7 +51,7 @@ pub async fn upload(config: &NodeConfig, range: Range<Lsn>, end: Lsn) -> Result<
         );
         match runs.is_empty() {
             true => check_manifest(config, &stored.manifest, end).await?,
-            false => check_history(store, config, runs, end).await?,
+            false => check_history(&bucket.store, config, runs, end).await?,
         }
         Ok(stored)
     };
@@ -84,14 +84,14 @@ pub async fn upload(config: &NodeConfig, range: Range<Lsn>, end: Lsn) -> Result<
 /// For those that have no manifest of their own by which to know the bucket. Fails if the last of its
 /// `runs` before `end` differ from the safekeepers' log, as far as those still have it.
 pub async fn check_history(
-    store: &dyn ObjectStore,
+    store: &Arc<dyn ObjectStore>,
     config: &NodeConfig,
     mut runs: Vec<Run>,
     end: Lsn,
 ) -> Result<()> {
     runs.retain(|run| run.range.start < run.range.end.min(end));
     if runs.is_empty() {
-        return check_manifest(config, &*first_manifest(&config.cluster).await?, end).await;
+        return check_manifest(config, &*first_manifest(store.clone()).await?, end).await;
     }
     runs.sort_by_key(|run| std::cmp::Reverse(run.range.end));
     let mut bytes = 0;
@@ -101,13 +101,13 @@ pub async fn check_history(
         fits
     };
     let last = Vec::from_iter(runs.iter().take(DOWNLOADS_MAX).take_while(fits));
-    let proofs = try_join_all(last.iter().map(|run| compare(store, config, run, end))).await?;
+    let proofs = try_join_all(last.iter().map(|run| compare(&**store, config, run, end))).await?;
     if proofs.contains(&true) {
         return Ok(());
     }
-    let manifest = first_manifest(&config.cluster).await?;
+    let manifest = first_manifest(store.clone()).await?;
     for run in runs[last.len()..].iter().filter(|run| run.range.end > manifest.position) {
-        if compare(store, config, run, end).await? {
+        if compare(&**store, config, run, end).await? {
             return Ok(());
         }
     }

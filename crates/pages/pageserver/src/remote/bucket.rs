@@ -37,7 +37,7 @@ const LIST_REQUESTS_MAX: usize = 32;
 
 #[derive(Clone)]
 pub struct Bucket {
-    store: Arc<dyn ObjectStore>,
+    pub(crate) store: Arc<dyn ObjectStore>,
     /// See [`super::own`].
     pub(super) without_retries: Arc<dyn ObjectStore>,
     /// None if the store is the local one.

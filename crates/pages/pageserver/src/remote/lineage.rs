@@ -189,7 +189,12 @@ pub async fn check_log_to_claim(shard: &Shard, published: Lsn) -> Result<()> {
 /// For a manifest of a release that wrote no owner and no fingerprint. A copy's bucket has the same genesis.
 async fn has_our_log(shard: &Shard, end: Lsn) -> Result<bool> {
     let store = shard.bucket.store();
-    let check = archive::check_history(store, &shard.config, archive::list(store).await?, end);
+    let check = archive::check_history(
+        &shard.bucket.store,
+        &shard.config,
+        archive::list(store).await?,
+        end,
+    );
     match timeout(ARCHIVE_WITHIN, check).await.context("the archived log could not be compared")? {
         Err(error) if error.is::<OtherHistory>() => Ok(false),
         outcome => outcome.map(|()| true),

@@ -45,6 +45,11 @@ impl Survey {
         Ok(())
     }
 
+    /// Fails unless its log is the safekeepers', as far as `end`.
+    pub async fn check_history(&self, client: &node::NodeConfig, end: Lsn) -> Result<()> {
+        crate::archive::check_history(&self.store, client, self.runs.clone(), end).await
+    }
+
     /// The vital ones come first. If it `is_read`, so are those that none of `replicas` has. The rest is only listed.
     pub async fn missing(&self, replicas: &[ReplicaDir], is_read: bool) -> Result<Vec<Missing>> {
         let of_shard = |it: u32| self.missing_of(it as usize, replicas, is_read);

@@ -222,13 +222,18 @@ impl Survey {
         if let Some(undeleted) = &self.undeleted {
             undeleted.bring_back().await?;
         }
-        if let Some(backup) = &self.backup {
-            backup.write_records(&*node::bucket::open(&self.cluster.store)?).await?;
-        }
-        self.write_spares().await?;
+        self.write_lost_records().await?;
         let after = self.again().await?;
         ensure!(after.reach >= self.reach, "the store has not undeleted the log; try again");
         Ok(after)
+    }
+
+    /// Gives the bucket the manifests that this survey has from a backup's index, or from their spares.
+    pub async fn write_lost_records(&self) -> Result<()> {
+        if let Some(backup) = &self.backup {
+            backup.write_records(&*node::bucket::open(&self.cluster.store)?).await?;
+        }
+        self.write_spares().await
     }
 
     async fn again(&self) -> Result<Survey> {
@@ -374,11 +379,11 @@ impl Survey {
 
 /// How far the first shard's manifest says that the log is archived.
 pub async fn published(cluster: &ClusterConfig) -> Result<Lsn> {
-    Ok(first_manifest(cluster).await?.position)
+    Ok(first_manifest(node::bucket::open(&cluster.store)?).await?.position)
 }
 
-pub(crate) async fn first_manifest(cluster: &ClusterConfig) -> Result<Arc<Manifest>> {
-    let bucket = Bucket::new(node::bucket::open(&cluster.store)?, 0, Arc::new(Health::new()));
+pub(crate) async fn first_manifest(store: Arc<dyn ObjectStore>) -> Result<Arc<Manifest>> {
+    let bucket = Bucket::new(store, 0, Arc::new(Health::new()));
     Ok(bucket.manifest(0).await?.manifest)
 }
 
