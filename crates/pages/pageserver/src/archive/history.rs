@@ -16,7 +16,7 @@ use object_store::ObjectStore;
 use object_store::path::Path;
 use pgformat::wal::Scanner;
 
-use super::{DOWNLOADS_MAX, Run, list, list_from, upload_with};
+use super::{DOWNLOADS_MAX, Run, TaggedRun, list, list_from, upload_with};
 use crate::health::Health;
 use crate::manifest::Manifest;
 use crate::remote::staged::{Gone, Staged};
@@ -35,12 +35,15 @@ const COMPARED_FROM_RUN_WITHIN: Duration = Duration::from_secs(2);
 pub async fn upload(config: &NodeConfig, range: Range<Lsn>, end: Lsn) -> Result<()> {
     let bucket = &Bucket::open(&config.cluster.store, 0, Arc::new(Health::new()))?;
     let (store, start) = (bucket.store(), range.start);
+    // Each run has its own look, so what has been compared, or was written here, is not read again.
+    let compared = &tokio::sync::Mutex::new(None::<(Arc<Manifest>, Vec<TaggedRun>)>);
+    let written = &parking_lot::Mutex::new(Vec::<Path>::new());
     let look = || async move {
         let stored = bucket.manifest(0).await?;
         let published = stored.manifest.position;
         // A day's runs take many requests to list, and those beyond the manifest nearly always do.
         let last = list_from(store, config.cluster.epoch, published).await?;
-        let mut runs = Vec::from_iter(last.into_iter().map(|(run, _)| run));
+        let mut runs = Vec::from_iter(last.iter().map(|(run, _)| run.clone()));
         if witness::end_of(&runs).max(published) < start {
             runs = list(store).await?;
         }
@@ -49,10 +52,19 @@ pub async fn upload(config: &NodeConfig, range: Range<Lsn>, end: Lsn) -> Result<
             reach >= start || reach == Lsn::ZERO,
             "the bucket is an older copy, which ends at {reach}"
         );
+        let mut compared = compared.lock().await;
+        if let Some((manifest, known)) = &*compared
+            && *manifest == stored.manifest
+            && last.iter().all(|it| known.contains(it) || written.lock().contains(&it.0.path))
+        {
+            return Ok(stored);
+        }
+        runs.retain(|run| !written.lock().contains(&run.path));
         match runs.is_empty() {
             true => check_manifest(config, &stored.manifest, end).await?,
             false => check_history(&bucket.store, config, runs, end).await?,
         }
+        *compared = Some((stored.manifest.clone(), last));
         Ok(stored)
     };
     let put = |path: Path, bytes: Vec<u8>, room| async move {
@@ -61,6 +73,7 @@ pub async fn upload(config: &NodeConfig, range: Range<Lsn>, end: Lsn) -> Result<
             let staged = Staged::put(bucket, bytes.clone()).await?;
             let copied = async {
                 staged.check(look).await?;
+                written.lock().push(path.clone());
                 anyhow::Ok(staged.copy_to(&path).await??)
             };
             let copied = copied.await;

@@ -49,6 +49,10 @@ impl Staged {
             accepted.push(stored?.tag().map(unquoted));
             ensure!(listed.iter().any(|it| it.location == self.path), Gone);
             let manifest = listed.iter().find(|it| it.location == manifest_path(self.bucket.shard));
+            // Where a listing has no tags, it shows only that this bucket has the object.
+            if manifest.is_some_and(|it| it.e_tag.is_none()) {
+                break;
+            }
             beside.push(manifest.and_then(|it| it.e_tag.as_deref()).map(unquoted));
         }
         Ok(())

@@ -219,17 +219,17 @@ impl Survey {
             return Ok(self);
         }
         self.plan(self.reach).await?;
-        if let Some(undeleted) = &self.undeleted {
-            undeleted.bring_back().await?;
-        }
         self.write_lost_records().await?;
         let after = self.again().await?;
         ensure!(after.reach >= self.reach, "the store has not undeleted the log; try again");
         Ok(after)
     }
 
-    /// Gives the bucket the manifests that this survey has from a backup's index, or from their spares.
+    /// Gives the bucket what this survey has from its versions, a backup's index, or the manifests' spares.
     pub async fn write_lost_records(&self) -> Result<()> {
+        if let Some(undeleted) = &self.undeleted {
+            undeleted.bring_back().await?;
+        }
         if let Some(backup) = &self.backup {
             backup.write_records(&*node::bucket::open(&self.cluster.store)?).await?;
         }
