@@ -284,11 +284,6 @@ static bool discards_sequences(Node *statement)
     return discard != NULL && (discard->target == DISCARD_ALL || discard->target == DISCARD_SEQUENCES);
 }
 
-static bool commits_prepared(Node *statement)
-{
-    return IsA(statement, TransactionStmt) && ((TransactionStmt *) statement)->kind == TRANS_STMT_COMMIT_PREPARED;
-}
-
 static bool vacuums_database(Node *statement)
 {
     return IsA(statement, VacuumStmt) && ((VacuumStmt *) statement)->is_vacuumcmd && ((VacuumStmt *) statement)->rels == NIL;
@@ -317,11 +312,8 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     /* It may make PostgreSQL forget which file a sequence had, or that it was used. */
     if (IsTransactionState())
         sequences_note_used(has_set_sequence);
-    if (commits_prepared(plan->utilityStmt))
-        stragglers_begin_commit(true);
     (next_utility_hook ? next_utility_hook : standard_ProcessUtility)(plan, text, read_only_tree, context, parameters,
                                                                       environment, destination, completion);
-    stragglers_end_commit();
     session_note_utility_end(plan->utilityStmt);
     if (resets_sequences)
         sequences_discard();

@@ -294,8 +294,6 @@ void messages_end_reading_log(void);
 
 /* stragglers.c */
 void stragglers_init(void);
-void stragglers_begin_commit(bool is_of_prepared);
-void stragglers_end_commit(void);
 void stragglers_await(void);
 
 /* reloads.c */

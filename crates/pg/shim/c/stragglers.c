@@ -16,7 +16,6 @@
 typedef struct {
     /* The gate opens beyond this before its record is committed. */
     _Atomic uint64 mark;
-    _Atomic bool is_of_prepared;
 } Commit;
 
 /* By the number of the process. */
@@ -27,17 +26,16 @@ static struct {
 
 static bool is_committing;
 
-void stragglers_begin_commit(bool is_of_prepared)
+static void begin_commit(void)
 {
     const int me = MyProc - ProcGlobal->allProcs;
 
-    atomic_store_explicit(&shared->commits[me].is_of_prepared, is_of_prepared, memory_order_relaxed);
     atomic_store_explicit(&shared->commits[me].mark, channel->written + channel->rounds_begun, memory_order_relaxed);
     shared->under_way[me / 64] |= UINT64CONST(1) << me % 64;
     is_committing = true;
 }
 
-void stragglers_end_commit(void)
+static void end_commit(void)
 {
     const int me = MyProc - ProcGlobal->allProcs;
 
@@ -54,7 +52,7 @@ static bool straggles(int number, uint64 open_to)
 
     if (!(shared->under_way[number / 64] >> number % 64 & 1) || shared->commits[number].mark >= open_to)
         return false;
-    if (shared->commits[number].is_of_prepared || (process->delayChkptFlags & DELAY_CHKPT_START))
+    if (process->delayChkptFlags & DELAY_CHKPT_START)
         return true;
     pg_read_barrier();
     id = process->xid;
@@ -80,9 +78,9 @@ void stragglers_await(void)
 static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
 {
     if (event == XACT_EVENT_PRE_COMMIT && TransactionIdIsValid(GetTopTransactionIdIfAny()))
-        stragglers_begin_commit(false);
+        begin_commit();
     else
-        stragglers_end_commit();
+        end_commit();
 }
 
 void stragglers_init(void)
