@@ -18,3 +18,5 @@ Changes of temporary tables begin again with the row store's rows, and a cursor 
 **What is left.** The needless error remains beyond those 16 MB, and where the row store cannot run the query.
 
 **Test.** `analytic fallback::a_value_that_postgresql_never_computes_fails_no_query`, which fails at 2422e60.
+
+`tests/bugs/analysts/spared_value_fails_without_the_row_store.sh` shows what is left. No further fix was tried.

@@ -12,3 +12,6 @@ The guess is narrower too, so that these forms need no row store: a subquery, or
 **Cost.** One visit to the row store for a doubted column. Where that cannot be had, 42P18 remains.
 
 **Test.** `tests/bugs/again/temporary_table_refuses_a_plain_case.sh`, which fails at d792f16. `analytic temporary::a_scale_that_postgresql_takes_from_its_plan_is_not_dropped` now compares values where it expected refusals.
+
+**Narrowed.** A `true` in an `AND` settles nothing, and a function is judged by its body. `analysts/small_needless_refusals` has both.
+The engine does not know which functions PostgreSQL folds, so `analysts/doubted_scale_needs_the_row_store` still fails.

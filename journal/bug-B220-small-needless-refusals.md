@@ -10,6 +10,12 @@
 - After the label `b` is renamed, a temporary table's `DEFAULT 'a'` is refused, in words about a domain or a serial column.
 - A role with four of the row store's cursors open waits 5 s for a plain division by zero.
 
-**Cause.** Not traced.
+| Cause | Fix |
+|---|---|
+| A result's collation was compared by name | By its oid |
+| `READ ONLY` outlived a savepoint, as other settings do | It is put back on release |
+| Names were searched for without case | The constant of `to_regclass` is read as SQL reads it |
+| Any renaming forgot an enum's defaults | They are spelled anew |
+| The second opinion queued behind the role's own cursors | It then takes a turn for the catalogs |
 
-**Open.** No fix was tried, and it has no script.
+**Test.** `tests/bugs/analysts/small_needless_refusals.sh`, which fails at 1669b5b.

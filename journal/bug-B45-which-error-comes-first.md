@@ -23,3 +23,6 @@ So the rule only moved which queries disagree, and would have changed every plan
 Such an error then comes a few tenths of a second later. The script passes, and fails at d792f16.
 
 **What is left.** With the fallback off, as in the generated comparison, after a first row, or beyond those 5 s, the engine's own error is sent. docs/sql.md leaves that open.
+
+**PostgreSQL's own choice varies.** `tests/bugs/analysts/another_plan_gives_the_engines_answer.sh` has the first case with the fallback off. PostgreSQL gives 0A000 by its pages and 22003 by an index, and the engine 22003.
+That shows it for this case. The generated ones were not run again.

@@ -7,4 +7,5 @@ docs/sql.md listed it among what varies with PostgreSQL's plan. It does not, and
 
 **Open.** `sql/slice_lacks_its_flag_for_nulls`. A stored array is an Iceberg list, which cannot say that it had a bitmap, so a fix takes a new format. It was not attempted.
 
-**Closed as a difference from PostgreSQL.** No element differs, and PostgreSQL's own reader ignores the flag. docs/sql.md says so.
+**Why the row store does not answer.** Any stored array may have the bitmap, so every binary result with an array would go there: on one core, four at a time, for each user of asyncpg or pgx.
+No element differs, and PostgreSQL's own reader ignores the flag. So it stays open.

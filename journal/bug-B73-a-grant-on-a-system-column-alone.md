@@ -12,3 +12,6 @@ denies it. The binder must first put that check off until it knows whether `tabl
 **Fix.** A denied query that mentions `tableoid` is put to the row store, which has those grants. They are today's only at `latest` under `READ COMMITTED`, so elsewhere the denial stands.
 
 **Script.** `sql/grant_on_a_system_column_alone` fails on a6a0212 and on 21f1ecf.
+
+**At any position.** The catalog now keeps grants on system columns, though they do not count as "any column". So the row store is closed to a table on which they have changed, and can be asked anywhere.
+The script for that, `tests/bugs/analysts/former_owner_counts_rows.sh`, also showed a hole at 1669b5b: a revoked grant on `xmin` still worked in the past.

@@ -26,3 +26,6 @@ about order as before. The queue's bound is now 1,024 and a share for each furth
 That bound had no assertion, where the earlier one had. The lane's test now shows that a further role is refused beyond its share.
 
 **The pools, checked independently.** 40 roles kept a node with 16 pools busy. No answer was wrong, and another role's small query took 1 s at most, on an overloaded machine.
+
+**Several roles together.** Each role now has one turn that no other can take. It gets that after a second, and one role a second, so that a busy node still queues. Up to one more query for each role may run.
+The test is the query crate's `no_number_of_roles_keeps_another_from_a_turn`. It was not shown on a cluster.

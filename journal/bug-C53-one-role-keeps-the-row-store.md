@@ -11,6 +11,8 @@ Ending idle cursors once others wait was dropped, since it fails honest exports.
 
 **Cost.** Up to 23 backends where there were 15.
 
-**What is left.** Six roles together can still take every turn.
-
 **Test.** `tests/bugs/analysts/idle_cursors_keep_the_row_store_from_others.sh`, `tests/bugs/guards/cancelled_queries_fill_the_row_store.sh`, which fail at d792f16.
+
+**Six roles together.** A turn for every role would mean a process for each, outside the node's memory. So a role that has none, and waits for 20 s in which none changes hands, has one query ended.
+An honest export fails only if all nine turns have stood still for that long. `tests/bugs/analysts/six_roles_keep_the_row_store.sh` fails at 1669b5b.
+By reading, backends in calls that PostgreSQL cannot interrupt still keep their turns.

@@ -6,4 +6,6 @@
 
 **Cause, by reading.** What is dropped is open to its owner (`olap/query/src/rights.rs`), and one open column suffices for a count.
 
-**Open.** No fix was tried, and it has no script.
+**Fix.** The special case is gone. While a table exists, any use of it takes a present grant, and a dropped column takes having owned it besides. Denying only `count(*)` would have left `count(dropped)`.
+
+**Test.** `tests/bugs/analysts/former_owner_counts_rows.sh`, which fails at 1669b5b.

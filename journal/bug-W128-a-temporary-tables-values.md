@@ -15,3 +15,6 @@ as a search of the text would have. A list of all tables still lacks them: that 
 `READ ONLY` now protects them as in PostgreSQL. `tests/bugs/answers/catalogs_deny_a_temporary_table.sh` shows both, and fails at d792f16. [B197](bug-B197-a-temporary-table-refuses-a-case.md) has replaced the refusal for a scale.
 
 **Test.** `analytic fallback::a_temporary_table_stores_postgresqls_values_or_none`, which fails at 2422e60.
+
+**The list of tables stays open**, with `tests/bugs/analysts/list_of_tables_lacks_temporary_ones.sh`. Nothing was built. Refusing every list would take `\dt` and drivers' metadata from any session that has a temporary table.
+Adding rows to `pg_class` in the planner would list tables whose columns, keys, sizes and privileges are then wrong in their turn. A true fix needs a row store that can write.

@@ -14,6 +14,9 @@
 **Checked independently.** At first the engine refused both of the last two, which left no answer beside a temporary table that the row store cannot take, and made the join 14 times as slow.
 `queries/binary_composite_with_a_float_is_refused` and `queries/joined_array_of_a_large_temporary_table_is_refused` in tests/bugs guard against that.
 
-**What is left, by reading.** A NaN in a geometric value still loses its sign, and so does one in a composite that the row store cannot send.
-
 **Test.** `tests/bugs/analysts/unlogged_table_has_size_zero.sh`, `tests/bugs/guards/copy_under_policies_has_other_columns.sh`, `tests/bugs/answers/nan_in_a_composite_loses_its_sign.sh`, `tests/bugs/answers/joined_unnest_loses_its_order.sh`, which fail at d792f16.
+
+**The other NaNs.** The engine now looks at what it is about to send in binary, and refuses a NaN that it holds as text (`session/nans.rs`). The row store then answers, if that comes in the first 16 MB.
+Sending all points by the row store would have slowed plain queries for a rare value. `tests/bugs/analysts/nan_in_a_point_loses_its_sign.sh` fails at 1669b5b. By reading, a temporary table still reaches the row store as text.
+
+**Sizes in a list stay open**, with `analysts/list_of_sizes_lacks_an_unlogged_table`. The log has no trace of them, so no position has a right answer. Asking the primary would serve `latest` alone, and was not built.

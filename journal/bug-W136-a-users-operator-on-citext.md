@@ -13,9 +13,10 @@ Membership in `pg_depend` was not used: it is one more large catalog to read, an
 
 **Objects that a superuser replaces in place.** A function must also be strict and run the C symbol of its own name, a cast must have its method and context, and an aggregate must be written by the transaction that made the type.
 
-**What remains.** An aggregate that has both been replaced and has grants of its own is not noticed, nor is a replaced support function of the operator classes.
-`builtins.rs` still gathers rights to execute by the range of oids.
-
 **Tests.** `tests/bugs/history/own_operator_on_citext_is_passed_over.sh`, which fails at 2422e60, and `analytic fallback::what_users_add_for_citext_is_not_taken_for_the_extensions`.
 
 **Checked independently.** The rule at first asked for the language C, and so lost the patterns, which are internal functions (`queries/engine_refuses_like_on_citext`).
+
+**Operator classes and aggregates.** Going by the writing transaction failed beside any grant. Now `pg_aggregate`, `pg_opclass` and `pg_amproc` are read. `min` and `max` must have the extension's own step,
+and `citext_cmp` counts as the extension's only while the default classes are whole. Without it, the engine refuses every plan that has the type. Giving the columns another kind was not chosen, since stored tables would have changed.
+`tests/bugs/analysts/altered_citext_is_sorted_as_usual.sh` has four such changes, and each fails at 1669b5b.

@@ -110,7 +110,7 @@ impl Entry {
         for row in shared.databases.all().filter(|row| state.relation_map(row.oid).is_some()) {
             let version = state.catalog_version(row.oid);
             let older = self.databases.get(&row.oid).filter(|it| it.0.created == version.created);
-            let reading = match older.cloned() {
+            let mut reading = match older.cloned() {
                 Some((old, reading)) if old == version && !is_forgotten(row, state) => {
                     reading.described_by(row)
                 }
@@ -121,6 +121,7 @@ impl Entry {
                     reading.advance(row, &mut scanner)?
                 }
             };
+            Arc::make_mut(&mut reading.database).created = Some(version.created);
             databases.insert(row.oid, (version, reading));
         }
 

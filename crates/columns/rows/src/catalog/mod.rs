@@ -71,6 +71,9 @@ pub struct Database {
     /// False in a cut from before the last change to what is made of PostgreSQL's catalogs.
     #[serde(deserialize_with = "true_unless_outdated")]
     pub is_up_to_date: bool,
+    /// Tells it from another that has had its oid. An older cut does not say.
+    #[serde(deserialize_with = "types::added::since::<12, _, _>")]
+    pub created: Option<u64>,
 }
 
 fn true_unless_outdated<'de, D: serde::Deserializer<'de>>(stored: D) -> Result<bool, D::Error> {
@@ -221,6 +224,13 @@ impl Column {
 impl Catalog {
     pub fn database(&self, name: &str) -> Option<&Arc<Database>> {
         self.databases.values().find(|database| database.name == name)
+    }
+
+    /// The same database, at this catalog's position.
+    pub fn same_database(&self, other: &Database) -> Option<&Arc<Database>> {
+        self.databases
+            .get(&other.oid)
+            .filter(|it| it.created.zip(other.created).is_none_or(|(a, b)| a == b))
     }
 
     /// False if it comes from a cut whose format lacks some fields, or has them wrong.

@@ -22,6 +22,7 @@ pub struct CatalogUpdate {
 #[derive(Serialize, Deserialize)]
 struct DatabaseUpdate {
     name: String,
+    created: Option<u64>,
     owner: Oid,
     grants: Vec<Grant>,
     allows_connections: bool,
@@ -72,6 +73,7 @@ impl DatabaseUpdate {
     fn new(new: &Database, old: &Database) -> DatabaseUpdate {
         DatabaseUpdate {
             name: new.name.clone(),
+            created: new.created,
             owner: new.owner,
             grants: new.grants.clone(),
             allows_connections: new.allows_connections,
@@ -88,7 +90,7 @@ impl DatabaseUpdate {
         (database.oid, database.name, database.owner) = (oid, self.name, self.owner);
         (database.grants, database.allows_connections) = (self.grants, self.allows_connections);
         (database.connection_limit, database.failure) = (self.connection_limit, self.failure);
-        database.is_up_to_date = true;
+        (database.is_up_to_date, database.created) = (true, self.created);
         database.schemas.apply(self.schemas);
         self.tables.0.into_iter().for_each(|(oid, table)| database.set_table(oid, table));
         database.definitions.apply(self.definitions);

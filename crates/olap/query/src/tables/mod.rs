@@ -111,7 +111,7 @@ fn dropped_database<'a>(
     name: &str,
     role: u32,
 ) -> Option<&'a Arc<Database>> {
-    let database = then.database(name).filter(|it| !now.databases.contains_key(&it.oid))?;
+    let database = then.database(name).filter(|it| now.same_database(it).is_none())?;
     let is_let_in = now.roles.has_privileges_of(role, database.owner, database);
     Some(database).filter(|it| is_let_in && it.allows_connections)
 }
@@ -166,13 +166,13 @@ impl Tables {
         let then = reading.catalog();
         let dropped = dropped_database(then, &now, name, who.role)
             .filter(|it| it.oid == who.database || !then.databases.contains_key(&who.database));
-        let oid = dropped.map_or(who.database, |it| it.oid);
+        let own = dropped.or(now.databases.get(&who.database));
         let database_in = |catalog: &Catalog, when: &dyn std::fmt::Display| {
             let gone = || {
                 SqlState::UNDEFINED_DATABASE
                     .error(format!("database \"{name}\" does not exist at {when}"))
             };
-            let database = catalog.databases.get(&oid).ok_or_else(gone)?;
+            let database = own.and_then(|it| catalog.same_database(it)).ok_or_else(gone)?;
             match &database.failure {
                 Some(why) => Err(SqlState::DATA_CORRUPTED
                     .error(format!("cannot read database \"{name}\": {why}"))),
@@ -194,8 +194,12 @@ impl Tables {
             None => database_in(&now, &"present")?,
         };
         let is_in_the_past = matches!(settings.read_at(), Choice::Exactly(_) | Choice::AtTime(_));
-        let rights =
-            Rights { is_in_the_past, role: neighbours.role, database: present, catalog: now };
+        let rights = Rights {
+            is_in_the_past,
+            role: neighbours.role,
+            database: present,
+            catalog: now.clone(),
+        };
         let database = database_in(reading.catalog(), &position)?;
         Ok(Tables {
             files,
