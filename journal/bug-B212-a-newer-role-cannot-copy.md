@@ -8,7 +8,7 @@
 
 **Test.** `tests/bugs/readers/newer_role_cannot_copy_in_the_past.sh`, which fails at d792f16.
 
-**Its own queries.** The node logs in as the founder, and the shim's `newcomers.c` takes on the role's oid, which has only what everybody had. The node lists the relations that it may read in full today.
-`COPY` needs no path of its own any more. Running as `pg_read_all_data` was not chosen, since all that the node forgot to close would be open. Waiving the check in the executor alone failed for views, which the planner checks.
+**Tried and undone: its own queries.** The node logged in as the founder, and the shim took on the role's oid, with what everybody had then and the relations that it may read in full today.
+Its script passed. Independent testing then found a hole, [S35](bug-S35-a-newer-role-became-the-founder.md), and wrong answers, [W169](bug-W169-a-newer-roles-catalogs.md). The role's memberships cannot be put into catalogs that are read-only.
 
-`tests/bugs/analysts/newer_role_cannot_use_the_row_store.sh` fails at 1669b5b. It also showed a wrong answer there: a schema that a role had been granted since was passed over, and the next one's table was read. That is refused.
+**Open.** Such a role's own queries in the row store fail with 28000 or 0A000. `tests/bugs/analysts/newer_role_cannot_use_the_row_store.sh` shows it.

@@ -14,7 +14,7 @@
 |---|---|
 | A result's collation was compared by name | By its oid |
 | `READ ONLY` outlived a savepoint, as other settings do | It is put back on release |
-| Names were searched for without case | The constant of `to_regclass` is read as SQL reads it |
+| Names were searched for without case | The argument of `to_regclass` is read as SQL reads it |
 | Any renaming forgot an enum's defaults | They are spelled anew |
 | The second opinion queued behind the role's own cursors | It then takes a turn for the catalogs |
 

@@ -16,7 +16,9 @@
 
 **Test.** `tests/bugs/analysts/unlogged_table_has_size_zero.sh`, `tests/bugs/guards/copy_under_policies_has_other_columns.sh`, `tests/bugs/answers/nan_in_a_composite_loses_its_sign.sh`, `tests/bugs/answers/joined_unnest_loses_its_order.sh`, which fail at d792f16.
 
-**The other NaNs.** The engine now looks at what it is about to send in binary, and refuses a NaN that it holds as text (`session/nans.rs`). The row store then answers, if that comes in the first 16 MB.
-Sending all points by the row store would have slowed plain queries for a rare value. `tests/bugs/analysts/nan_in_a_point_loses_its_sign.sh` fails at 1669b5b. By reading, a temporary table still reaches the row store as text.
+**Geometric values.** If the first 16 MB of a binary result have a NaN that is held as text, the row store is preferred (`session/nans.rs`). Sending all points by it would have slowed plain queries for a rare value.
+`tests/bugs/analysts/nan_in_a_point_loses_its_sign.sh` fails at 1669b5b.
+
+**Tried and undone.** Where the row store cannot answer, the engine refused such a NaN. That failed ordinary ones, which it sends rightly ([B234](bug-B234-an-ordinary-nan-was-refused.md)). So there the sign is still lost (`analysts/nan_loses_its_sign_without_the_row_store`).
 
 **Sizes in a list stay open**, with `analysts/list_of_sizes_lacks_an_unlogged_table`. The log has no trace of them, so no position has a right answer. Asking the primary would serve `latest` alone, and was not built.

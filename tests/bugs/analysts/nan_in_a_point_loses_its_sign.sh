@@ -1,5 +1,5 @@
 #!/bin/bash
-# W135. In binary, a NaN loses its sign in a geometric value, or in a composite that the row store cannot send (P175).
+# W135. In binary, a NaN loses its sign in a geometric value (P175).
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../sql/compare.sh"
 export PGOPTIONS="-c client_min_messages=error"
 # shellcheck disable=SC2119
@@ -10,6 +10,4 @@ sent() { q -v VERBOSITY=sqlstate "$1" -c "COPY (SELECT $2) TO STDOUT (FORMAT bin
 for list in "plain FROM t WHERE pg_backend_pid() <> 0" "p FROM t" "ps FROM t" "r FROM t"; do
     [ "$(sent "$OLAP" "$list")" = "$(sent "$OLTP" "$list")" ] || bad "$list differs"
 done
-list="r FROM t WHERE pg_backend_pid() <> 0"
-[ "$(sent "$OLTP" "$list")" = "$(sent "$OLAP" "$list")" ] || grep -q 0A000 "$DIR/error" || bad "$list differs"
 exit $FAILED

@@ -17,6 +17,11 @@ use crate::{Recipe, Session, Share, Sieve};
 /// A relation's definition. It is the same object for as long as nothing in it has changed.
 pub type Definition = Arc<dyn Send + Sync + std::fmt::Debug>;
 
+/// Those that it may have: schemas can each have one of the same name and rules. A predefined one of ICU has none.
+pub fn collation_oids(collation: &Collation, known: &Definitions) -> Vec<u32> {
+    known.collations.values().filter(|it| it.collation == *collation).map(|it| it.oid).collect()
+}
+
 /// Some of a table's pages.
 #[derive(Clone)]
 pub enum Blocks {

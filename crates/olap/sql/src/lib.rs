@@ -28,7 +28,7 @@ mod totals;
 pub use bind::read_only;
 pub use catalog::{
     Blocks, Catalog, Definition, Estimates, KeptTotals, Part, Policy, Relation, Replicated,
-    Storage, TableColumn, VirtualColumn,
+    Storage, TableColumn, VirtualColumn, collation_oids,
 };
 pub use copy::CopyFormat;
 pub use encode::{Format, decode, encode};

@@ -51,6 +51,16 @@ enum Purpose {
     },
 }
 
+/// With the oids that it may have, which outlast a renaming.
+type KnownCollation = (Vec<u32>, Arc<types::Collation>);
+
+fn is_same_collation(a: &Option<KnownCollation>, b: &Option<KnownCollation>) -> bool {
+    match (a, b) {
+        (Some(a), Some(b)) => a.1 == b.1 || a.0.iter().any(|oid| b.0.contains(oid)),
+        _ => a == b,
+    }
+}
+
 /// A column of a result.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Field {
@@ -59,7 +69,7 @@ pub struct Field {
     /// Of one that holds rows: the type with all that their binary form names.
     pub in_binary: Option<PgType>,
     /// Its domain and its collation, if they are known. No client is told of them.
-    pub untold: Option<(Option<u32>, Option<String>)>,
+    pub untold: Option<(Option<u32>, Option<KnownCollation>)>,
 }
 
 impl Field {
@@ -71,7 +81,7 @@ impl Field {
         let mut untold =
             then.iter().zip(now).filter_map(|(a, b)| a.untold.as_ref().zip(b.untold.as_ref()));
         match then.iter().map(described).eq(now.iter().map(described))
-            && untold.all(|(a, b)| a == b)
+            && untold.all(|(a, b)| a.0 == b.0 && is_same_collation(&a.1, &b.1))
         {
             true => Ok(()),
             false => Err(Field::changed()),
@@ -366,7 +376,10 @@ fn fields(bound: &Bound, binder: &Binder) -> Vec<Field> {
         untold: match Collated::of(std::slice::from_ref(value)) {
             _ if *domain == Some(UNKNOWN_DOMAIN) => None,
             Collated::Default => Some((*domain, None)),
-            Collated::By(collation) => Some((*domain, Some(binder.lasting_name(&collation)))),
+            Collated::By(collation) => Some((
+                *domain,
+                Some((crate::collation_oids(&collation, binder.catalog.definitions()), collation)),
+            )),
             _ => None,
         },
     };

@@ -305,8 +305,6 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
         take_times(ExtractSetVariableArgs(set));
     else if (strcmp(name, "tidemark.stored") == 0)
         visitors_replace_stored(set->args);
-    else if (strcmp(name, "tidemark.newcomer") == 0)
-        newcomers_become(set->args);
     else if (strcmp(name, "tidemark.makes_table") == 0)
         visitors_tell_modifiers();
     else if (strcmp(name, "tidemark.temporaries") == 0)

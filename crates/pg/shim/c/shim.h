@@ -327,10 +327,6 @@ void visitors_note_reading(struct Query *query);
 void visitors_leave_time_to_node(void);
 void visitors_init(void);
 
-/* newcomers.c */
-void newcomers_become(struct List *arguments);
-struct Query *newcomers_adapt(struct Query *query);
-
 /* chains.c */
 void chains_init(void);
 

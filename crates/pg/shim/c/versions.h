@@ -55,9 +55,6 @@
 /* Of ExecutorCheckPerms_hook. An entry of the range table may have no permissions to check. */
 #define PERMISSIONS_PARAMETERS List *range_table, List *permissions pg_attribute_unused(), bool reports pg_attribute_unused()
 #define PERMISSIONS_ARGUMENTS range_table, permissions, reports
-#define Permissions RTEPermissionInfo
-#define plans_permissions(plan) ((plan)->permInfos)
-#define querys_permissions(query) ((query)->rteperminfos)
 #define permissions_field(entry, field) \
     ((entry)->perminfoindex == 0 ? 0 : list_nth_node(RTEPermissionInfo, permissions, (entry)->perminfoindex - 1)->field)
 
@@ -84,9 +81,6 @@
 
 #define PERMISSIONS_PARAMETERS List *range_table, bool reports pg_attribute_unused()
 #define PERMISSIONS_ARGUMENTS range_table, reports
-#define Permissions RangeTblEntry
-#define plans_permissions(plan) ((plan)->rtable)
-#define querys_permissions(query) ((query)->rtable)
 #define permissions_field(entry, field) ((entry)->field)
 
 #define cached(function) (function)

@@ -116,19 +116,25 @@ static bool is_name_of_temporary(Node *node, void *context)
     return expression_tree_walker(node, is_name_of_temporary, context);
 }
 
-/* Of a name as SQL writes it, whose case counts only in quotes. */
-static bool spells_temporary(Const *name)
+static void pg_attribute_noreturn() refuse_lookup(void)
+{
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("looking up a temporary table in the catalogs is not supported on the analytic endpoint"));
+}
+
+/* The name is as SQL writes it, so its case counts only in quotes. */
+static Datum to_lasting_regclass(PG_FUNCTION_ARGS)
 {
     List *parts;
     ListCell *cell;
 
-    if (name->constisnull || !SplitIdentifierString(TextDatumGetCString(name->constvalue), '.', &parts) || parts == NIL)
-        return false;
-    foreach (cell, temporaries) {
-        if (strcmp(llast(parts), strVal(&lfirst_node(A_Const, cell)->val)) == 0)
-            return true;
+    if (temporaries != NIL && SplitIdentifierString(TextDatumGetCString(PG_GETARG_DATUM(0)), '.', &parts) && parts != NIL) {
+        foreach (cell, temporaries) {
+            if (strcmp(llast(parts), strVal(&lfirst_node(A_Const, cell)->val)) == 0)
+                refuse_lookup();
+        }
     }
-    return false;
+    return to_regclass(fcinfo);
 }
 
 static bool search_for_temporaries(Node *node, void *context)
@@ -148,9 +154,7 @@ static bool search_for_temporaries(Node *node, void *context)
     if (IsA(node, FuncExpr)) {
         FuncExpr *call = (FuncExpr *) node;
 
-        if (call->funcid == F_TO_REGCLASS && IsA(linitial(call->args), Const))
-            return spells_temporary(linitial(call->args));
-        if ((call->funcid == F_TO_REGCLASS || call->funcid == F_TO_REGTYPE) && is_name_of_temporary(node, search))
+        if (call->funcid == F_TO_REGTYPE && is_name_of_temporary(node, search))
             return true;
         /* A temporary table comes as a WITH query, whose rows have no type. */
         if (call->funcid == F_PG_TYPEOF && IsA(linitial(call->args), Var) && exprType(linitial(call->args)) == RECORDOID)
@@ -182,9 +186,8 @@ static PlannedStmt *on_plan(Query *query, const char *text, int options, ParamLi
 
     makes_table = false;
     if (temporaries != NIL && (search_for_temporaries((Node *) query, &search) || (search.looks_up_names && search.names_temporary)))
-        ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-                errmsg("looking up a temporary table in the catalogs is not supported on the analytic endpoint"));
-    plan = (next_planner_hook ? next_planner_hook : standard_planner)(newcomers_adapt(query), text, options, parameters);
+        refuse_lookup();
+    plan = (next_planner_hook ? next_planner_hook : standard_planner)(query, text, options, parameters);
     if (is_for_table)
         tell_modifiers(plan);
     return plan;
@@ -258,6 +261,7 @@ void visitors_leave_time_to_node(void)
 
 void visitors_init(void)
 {
+    replace_builtin(F_TO_REGCLASS, to_lasting_regclass);
     replace_builtin(F_PG_INDEXES_SIZE, known_pg_indexes_size);
     replace_builtin(F_PG_RELATION_SIZE_REGCLASS_TEXT, known_pg_relation_size);
     replace_builtin(F_PG_TABLE_SIZE, known_pg_table_size);

@@ -204,6 +204,8 @@ async fn the_order_of_branches_holds_for_whatever_consumes_it() {
     let cluster = cluster().await;
     let setup = "!CREATE TABLE overrides AS SELECT 'EUR' AS code, 2.5 AS rate; CREATE TABLE defaults AS SELECT 'EUR' AS code, 1.0 AS rate
 !CREATE VIEW rates AS TABLE overrides UNION ALL TABLE defaults; CREATE TABLE wanted AS SELECT 'EUR' AS code
+!CREATE TABLE trip AS SELECT '{9,1,4}'::int[] AS stops; CREATE TABLE port (id int PRIMARY KEY, name text)
+!INSERT INTO port SELECT i, 'p' || i FROM generate_series(1, 100000) i
 !CREATE TABLE sale AS SELECT unnest('{20,50,10,40,30}'::int[]) amount; ANALYZE
 !CREATE FUNCTION rate() RETURNS numeric LANGUAGE sql STABLE AS 'SELECT rate FROM rates'
 !CREATE FUNCTION joined() RETURNS numeric LANGUAGE sql STABLE AS 'SELECT rate FROM rates JOIN wanted USING (code)'
@@ -217,7 +219,7 @@ SELECT rate FROM rates JOIN wanted USING (code) LIMIT 1
 SELECT rate, row_number() OVER () FROM rates, wanted
 SELECT array_agg(rate) FROM wanted w, LATERAL (SELECT rate FROM rates WHERE code = w.code) r
 SELECT DISTINCT ON (code) rate FROM rates JOIN wanted USING (code)
-SELECT ARRAY(SELECT n FROM unnest(ARRAY[30, s.amount, 20]) n JOIN sale ON sale.amount = n) FROM sale s
+SELECT ARRAY(SELECT name FROM unnest(stops) stop JOIN port ON id = stop) FROM trip
 WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r) SELECT 0 UNION ALL TABLE r LIMIT 3
 ";
     Twins::of(&cluster, "postgres").await.play(&format!("{setup}\n{}", queries.repeat(3))).await;

@@ -323,18 +323,6 @@ impl Request {
             }
         })?;
 
-        if self.tables.is_newcomer() {
-            let (login, reader) = (self.tables.login(), self.tables.readers_rights().role);
-            let names =
-                [&self.session.login, &self.session.user].map(|it| escape_literal(it)).join(", ");
-            let granted = match self.reach {
-                Reach::Catalogs => String::new(),
-                Reach::Everything => withdrawn::granted_in_full(&self.tables).iter().join(" "),
-            };
-            connection
-                .command(&format!("SET tidemark.newcomer = {names}, '{login} {reader} {granted}'"))
-                .await??;
-        }
         // A list cannot be empty, so one more item ends it.
         let pairs = self.stored.iter().flat_map(|(name, value)| [&**name, &**value]).chain([""]);
         let pairs = pairs.map(escape_literal).join(", ");

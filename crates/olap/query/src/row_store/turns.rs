@@ -16,6 +16,7 @@ const PATIENCE: Duration = Duration::from_secs(20);
 pub struct Turns {
     shares: Shares,
     stays: Mutex<Vec<Weak<Stay>>>,
+    last_eviction: Mutex<Option<Instant>>,
 }
 
 /// It lasts for as long as its backend.
@@ -28,7 +29,11 @@ pub struct Stay {
 
 impl Turns {
     pub fn new(share: usize) -> Turns {
-        Turns { shares: Shares::new(share).with_spare(SPARE_TURNS), stays: Mutex::default() }
+        Turns {
+            shares: Shares::new(share).with_spare(SPARE_TURNS),
+            stays: Mutex::default(),
+            last_eviction: Mutex::default(),
+        }
     }
 
     pub fn is_used_up_by(&self, role: u32) -> bool {
@@ -59,6 +64,12 @@ impl Turns {
         if count(role) > 0 || stays.iter().any(|it| it.since.elapsed() < PATIENCE) {
             return;
         }
+        // Many may be waiting, and the last one that was ended may not have gone yet.
+        let mut last = self.last_eviction.lock();
+        if last.is_some_and(|it| it.elapsed() < PATIENCE / 2) {
+            return;
+        }
+        *last = Some(Instant::now());
         let running = stays.iter().filter(|it| !it.eviction.is_cancelled());
         if let Some(victim) = running.max_by_key(|it| (count(it.role), it.since.elapsed())) {
             victim.eviction.cancel();

@@ -4,7 +4,9 @@
 //! today's rights allow, but it never allows one that they do not.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use rows::catalog::Schema;
 use rows::{Database, Table, TableKind};
 use types::{Result, SqlState};
 
@@ -15,22 +17,26 @@ use crate::tables::Tables;
 pub fn objects(tables: &Tables, session: &sql::Session) -> Result<BTreeSet<u32>> {
     let (now, then) = (&tables.readers_rights(), &tables.rights_at_position());
     let (roles, roles_then) = (&now.catalog.roles, &then.catalog.roles);
-    // It has only what everybody had then.
-    let is_new = |role| roles_then.get(role).is_none();
     // Names would be looked for in the next schema of the path.
-    let is_passed_over = |name: &&String| {
-        then.database
-            .schema(name)
-            .is_some_and(|it| !then.may_use(it) || is_new(now.role) && **name == session.user)
-    };
+    let is_passed_over =
+        |name: &&String| then.database.schema(name).is_some_and(|it| !then.may_use(it));
     if let Some(name) = session.search_path.iter().find(is_passed_over) {
         return Err(SqlState::FEATURE_NOT_SUPPORTED.error(format!(
             "this query needs the row store, where this role cannot yet search the schema \"{name}\" at this \
              earlier position: take it off the search_path"
         )));
     }
-    if roles.get(now.role).is_some_and(|role| role.is_superuser) && !is_new(now.role) {
-        return Ok(BTreeSet::new());
+    let mut closed = BTreeSet::new();
+    // So they would in a function's own path.
+    let is_gained = |schema: &Arc<Schema>| {
+        !then.may_use(schema)
+            && now.database.schemas.get(&schema.oid).is_some_and(|it| now.may_use(it))
+    };
+    if !Arc::ptr_eq(&then.catalog, &now.catalog) && then.database.schemas.values().any(is_gained) {
+        closed.extend(then.database.definitions.functions.values().map(|it| it.oid));
+    }
+    if roles.get(now.role).is_some_and(|role| role.is_superuser) {
+        return Ok(closed);
     }
     let is_same_role = |role| roles_then.agree_on(roles, role, &then.database);
     let schemas = then.database.schemas.since(&now.database.schemas).0;
@@ -42,7 +48,8 @@ pub fn objects(tables: &Tables, session: &sql::Session) -> Result<BTreeSet<u32>>
     if !(then.database.is_up_to_date && now.database.is_up_to_date)
         || then.database.builtins != now.database.builtins
         || then.database.owner != now.database.owner
-        || ![tables.login(), now.role].into_iter().all(|it| is_new(it) || is_same_role(it))
+        || !is_same_role(tables.login())
+        || !is_same_role(now.role)
         || has_lost_schema
     {
         return Err(SqlState::FEATURE_NOT_SUPPORTED.error(
@@ -51,7 +58,6 @@ pub fn objects(tables: &Tables, session: &sql::Session) -> Result<BTreeSet<u32>>
         ));
     }
 
-    let mut closed = BTreeSet::new();
     // A table knows its schema only by name, so it may look unchanged in another one.
     for table in then.database.tables_since(schemas.is_empty().then_some(&now.database)) {
         let present = now.present(table);
@@ -77,8 +83,7 @@ pub fn objects(tables: &Tables, session: &sql::Session) -> Result<BTreeSet<u32>>
         let is_closed = |table: &Table| match table.kind {
             TableKind::View(_) => have_roles_changed && !is_same_role(table.access.owner),
             _ => {
-                table.access.policies.is_some()
-                    && (is_new(now.role) || tables.is_in_the_past && !now.may_read_all(table))
+                table.access.policies.is_some() && tables.is_in_the_past && !now.may_read_all(table)
             }
         };
         closed.extend(then.database.tables.values().filter(|it| is_closed(it)).map(|it| it.id.oid));
@@ -88,12 +93,6 @@ pub fn objects(tables: &Tables, session: &sql::Session) -> Result<BTreeSet<u32>>
         closed.extend(functions.filter(|it| it.is_security_definer).map(|it| it.oid));
     }
     Ok(closed)
-}
-
-/// The relations of which today's grants let the role read all.
-pub fn granted_in_full(tables: &Tables) -> Vec<u32> {
-    let (now, then) = (tables.readers_rights(), tables.rights_at_position());
-    then.database.tables.values().filter(|it| now.may_read_all(it)).map(|it| it.id.oid).collect()
 }
 
 fn is_as_open(then: &Table, present: &Table, now: &Rights, database_then: &Database) -> bool {

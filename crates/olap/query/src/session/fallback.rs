@@ -150,7 +150,8 @@ impl Session {
             AND attrelid OPERATOR(pg_catalog.=) '{table}' AND attgenerated OPERATOR(pg_catalog.<>) ''"
         ))?;
         let column = Field { ty: PgType::Name, ..text_column("attname") };
-        let request = self.request(&query, context, Reach::Catalogs);
+        let mut request = self.request(&query, context, Reach::Catalogs);
+        request.tables.is_for_node = true;
         let mut rows = Rows::refused(vec![column], String::new()).or_else(vec![request], &[]);
         let mut names = vec![];
         while let Some((columns, _)) = rows.values(u64::MAX, &mut self.output).await? {
@@ -173,7 +174,7 @@ impl Session {
             itertools::join(functions, ",")
         ))?;
         let mut context = self.context_to_describe().await?;
-        context.tables.temporaries = Default::default();
+        (context.tables.temporaries, context.tables.is_for_node) = (Default::default(), true);
         let request = self.request(&query, &context, Reach::Catalogs);
         match Rows::refused(vec![], String::new())
             .or_else(vec![request], &[])

@@ -4,7 +4,7 @@
 
 use datafusion::arrow::array::ArrayRef;
 use types::named::Kind;
-use types::{Error, PgType, Result, Value};
+use types::{PgType, Value};
 
 pub fn may_hide_in(ty: &PgType) -> bool {
     ty.has_part(&|part| matches!(part, PgType::Printed(_)) && has_floats(part))
@@ -18,14 +18,9 @@ fn has_floats(ty: &PgType) -> bool {
     })
 }
 
-/// Refuses values of such a type if one may have a NaN.
-pub fn check(values: &ArrayRef, ty: &PgType) -> Result<()> {
-    for row in 0..values.len() {
-        if spells_nan(&Value::at(values, row, ty)?) {
-            return Err(Error::unsupported(format!("the binary form of a NaN in {ty}")));
-        }
-    }
-    Ok(())
+/// Whether some value of such a type may have one.
+pub fn are_among(values: &ArrayRef, ty: &PgType) -> bool {
+    (0..values.len()).any(|row| Value::at(values, row, ty).is_ok_and(|it| spells_nan(&it)))
 }
 
 fn spells_nan(value: &Value) -> bool {

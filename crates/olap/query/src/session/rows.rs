@@ -40,7 +40,8 @@ pub struct Rows {
     pub may_fail_needlessly: bool,
     /// The row store may turn out to be needed after the first row.
     pub may_fail_late: bool,
-    checks_nans: bool,
+    /// The places of the columns in which the row store should send them.
+    may_have_nans: Vec<usize>,
     /// The engine's rows, while the row store is asked for better ones.
     last_resort: Option<BoxStream<'static, Result<Relayed>>>,
     /// An error that is in doubt. It stands if the row store cannot run the query.
@@ -65,7 +66,7 @@ impl Rows {
             watchers: BTreeMap::new(),
             may_fail_needlessly: false,
             may_fail_late: false,
-            checks_nans: false,
+            may_have_nans: vec![],
             last_resort: None,
             doubted: None,
             batches: batches.map_ok(Relayed::Rows).fuse().boxed(),
@@ -249,32 +250,20 @@ impl Rows {
         Ok(())
     }
 
-    /// The engine sends a value that it holds as text only if that has all the bits of its floats.
+    /// The engine knows neither the sign nor the payload of a NaN that it holds as text.
     fn leave_nans_to_row_store(&mut self, formats: &[Format]) {
-        let sent = self.columns.iter().zip(formats).enumerate();
-        let doubted = sent.filter(|(_, (column, format))| {
-            **format == Format::Binary && nans::may_hide_in(&column.ty)
-        });
-        let doubted =
-            Vec::from_iter(doubted.map(|(place, (column, _))| (place, column.ty.clone())));
-        if doubted.is_empty() || self.is_refused || std::mem::replace(&mut self.checks_nans, true) {
+        let is_doubted = |place: &usize| {
+            formats[*place] == Format::Binary && nans::may_hide_in(&self.columns[*place].ty)
+        };
+        if self.is_refused || self.instead.is_empty() || !self.may_have_nans.is_empty() {
             return;
         }
+        self.may_have_nans = (0..self.columns.len()).filter(is_doubted).collect();
         let is_composite = |ty: &PgType| matches!(ty.kind(), Kind::Composite { .. });
-        let has_composite = doubted.iter().any(|(_, ty)| ty.has_part(&is_composite));
-        let check = move |next: Result<Relayed>| {
-            if let Ok(Relayed::Rows(batch)) = &next {
-                doubted.iter().try_for_each(|(place, ty)| nans::check(batch.column(*place), ty))?;
-            }
-            next
-        };
-        let first = futures::stream::iter(self.rest.take().map(|it| Ok(Relayed::Rows(it))));
-        let rest = std::mem::replace(&mut self.batches, futures::stream::empty().boxed());
-        self.batches = first.chain(rest).map(check).boxed();
-        // In a composite a NaN is likely enough, and one that came late would end the query.
-        match has_composite {
+        // In a composite one is likely enough to come late.
+        match self.may_have_nans.iter().any(|it| self.columns[*it].ty.has_part(&is_composite)) {
             true => self.prefer_row_store("the binary form of a composite's floats"),
-            false => self.may_fail_late = true,
+            false => self.may_fail_late |= !self.may_have_nans.is_empty(),
         }
     }
 
@@ -292,27 +281,31 @@ impl Rows {
 
     /// The row store can take over only until the first row is sent, so this looks for an error among those that follow.
     async fn look_ahead(&mut self, time_max: Duration) {
-        let (mut held, mut bytes) = (vec![], 0);
+        let (mut held, mut bytes, mut has_nan) = (vec![], 0, false);
         let look = async {
             while bytes < HELD_BYTES_MAX
                 && let Some(next) = self.batches.try_next().await?
             {
                 if let Relayed::Rows(batch) = &next {
                     bytes += batch.get_array_memory_size() + batch.num_rows();
+                    has_nan |= self
+                        .may_have_nans
+                        .iter()
+                        .any(|it| nans::are_among(batch.column(*it), &self.columns[*it].ty));
                 }
                 held.push(Ok(next));
             }
             Result::Ok(())
         };
-        let is_own = self.last_resort.is_none();
         let failure = tokio::time::timeout(time_max, look).await.ok().and_then(Result::err);
         held.extend(failure.clone().map(Err));
         let rest = std::mem::replace(&mut self.batches, futures::stream::empty().boxed());
         self.batches = futures::stream::iter(held).chain(rest).boxed();
-        failure
-            .filter(|it| is_of_value(it) || it.code == SqlState::FEATURE_NOT_SUPPORTED && is_own)
-            .into_iter()
-            .for_each(|error| self.put_aside(error));
+        match failure.filter(is_of_value) {
+            Some(error) => self.put_aside(error),
+            None if has_nan => self.prefer_row_store("the binary form of a NaN"),
+            None => {}
+        }
     }
 
     /// Appends one value, unless it is null. Says whether it has.

@@ -124,6 +124,8 @@ pub struct Tables {
     pub reading: Reading,
     /// The session has named the position.
     pub is_in_the_past: bool,
+    /// The query is the node's own, so it need not run as a role that is newer than the position.
+    pub is_for_node: bool,
     /// At the position.
     database: Arc<Database>,
     /// The session's current role.
@@ -208,6 +210,7 @@ impl Tables {
             database,
             rights,
             is_in_the_past,
+            is_for_node: false,
             reader: neighbours.role,
             view_role: None,
             is_in_present_view: false,
@@ -249,11 +252,6 @@ impl Tables {
         then.is_some_and(|then| self.rights.may_use(now.get(&then.oid).unwrap_or(then)))
     }
 
-    /// Whether one of the session's roles was made after the position. The shim's `newcomers.c` then takes it on after the login.
-    pub fn is_newcomer(&self) -> bool {
-        [self.login(), self.reader].iter().any(|it| self.reading.catalog().roles.get(*it).is_none())
-    }
-
     /// The names that the roles and the database had then. Their present ones may have been others'.
     pub fn login_at_position(&self) -> Result<[(&str, &str); 3]> {
         let name = |oid| match self.reading.catalog().roles.get(oid) {
@@ -261,7 +259,7 @@ impl Tables {
             None => Err(SqlState::INVALID_AUTHORIZATION
                 .error(format!("this role does not exist at {}", self.reading.position()))),
         };
-        if self.is_newcomer() {
+        if self.is_for_node && (name(self.login()).is_err() || name(self.reader).is_err()) {
             return Ok([
                 ("user", name(BOOTSTRAP_ROLE)?),
                 ("database", &self.database.name),

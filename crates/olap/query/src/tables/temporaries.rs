@@ -47,11 +47,13 @@ impl Tables {
                 .iter()
                 .any(|it| it.domain == Some(*oid) || it.ty.has_part(&|ty| ty.oid() == *oid))
         });
-        let collations = definitions.collations.values().filter(|named| {
-            columns.iter().any(|it| it.collation.as_ref() == Some(&named.collation))
-        });
+        // Of several that are alike, a column does not say which is its own.
+        let collations = columns
+            .iter()
+            .flat_map(|it| &it.collation)
+            .map(|it| sql::collation_oids(it, definitions));
         types
-            .chain(collations.map(|it| it.oid))
+            .chain(collations.filter(|all| all.len() == 1).flatten())
             .filter(|oid| fields_of(&self.rights.database, *oid).is_some())
             .filter_map(|oid| Some((oid, fields_of(&self.database, oid)?)))
             .collect()

@@ -119,12 +119,6 @@ impl<'a> Binder<'a> {
         })
     }
 
-    /// What tells a collation from others, even once it is renamed.
-    pub fn lasting_name(&self, collation: &types::Collation) -> String {
-        let listed = self.definitions.collations.values().find(|it| it.collation == *collation);
-        listed.map_or_else(|| collation.name.clone(), |it| it.oid.to_string())
-    }
-
     /// Checks a value that has a domain's base type.
     pub(super) fn constrain(
         &mut self,

@@ -158,6 +158,7 @@ impl Shape {
 
     /// Gives its columns the names that they have in [`EDITED`].
     pub fn hide_names(&mut self) {
+        self.primary_key.clear();
         self.columns.iter_mut().zip(0..).for_each(|(it, place)| it.name = hidden_name(place));
     }
 

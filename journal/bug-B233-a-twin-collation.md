@@ -1,0 +1,9 @@
+# B233: a like collation was taken for a column's own
+
+**Found by** independent testing of the fix of W155 and B220, before any release had that.
+
+**Cause.** A column has its collation's name and rules, and neither its schema nor its oid.
+
+**Fix.** A prepared statement keeps every oid that it may mean. A temporary table depends on a collation only if there is one such, so it outlives the drop of one that has a twin.
+
+**Test.** `tests/bugs/reports/twin_collation_is_taken_for_the_own.sh`, which fails at 2422ca2.
