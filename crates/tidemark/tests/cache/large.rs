@@ -77,7 +77,13 @@ async fn a_free_space_map_begins_as_a_hole_of_the_right_size() {
     let leaves = LAST_BLOCK / 4069 + 1;
     let pages = cluster.psql("SELECT pg_relation_size('t', 'fsm') / 8192").await;
     assert_eq!(pages, (leaves + leaves.div_ceil(4069) + 1).to_string());
-    let data = cluster.node_dir(&leader).read_dir().unwrap().next().unwrap().unwrap().path();
+    let data = cluster
+        .node_dir(&leader)
+        .read_dir()
+        .unwrap()
+        .map(|it| it.unwrap().path())
+        .find(|it| it.is_dir())
+        .unwrap();
     let path = cluster.psql("SELECT pg_relation_filepath('t')").await;
     let taken = |end| data.join(format!("{path}_fsm{end}")).metadata().unwrap().blocks() * 512;
     assert!(taken("") + taken(".1") < 1 << 20, "{} and {} bytes", taken(""), taken(".1"));

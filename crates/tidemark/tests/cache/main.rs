@@ -26,7 +26,13 @@ const TOTAL: &str = "20000100000";
 
 async fn cache_file(cluster: &Cluster) -> PathBuf {
     let node_dir = cluster.node_dir(&cluster.leader().await.name);
-    node_dir.read_dir().unwrap().next().unwrap().unwrap().path().join("tidemark.cache")
+    node_dir
+        .read_dir()
+        .unwrap()
+        .map(|it| it.unwrap().path())
+        .find(|it| it.is_dir())
+        .unwrap()
+        .join("tidemark.cache")
 }
 
 /// A library for PostgreSQL, from a file in this folder.
