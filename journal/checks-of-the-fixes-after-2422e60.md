@@ -14,11 +14,11 @@ Those marked so were checked independently, by reading.
 | `paused_cutover_sets_sequences_back.sh` | Checked: weaker, since a round counted even if its second pause came too late. Such a round no longer counts |
 | The kit's `failover()` is warm | Checked: weaker for the tests that need an empty cache. Those now use `cold_failover()` |
 | The kit has the fallback on | Checked: weaker where the engine is compared with the rows, since its refusal passes unseen. The tests of exactness, scattering, row security and temporary tables have the engine alone again. **Chaos, the test of `bench` and the promise check under faults keep the fallback on**, as the product ships, so their readers can compare the row store with itself |
-| `a_replica_stands_in_for_many_layers_beside_a_busy_uploader` | Checked: weaker, since it passed if the uploader mended from the log while the follower starved. **Still to mend:** a stricter form did not pass, and was dropped |
+| `a_replica_stands_in_for_many_layers_beside_a_busy_uploader` | Checked: weaker, since it passed if the uploader mended from the log while the follower starved. It is strict again: the log is out of reach, so only the follower can stand in |
 | `withstands` in `analytic/hostile.rs` | Checked: slightly weaker, since it no longer asked with the fallback off. It now sends each statement both ways |
 | `prepared_literals_are_read_anew.sh` | Checked: **its check of `'now'` is dropped.** That half only shows that PostgreSQL gives our answer after `ANALYZE`. The label's half is as strict, and it has gained a literal that is prepared before `SET TIME ZONE` |
 | `restore_to_a_time_omits_an_older_releases_setting.sh` | Checked: it takes a refusal where it required success, which is L70's cost. It is as strict against a wrong copy |
-| `ConsumedLogIsAdopted`, planted alone in chaos | **Not restored.** Only the simulation's mutation has it alone |
+| `ConsumedLogIsAdopted`, planted alone in chaos | Checked: it is planted alone again, against a written plan and not a drawn fault |
 | The three scripts on 47bbd8f's format | Checked: as strict. They have since stopped taking a refusal, as that format is migrated |
 | `fork.patch` | Checked: it proves the checker as before, but no longer that a drawn fault finds the fork |
 | The two scripts of deployed upgrades, the gateway's tests of signals, waiting and cores, `cancel_hits_a_later_statement.sh`, the tests of importing and following, the other two in `losses.rs`, `exactness/outside.py`, `analytic/access.rs`, `cache/extensions.rs`, the users of `left_to_the_row_store`, chaos's `trial.rs`, `try-upgrade`, `s3.py` | Checked: as strict, or stricter |
@@ -42,15 +42,32 @@ The test of signals now waits until an ended session's id is forgotten, as that 
 
 ## Tests changed from 14e1b6a6 to b8d0887d
 
-Checked independently, by reading. The others are as strict or stricter. These are **still to mend**:
+Checked independently, by reading. The others are as strict or stricter. These were weaker, and were read again at 3569c33b:
 
 | Test | Weaker in |
 |---|---|
-| `until_starved` | See [B217](bug-B217-compaction-starves-beside-writers.md) |
-| `analytic/fallback.rs` | 1ba3593b dropped its joined `unnest`, with no reason given |
-| `exactness/comparisons.rs` | The `lead` default, the array element's sum and the negative value went with an undone fix, and no expected failure has them |
-| `lost_commits_stop_no_writes.sh` | Stricter, but its witness is no longer restarted from disk |
-| `paused_cutover_sets_sequences_back.sh` | It passes with one counted round of eight |
-| `importing/values.rs` | It no longer shows that the auditor is refused for nested `xml` |
-| `savepoints_over_many_partitions_fail_every_query.sh` | Any lost connection counts as B154, a crash too. Why the primary stops there is not traced |
-| CI's choice of scripts | It runs 175 of 290 mended cases: not the unstarred ones of classes C and B, nor those of K. Nor does it run U13's |
+| `until_starved` | See [B217](bug-B217-compaction-starves-beside-writers.md). **Still to mend** |
+| `analytic/fallback.rs` | 1ba3593b dropped its joined `unnest`, with no reason given. Strict again: the query is back |
+| `exactness/comparisons.rs` | The `lead` default, the array element's sum and the negative value went with an undone fix, and no expected failure has them. Those of W145 and B202 now do, but fail on other queries too |
+| `lost_commits_stop_no_writes.sh` | Stricter, but its witness is no longer restarted from disk. Strict again: one case restarts the safekeeper |
+| `paused_cutover_sets_sequences_back.sh` | It passes with one counted round of eight. Strict again: it needs all eight |
+| `importing/values.rs` | It no longer shows that the auditor is refused for nested `xml`. Strict again |
+| `savepoints_over_many_partitions_fail_every_query.sh` | Any lost connection counts as B154, a crash too. Why the primary stops there is not traced. Strict again: it must pass, and a lost connection is no pass |
+| CI's choice of scripts | It runs 175 of 290 mended cases: not the unstarred ones of classes C and B, nor those of K. Nor does it run U13's. **Still to mend** |
+
+## Tests changed from 1669b5b7 to 3569c33b
+
+Checked independently, by reading. New scripts were compared with their first forms, and with their finders'.
+
+| Test | Verdict |
+|---|---|
+| `restarted_pageserver_stops_no_writes.sh` | **Weaker, still to mend.** With 1,000 rows it failed at 1669b5b. f9cfbb15 took the fix out, and gave it 300,000 rows and a memory table of 4 MB, with which 1669b5b passes. The first case is among the known issues (L61), but has no expected failure |
+| `primary_lacks_what_an_analyst_has_seen.sh` | **Weaker, still to mend.** It tries its race for 45 s and its control for 10, where its finder's had 80 and 30 |
+| `login_that_is_behind_keeps_old_settings.sh`, `a_stored_setting_is_honoured…`, `alter_system_works_when_wraparound…` | As strict for `ALTER SYSTEM`, which now needs a reload (W130). The script is **slightly weaker** for `ALTER DATABASE` and `ALTER ROLE`, after which it reloads too, though they must hold without |
+| `a_restore_does_not_take_a_lost_manifest_or_record_for_an_empty_one` | As strict. It deletes the new spare first, and `lost_manifest_is_not_rebuilt.sh` requires every row where that is left |
+| `only_withdrawals_wait_for_a_silent_node…` | As strict: `DROP DATABASE` must still commit beside waiting sessions, and must now wait too (S23) |
+| `gate.rs`, `gateway/holding.rs` | As strict. They signal by a statement's duration, since `RAISE LOG` now waits for held commits (K14) |
+| `changes_are_lost_after_their_log_has_expired.sh`, `image_is_lost_after_retention_has_checked_it.sh`, `last_copy_stays_aside_without_its_log.sh` | As strict in what they check. Each has more time to set up, since one wait now counts from its own start |
+| `tests/bugs/run` | As strict for the older scripts. It leaves the two new ones for Spark out, unless `SPARK=1` |
+| `command.rs`, `placeholders_are_never_taken_for_data`, the tests that moved to `leases.rs`, `last_copies.rs` and `settings/syntax.rs`, the users of `moving.sh`, `moved_pageservers_spoil_the_lake.sh`, `handover_from_an_early_release_drops_late_rows.sh`, `s3.py`, the planted bugs' paths, the fuzz targets, the finders' other committed scripts | As strict |
+| `gateway/security.rs`, `pageservers/merges.rs`, chaos, `failed_write_strands_a_prepared_transaction.sh`, `held_back_table_is_served_with_a_dropped_ones_rows.sh`, `backup_before_an_upgrade_is_no_way_back.sh`, `equal_manifests_hide_another_history.sh`, `passwords_are_guessed_at_full_speed.sh`, `index_goes_by_a_writers_session.sh`, and those mended above | Stricter, by more cases or checks |
