@@ -16,6 +16,6 @@ So a request waits only for a backend that has been held up for a round trip to 
 
 **Cost,** not measured. Two atomic operations for each commit, and a bit for each backend is read for each request. A backend that is frozen in those microseconds holds all requests up, as one with a lock of the log does.
 
-**Remains.** By reading: the supervisor could be frozen after it has told a safekeeper of the commit and before it has opened the gate, while that backend is too.
+**Remains.** By reading: the supervisor could be frozen after it has told a safekeeper of the commit and before it has opened the gate, while that backend is too. Nothing waits for a `COMMIT PREPARED`, since that caused [C68](bug-C68-a-failed-commit-prepared.md).
 
 **Test.** `tests/bugs/history/primary_lacks_what_an_analyst_has_seen.sh`, which fails at 1669b5b.

@@ -44,7 +44,7 @@ def trial(first, seconds):
     return tries, missed
 
 
-control, found = trial(other, 10), trial(analyst, 45)
+control, found = trial(other, 30), trial(analyst, 80)
 writer.terminate()
 print("first read on the primary: %d tries, not found afterwards: %s" % control)
 print("first read by an analyst: %d tries, not found afterwards: %s" % found)
