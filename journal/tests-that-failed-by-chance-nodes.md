@@ -89,3 +89,15 @@ The changes to `uploads` and `damage` were checked by reading too, and neither t
   It could still fail by chance if the uploader's ingest lagged by several rounds, as before, or if a deposed uploader's layer arrived after the compaction's sweep.
 - `damage`: a layer that was read whole and damaged afterwards is rightly published, and needs no rebuild. Rounds follow one another, and the held one has chosen its layers, so the three or more later ones are damaged before any round reads them.
   Publishing them, or not rebuilding, fails the same assertions. The 8 MB fill a memory table, so a round does reach the hold. Notes stop at that hold too, but only in a sweep that has found garbage. No new way to fail by chance was found.
+
+## `chaos with_probes::seeds_810200_and_903000`
+
+It failed once, at a load of 370: "the log moves" for 120 s in `LoneWitness`, and no primary afterwards.
+
+**Wrong guesses.** The gateway that stops writes, the log's new checksums, and a new kind of fault that might have changed the plan. The logs show none of them.
+
+**Cause.** The scenario kills two of five safekeepers, and then pauses a third to copy its disk. On that saturated disk a copy took 5 to 10 s, so the primary rightly gave up its majority, with its last record not yet known as committed.
+The scenario had also cut the primaries off from the gateway, so the election needed 30 s in touch with a majority. But each retry paused the third again, every 10 s, to make a copy that it then rejected.
+Its timeout came during a pause, which left three of five down or stopped for the final checks.
+
+**Change.** The condition that a copy must meet afterwards is now also checked before the pause. The same copies are accepted, and no limit, seed or load is changed.

@@ -151,10 +151,17 @@ impl Strike<'_> {
         persist(async || {
             let _ = fs::remove_dir_all(&copy);
             let end = self.machines.status(safekeeper).await.flushed;
+            let ensure_idle = async || {
+                let status = self.machines.status(safekeeper).await;
+                (status.flushed == end && status.commit == end)
+                    .then_some(())
+                    .context("the log moves")
+            };
             sleep(SETTLE).await;
+            // The copy pauses one of a bare majority. Copying in vain could hold off an election for ever.
+            ensure_idle().await?;
             copy = self.machines.copy_disk(safekeeper).await?;
-            let status = self.machines.status(safekeeper).await;
-            (status.flushed == end && status.commit == end).then_some(()).context("the log moves")
+            ensure_idle().await
         })
         .await?;
         Ok(copy)
