@@ -19,6 +19,6 @@ That replaces a search of old SQL for what [W122](bug-W122-a-value-is-cut-short.
 
 **Cost.** After an upgrade a query node answers nothing until it has reached a pageserver. One of an earlier release cannot read the new cuts, so its Iceberg catalog fails until it is restarted.
 
-**Not covered, by reading.** The feed's version is unchanged. A query node that is upgraded before pageservers of d792f16, which `restart` does not do, has their SQL until it restarts again.
+At first the feed's version was unchanged, so by reading a query node that was upgraded before pageservers of d792f16 had their SQL. The version is now 14, and it refuses them.
 
 **Test.** `tests/bugs/readers/earlier_lake_keeps_a_views_shifted_fields.sh`, which fails at 1669b5b.
