@@ -40,3 +40,12 @@ If none answers it claims, because uploads must go on without a primary. That lo
 **Cost.** A takeover of the uploads takes a second longer while a primary hangs.
 
 **Test.** `tests/bugs/layout/moved_pageservers_old_process_takes_the_uploads_once.sh`, which fails at 1669b5b.
+
+## A set-up that failed on a busy machine
+
+`moved_pageservers_old_process_keeps_the_uploads.sh` once could not be set up: the leader said that no pageserver answers. The first guess, that the question before a claim had caused it, was wrong.
+
+The script moves a shard's only replica, and waited for a status with no problem *before* it restarted the leader, which still had the old address. That status exists only for the 2 s in which the leader has not yet noticed.
+With a pause of 4 s there, the set-up fails each time, on 1669b5b too, which asks nothing before a claim.
+
+It and `…takes_the_uploads_once.sh` now wait until the new process is up, and require a clean status after each restart, as before. Both pass with that pause, and their checks are unchanged. The manual had the same trap, and now says so.

@@ -4,7 +4,7 @@
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/machines.bash"
 REST=2:gateway-1,primary-1,safekeeper-1,store-1 TOP='options = ["--retention", "2s"]'
 found $REST 3:pageserver-1
-stop pageserver-1@3; prepare $REST 5:pageserver-1 || exit 2; install; until_well && restart primary-1@2 gateway-1@2 || exit 2
+stop pageserver-1@3; prepare $REST 5:pageserver-1 || exit 2; install; until_up pageserver-1 && restart primary-1@2 gateway-1@2 || exit 2
 start pageserver-1@3
 claims() { cat "$DIR"/pageserver-1@*.log | grep -c 'uploading for shard'; }
 end=$((SECONDS + 60)) last=0
