@@ -47,7 +47,7 @@ Checked independently, by reading. The others are as strict or stricter. These w
 | Test | Weaker in |
 |---|---|
 | `until_starved` | See [B217](bug-B217-compaction-starves-beside-writers.md). **Still to mend** |
-| `analytic/fallback.rs` | 1ba3593b dropped its joined `unnest`, with no reason given. Strict again: the query is back |
+| `analytic/fallback.rs` | 1ba3593b dropped its joined `unnest`, with no reason given. It came back, and was then replaced: see the last section |
 | `exactness/comparisons.rs` | The `lead` default, the array element's sum and the negative value went with an undone fix, and no expected failure has them. Those of W145 and B202 now do, but fail on other queries too |
 | `lost_commits_stop_no_writes.sh` | Stricter, but its witness is no longer restarted from disk. Strict again: one case restarts the safekeeper |
 | `paused_cutover_sets_sequences_back.sh` | It passes with one counted round of eight. Strict again: it needs all eight |
@@ -71,3 +71,18 @@ Checked independently, by reading. New scripts were compared with their first fo
 | `tests/bugs/run` | As strict for the older scripts. It leaves the two new ones for Spark out, unless `SPARK=1` |
 | `command.rs`, `placeholders_are_never_taken_for_data`, the tests that moved to `leases.rs`, `last_copies.rs` and `settings/syntax.rs`, the users of `moving.sh`, `moved_pageservers_spoil_the_lake.sh`, `handover_from_an_early_release_drops_late_rows.sh`, `s3.py`, the planted bugs' paths, the fuzz targets, the finders' other committed scripts | As strict |
 | `gateway/security.rs`, `pageservers/merges.rs`, chaos, `failed_write_strands_a_prepared_transaction.sh`, `held_back_table_is_served_with_a_dropped_ones_rows.sh`, `backup_before_an_upgrade_is_no_way_back.sh`, `equal_manifests_hide_another_history.sh`, `passwords_are_guessed_at_full_speed.sh`, `index_goes_by_a_writers_session.sh`, and those mended above | Stricter, by more cases or checks |
+
+## Tests changed from 3569c33b to 44735fb4
+
+Checked independently, by reading, and by running where a result is given.
+
+| Test | Verdict |
+|---|---|
+| `analytic/fallback.rs` | **Weaker.** Its joined `unnest` is another query now, which PostgreSQL answers by an index. The earlier one gets a hash join, and would fail at 0d2f2c1: `{20,20,30}` on the primary, and `{30,20,20}` for analysts. PostgreSQL gives the latter too with hash and merge joins off, and docs/sql.md leaves that order open. So it is no wrong answer, but agreement under a hash join is neither kept nor tested |
+| `nan_in_a_point_loses_its_sign.sh` | **Weaker by one case**, the composite that the row store cannot send, whose fix was undone (B234). That case is unchanged in W135's expected failure `nan_loses_its_sign_without_the_row_store.sh` |
+| `cache/main.rs`, `cache/large.rs` | As strict. They take the node's first directory, where they took its first entry, and assert the same |
+| `copy_while_idle` in chaos | As strict. The check after the copy is unchanged, and is now also made before it. Limits, seeds and load are the same. A busy log has the safekeeper paused less often, which was a side effect of the set-up and not the fault under test |
+| `database_takes_a_dropped_ones_oid.sh` | Stricter. A superuser now gives the OID, as the primary requires, and the table belongs to `pg_database_owner`. At 1669b5b that shows the leak, which the earlier grant to `PUBLIC` does not |
+| The two `moved_pageservers_old_process…` scripts | As strict. Only their set-up waits for less, and a clean status is still required after each restart |
+| `primary_lacks_what_an_analyst_has_seen.sh` | Stricter: 80 and 30 s again |
+| `tests/bugs/open` | **Weaker by one script.** B212's `newer_role_cannot_use_the_row_store.sh` was listed as mended, and is now expected to fail, since its fix was undone. No other that had to pass has moved there |
