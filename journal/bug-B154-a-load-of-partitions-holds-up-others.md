@@ -26,3 +26,6 @@ The script had taken any lost connection for this bug, and no longer does. By re
 
 **Tests.** `load_of_many_partitions_fails_other_tables_latest.sh` and `load_of_partitions_keeps_other_tables_from_the_lake.sh` in `tests/bugs/lake`, which fail without the fixes.
 `savepoints_over_many_partitions_fail_every_query.sh` fails at 1669b5b under `taskset -c 0`.
+
+**No expected failure.** That script was run again at 0d2f2c1, held to one core of a machine with a load of 125 to 170. It passed: all 41 queries were answered, the slowest in 0.93 s.
+So the real programs did not show what the README still lists. A bound on a wait can always be passed by starving the machine further, but a script that does so would fail or pass by chance, and this one already takes 140 s.

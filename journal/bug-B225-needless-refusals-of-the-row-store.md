@@ -7,3 +7,5 @@
 **Fix.** Both are. A parameter with no type is still taken for text.
 
 **Test.** `tests/bugs/programs/row_store_is_refused_to_plain_temporary_tables.sh`, which fails at 1669b5b.
+
+**Open.** `tests/bugs/programs/untyped_parameter_is_refused_the_row_store.sh` is expected to fail: an untyped parameter for a date gets 0A000. With a type, or without the row store, it is inserted.

@@ -26,3 +26,5 @@ Such an error then comes a few tenths of a second later. The script passes, and 
 
 **PostgreSQL's own choice varies.** `tests/bugs/analysts/another_plan_gives_the_engines_answer.sh` has the first case with the fallback off. PostgreSQL gives 0A000 by its pages and 22003 by an index, and the engine 22003.
 That shows it for this case. The generated ones were not run again.
+
+**The expected failure** is `tests/bugs/sql/engine_alone_meets_another_bad_value.sh`, with the fallback off. The other two ways depend on timing, and have no script.

@@ -38,3 +38,5 @@ With `--minutes 10`, at 144 to 224, P42 held in 5,540 checks, until P7 broke aft
 
 **Checked independently,** by reading alone. No fault was found. The coming map only chooses and ranks excerpts, which hold a layer's own entries, so it cannot change a page.
 It is forgotten when an adoption ends in any way, and an excerpt can still be evicted.
+
+**No expected failure.** The one known cause is mended, and its script passes. The only other way to look for the refusal is the seed, which takes ten minutes, showed it only in some runs, and has not since the fix. It was not run again.

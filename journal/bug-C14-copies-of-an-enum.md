@@ -97,5 +97,6 @@ A superuser made and dropped a database meanwhile. Copies of the session's own d
 
 **Test.** `columnar/small_roles_define_beside_a_locked_database`, which fails at 1669b5b.
 
-**Not covered, by reading.** If the reserve was in use before the failover, the whole can pass the limit by as much, up to a quarter for each failover at which a database stays locked.
+**Open.** If the reserve was in use before the failover, the whole can pass the limit by as much, up to a quarter for each failover at which a database stays locked.
+`tests/bugs/columnar/full_reserve_is_given_again_after_a_failover.sh` is expected to fail: 60 functions that were refused at a limit of 8 MB are taken after a handover.
 Many roles can also use up the last half share: [B47](bug-B47-many-roles-use-up-the-reserve.md).

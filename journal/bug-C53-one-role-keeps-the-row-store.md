@@ -15,4 +15,6 @@ Ending idle cursors once others wait was dropped, since it fails honest exports.
 
 **Six roles together.** A turn for every role would mean a process for each, outside the node's memory. So a role that has none, and waits for 20 s in which none changes hands, has one query ended.
 An honest export fails only if all nine turns have stood still for that long. `tests/bugs/analysts/six_roles_keep_the_row_store.sh` fails at 1669b5b.
-By reading, backends in calls that PostgreSQL cannot interrupt still keep their turns.
+
+**Open.** Backends in calls that PostgreSQL cannot interrupt still keep their turns. `tests/bugs/analysts/long_calls_of_six_roles_keep_the_row_store.sh` is expected to fail: beside nine long `LIKE`s a superuser gets no answer in 28 s, and beside eight it does.
+Its first form passed, since its calls read `pg_am`, and queries on the catalogs have turns of their own.

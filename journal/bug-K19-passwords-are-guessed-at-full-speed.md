@@ -17,3 +17,5 @@
 **Cost.** A role's clients that share an address with a guesser wait too. Many connections still get a guess each in 17 s.
 
 **Test.** `tests/bugs/gateway/passwords_are_guessed_at_full_speed.sh`, which fails on 1669b5b.
+
+**Open: `pg_hba.conf` is fixed.** `tests/bugs/security/rule_in_pg_hba_keeps_nobody_out.sh` is expected to fail. A stock server rejects a role by the rules that `hba_file` names, and the cluster refuses that setting.

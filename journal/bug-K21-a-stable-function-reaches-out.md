@@ -10,3 +10,5 @@
 Without Landlock, files stay in reach. Code that makes its own system calls can still open a socket.
 
 **Test.** `tests/bugs/analysts/stable_function_reaches_files_and_network.sh`, which fails at 1669b5b.
+
+**Open without Landlock.** `tests/bugs/analysts/stable_function_reaches_files_without_landlock.sh` is expected to fail. A seccomp filter answers the cluster's call with `ENOSYS`, as such a kernel does, and `pg_read_file` then reads the script's file. No real kernel without it was tried.

@@ -52,3 +52,5 @@ be run against the old code. **No boot of that size was run**: each pageserver a
 **Checked independently.** The three mends were read against PostgreSQL's use of those files and hooks, and nothing was found. A cluster was given 130 million members of multixacts, 635 MB, which is as much as
 the memory at hand allowed. In a debug build on a busy machine a handover then took 11 s and a whole restart 19 s, and members and rows read rightly. The primary's supervisor took up to 1.3 GB, and the pageservers 2.0 and 5.2 GB.
 At that ratio 4 GB of multixacts needs over 30 GB on a pageserver.
+
+**No expected failure.** For that reason no short script can try it, and the failure itself has never been seen. A smaller boot works, so it would show nothing.

@@ -20,3 +20,6 @@ filters, which stay off, and may have had another cause.
 
 **Checked independently.** Four sessions sent 500 joins, unions, shared and guarded subqueries to a node of 500 MB, with cancels and timeouts at random. Each was answered in full or failed,
 and none hung. One session was ended, probably as the largest when memory ran out. By reading, every batch and the end pass the check for stopped work.
+
+**No expected failure for the rest.** The local store that ended silently, the stalls of 10 to 40 s, and the primary that stopped under [B154](bug-B154-a-load-of-partitions-holds-up-others.md)'s load have no known trigger for a script to pull.
+B154's load was run once more at 0d2f2c1, on one busy core, and no connection was lost. The other two were not tried again.
