@@ -63,7 +63,7 @@ Checked independently, by reading. New scripts were compared with their first fo
 |---|---|
 | `restarted_pageserver_stops_no_writes.sh` | Weaker. With 1,000 rows it failed at 1669b5b. f9cfbb15 took the fix out, and gave it 300,000 rows and a memory table of 4 MB, with which 1669b5b passes. The first case is back, unchanged, as L61's expected failure `pageserver_that_forgot_stops_no_writes.sh` |
 | `primary_lacks_what_an_analyst_has_seen.sh` | Weaker: it tried its race for 45 s and its control for 10. It has its finder's 80 and 30 again |
-| `login_that_is_behind_keeps_old_settings.sh`, `a_stored_setting_is_honoured…`, `alter_system_works_when_wraparound…` | As strict for `ALTER SYSTEM`, which now needs a reload (W130). The script is **slightly weaker** for `ALTER DATABASE` and `ALTER ROLE`, after which it reloads too, though they must hold without |
+| `login_that_is_behind_keeps_old_settings.sh`, `a_stored_setting_is_honoured…`, `alter_system_works_when_wraparound…` | As strict for `ALTER SYSTEM`, which now needs a reload (W130). The script was slightly weaker for `ALTER DATABASE` and `ALTER ROLE`, after which it reloaded too. It no longer does, and passes |
 | `a_restore_does_not_take_a_lost_manifest_or_record_for_an_empty_one` | As strict. It deletes the new spare first, and `lost_manifest_is_not_rebuilt.sh` requires every row where that is left |
 | `only_withdrawals_wait_for_a_silent_node…` | As strict: `DROP DATABASE` must still commit beside waiting sessions, and must now wait too (S23) |
 | `gate.rs`, `gateway/holding.rs` | As strict. They signal by a statement's duration, since `RAISE LOG` now waits for held commits (K14) |
