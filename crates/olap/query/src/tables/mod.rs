@@ -4,6 +4,7 @@
 mod identity;
 mod loans;
 mod policies;
+mod rivals;
 mod temporaries;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -468,6 +469,7 @@ impl sql::Catalog for Tables {
     fn inside_function(&self, then: &Routine) -> Result<Option<Box<dyn sql::Catalog>>> {
         self.readers_rights().check_function(then, &self.database)?;
         let body = then.body.as_ref().ok_or_else(|| Error::internal("a function has no body"))?;
+        self.check_no_new_rival(then, body)?;
         let mut inside =
             Tables { view_role: None, is_in_present_view: body.is_resolved, ..self.clone() };
         if let Some(definer) = body.definer {
