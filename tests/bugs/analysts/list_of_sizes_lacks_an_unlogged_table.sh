@@ -4,7 +4,7 @@
 export PGOPTIONS="-c client_min_messages=error"
 # shellcheck disable=SC2119
 up
-SIZES="SELECT sum(pg_relation_size(oid)) FROM pg_class WHERE relname LIKE 'own%';"
+SIZES="SELECT relname, pg_relation_size(oid) FROM pg_class WHERE relname LIKE 'own%' ORDER BY 1;"
 q "$OLTP" -c "CREATE TABLE own AS SELECT generate_series(1, 1000)" || exit 2
 control "$SIZES"
 q "$OLTP" -c "CREATE UNLOGGED TABLE own_too AS TABLE own" || exit 2

@@ -10,6 +10,7 @@
 #include "optimizer/optimizer.h"
 #include "optimizer/planner.h"
 #include "parser/parse_coerce.h"
+#include "tcop/pquery.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/guc.h"
@@ -27,7 +28,7 @@ static planner_hook_type next_planner_hook;
 
 /* The names of the session's temporary tables, as the arguments of SET. */
 static List *temporaries;
-static bool makes_table, reads_twice;
+static bool makes_table, reads_twice, only_lists_sizes;
 static Query *first_reading;
 
 typedef struct Search {
@@ -177,6 +178,43 @@ static void pg_attribute_noreturn() tell_modifiers(PlannedStmt *plan)
     ereport(ERROR, errcode(MODIFIERS), errmsg("%s", modifiers->data));
 }
 
+static bool is_size(Node *node)
+{
+    Oid function = IsA(node, FuncExpr) ? ((FuncExpr *) node)->funcid : InvalidOid;
+
+    return function == F_PG_INDEXES_SIZE || function == F_PG_RELATION_SIZE_REGCLASS || function == F_PG_TABLE_SIZE ||
+           function == F_PG_RELATION_SIZE_REGCLASS_TEXT || function == F_PG_TOTAL_RELATION_SIZE;
+}
+
+static bool count_sizes(Node *node, void *count)
+{
+    if (node == NULL)
+        return false;
+    if (IsA(node, Query))
+        return query_tree_walker((Query *) node, count_sizes, count, 0);
+    *(int *) count += is_size(node);
+    return expression_tree_walker(node, count_sizes, count);
+}
+
+/* Each size is a column or a key of the order, as it is or made pretty. So no other value is computed from one. */
+static bool is_list_of_sizes(Query *query)
+{
+    int all = 0, listed = 0;
+    ListCell *cell;
+
+    foreach (cell, query->targetList) {
+        Node *column = (Node *) lfirst_node(TargetEntry, cell)->expr;
+
+        if (IsA(column, FuncExpr) && ((FuncExpr *) column)->funcid == F_PG_SIZE_PRETTY_INT8)
+            column = linitial(((FuncExpr *) column)->args);
+        listed += is_size(column);
+    }
+    if (listed == 0 || query->hasAggs || query->hasWindowFuncs)
+        return false;
+    count_sizes((Node *) query, &all);
+    return all == listed;
+}
+
 static PlannedStmt *on_plan(Query *query, const char *text, int options, ParamListInfo parameters)
 {
     Search search = {.parameters = parameters};
@@ -185,6 +223,8 @@ static PlannedStmt *on_plan(Query *query, const char *text, int options, ParamLi
     PlannedStmt *plan;
 
     makes_table = false;
+    if (ActivePortal == NULL)
+        only_lists_sizes = is_list_of_sizes(query);
     if (temporaries != NIL && (search_for_temporaries((Node *) query, &search) || (search.looks_up_names && search.names_temporary)))
         refuse_lookup();
     plan = (next_planner_hook ? next_planner_hook : standard_planner)(query, text, options, parameters);
@@ -230,7 +270,7 @@ void visitors_note_reading(Query *query)
     MemoryContextSwitchTo(outer);
 }
 
-/* Only the primary has an unlogged table's pages. In a list of tables its size is null, so that the others' can be had. */
+/* Only the primary has an unlogged table's pages. In a plain list its size is null, so that the others' can be had. */
 static Datum size_if_known(PGFunction size, FunctionCallInfo fcinfo)
 {
     Oid relation = PG_GETARG_OID(0);
@@ -239,6 +279,9 @@ static Datum size_if_known(PGFunction size, FunctionCallInfo fcinfo)
         return size(fcinfo);
     if (get_fn_expr_arg_stable(fcinfo->flinfo, 0))
         ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg(UNKNOWN_SIZE, get_rel_name(relation)));
+    if (!only_lists_sizes)
+        ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+                errmsg(UNKNOWN_SIZE ": ask only for those whose relpersistence is 'p'", get_rel_name(relation)));
     ereport(WARNING, errmsg(UNKNOWN_SIZE, get_rel_name(relation)));
     PG_RETURN_NULL();
 }
