@@ -7,3 +7,6 @@
 **Fix.** A prepared statement keeps every oid that it may mean. A temporary table depends on a collation only if there is one such, so it outlives the drop of one that has a twin.
 
 **Test.** `tests/bugs/reports/twin_collation_is_taken_for_the_own.sh`, which fails at 2422ca2.
+
+**Open.** That table keeps a column which PostgreSQL would drop (`reports/temporary_table_outlives_a_collation_with_a_twin`). Refusing it when either twin goes was the first attempt, and is this bug.
+Telling them apart takes the oid in each column's collation, which is part of every stored table's definition. That was not built.
