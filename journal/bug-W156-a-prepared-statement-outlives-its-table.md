@@ -10,4 +10,13 @@
 
 **Test.** `tests/bugs/programs/prepared_statement_outlives_its_temporary_table.sh`, which fails at 1669b5b.
 
-**Open.** A prepared `CREATE TABLE AS` or `DECLARE` reads its literals anew (`analysts/prepared_creation_rereads_its_literals`).
+## `CREATE TABLE AS`, `DECLARE` and `set_config`
+
+These read their literals anew at each run, since only plain queries and changes remembered a reading. Now they remember too.
+
+That alone would have spoiled a case that was right. To PostgreSQL a session's first temporary table changes the search path, so the second run of a prepared `CREATE TEMP TABLE AS` is analysed anew.
+The path that a statement remembers now says whether the session has made one. That mends plain queries too.
+
+**Cost.** Such a statement that reads a table is refused if a literal would now be read otherwise, as a query is.
+
+**Test.** `tests/bugs/analysts/prepared_creation_rereads_its_literals.sh`, which fails at 0d2f2c1.

@@ -8,4 +8,12 @@
 
 **Test.** `tests/bugs/programs/temporary_table_keeps_a_dropped_field.sh`, which fails at 1669b5b.
 
-**Open.** A composite type's fields have no numbers in the catalog, so a last one that is dropped and added again looks the same (`analysts/temporary_table_keeps_a_replaced_field`). No fix was built.
+## A last field that is dropped and added again
+
+A composite type's fields have no numbers in our catalog, so the type looked the same. It now says how many fields it has lost, and a temporary table is refused once that differs.
+
+Nothing else would tell. An equal type is not even sent to the query nodes, and asking the row store would cost each use of such a table some tenths of a second.
+
+**Cost.** The lake's records have format 13, and the feed's protocol version 15. An earlier cut's catalog is fetched whole, once.
+
+**Test.** `tests/bugs/analysts/temporary_table_keeps_a_replaced_field.sh`, which fails at 0d2f2c1.

@@ -11,4 +11,6 @@ around() { q "$OLTP" -c "DROP TYPE IF EXISTS pair CASCADE; CREATE TYPE pair AS (
 CHANGE="ALTER TYPE pair DROP ATTRIBUTE b, ADD ATTRIBUTE b int"
 [[ $(around "$OLAP" "ANALYZE") == "(1,2)" && $(around "$OLTP" "$CHANGE") == "(1,)" ]] || exit 2
 got=$(around "$OLAP" "$CHANGE"); [[ $got == "(1,)" || $got == *0A000 ]] || bad "expected (1,), got $got"
+# Here the field was replaced before the table was made.
+got=$(answer "$OLAP" "CREATE TEMP TABLE t AS SELECT ROW(1, 2)::pair AS p; TABLE t;" | tail -n 1); [ "$got" = "(1,2)" ] || bad "a later table has $got"
 exit $FAILED

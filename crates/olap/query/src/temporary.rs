@@ -28,7 +28,11 @@ const SMALL_BYTES_MAX: usize = 256 << 10;
 const CHUNKS_PER_THREAD_MIN: usize = 16;
 
 #[derive(Clone, Default)]
-pub struct Temporaries(Arc<BTreeMap<String, Arc<Temporary>>>);
+pub struct Temporaries {
+    tables: Arc<BTreeMap<String, Arc<Temporary>>>,
+    /// It comes with the first table, and outlasts the last.
+    pub has_schema: bool,
+}
 
 #[derive(Clone)]
 pub struct Temporary {
@@ -39,8 +43,17 @@ pub struct Temporary {
     chunks: Vec<Chunk>,
 }
 
-/// An oid, and the columns of the table whose row type it is.
-pub type Dependency = (u32, Arc<[rows::Column]>);
+/// An oid, and its fields.
+pub type Dependency = (u32, Fields);
+
+/// What tells a type's fields from later ones with their names.
+#[derive(Default)]
+pub struct Fields {
+    /// Those of the table whose row type it is.
+    pub columns: Arc<[rows::Column]>,
+    /// How many a composite type has lost.
+    pub dropped: u32,
+}
 
 #[derive(Clone)]
 struct Chunk {
@@ -84,27 +97,32 @@ impl Drop for Taken {
 
 impl Temporaries {
     pub fn get(&self, name: &str) -> Option<&Temporary> {
-        self.0.get(name).map(|it| &**it)
+        self.tables.get(name).map(|it| &**it)
     }
 
     pub fn names(&self) -> impl Iterator<Item = &String> {
-        self.0.keys()
+        self.tables.keys()
     }
 
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.tables.len()
     }
 
     /// `None` drops it.
     pub fn set(&mut self, name: &str, table: Option<Temporary>) {
+        self.has_schema |= table.is_some();
         match table {
-            Some(table) => Arc::make_mut(&mut self.0).insert(name.to_owned(), table.into()),
-            None => Arc::make_mut(&mut self.0).remove(name),
+            Some(table) => Arc::make_mut(&mut self.tables).insert(name.to_owned(), table.into()),
+            None => Arc::make_mut(&mut self.tables).remove(name),
         };
     }
 
+    pub fn clear(&mut self) {
+        self.tables = Arc::default();
+    }
+
     pub fn commit(&mut self) {
-        for (name, table) in self.clone().0.iter() {
+        for (name, table) in self.tables.clone().iter() {
             match table.shape.on_commit {
                 OnCommit::Preserve => {}
                 OnCommit::Delete => self.set(name, Some(table.emptied())),

@@ -13,6 +13,13 @@ use crate::{Definition, Session};
 /// What each literal with an enum's labels was read as, by its type and its text.
 pub type Labels = BTreeMap<(u32, String), String>;
 
+/// The schemas that are named, and whether the session has one for temporary tables.
+type Path = (Vec<String>, bool);
+
+fn path_of(session: &Session) -> Path {
+    (session.search_path.clone(), session.has_temporary_schema)
+}
+
 /// All copies of a statement share it.
 #[derive(Clone, Debug, Default)]
 pub struct LastAnalysis(Arc<Mutex<Option<Analysis>>>, Arc<OnceLock<Zone>>);
@@ -20,7 +27,7 @@ pub struct LastAnalysis(Arc<Mutex<Option<Analysis>>>, Arc<OnceLock<Zone>>);
 #[derive(Debug)]
 struct Analysis {
     zone: Zone,
-    search_path: Vec<String>,
+    search_path: Path,
     relations: Vec<Definition>,
     labels: Labels,
     /// At the last reading, some of those meant other values.
@@ -36,8 +43,14 @@ impl LastAnalysis {
     /// To read the literals under, unless the relations turn out to have changed.
     pub fn zone(&self, session: &Session) -> Zone {
         let last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let last = last.as_ref().filter(|it| it.search_path == session.search_path);
+        let last = last.as_ref().filter(|it| it.search_path == path_of(session));
         last.map_or(&session.zone, |it| &it.zone).clone()
+    }
+
+    /// That of the last analysis that is known, or else the first.
+    pub fn known_zone(&self, session: &Session) -> Zone {
+        let last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        last.as_ref().map_or_else(|| self.first_zone(session), |it| it.zone.clone())
     }
 
     pub fn has_lost_labels(&self) -> bool {
@@ -57,7 +70,7 @@ impl LastAnalysis {
         read_otherwise: bool,
         labels: &Labels,
     ) -> Result<bool> {
-        let search_path = session.search_path.clone();
+        let search_path = path_of(session);
         let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let holds = last.as_ref().is_some_and(|it| {
             let mut pairs = it.relations.iter().zip(&relations);
@@ -80,11 +93,15 @@ impl LastAnalysis {
             let (zone, labels) = (session.zone.clone(), labels.clone());
             *last = Some(Analysis { zone, search_path, relations, labels, has_lost_labels: false });
         } else if read_otherwise && !relations.is_empty() {
-            return Err(Error::unsupported(
-                "a literal that has changed its meaning since its statement was prepared, under \
-                 another time zone or DateStyle (prepare it again),",
-            ));
+            return Err(changed_meaning());
         }
         Ok(holds || !read_otherwise)
     }
+}
+
+pub fn changed_meaning() -> Error {
+    Error::unsupported(
+        "a literal that has changed its meaning since its statement was prepared, under \
+         another time zone or DateStyle (prepare it again),",
+    )
 }

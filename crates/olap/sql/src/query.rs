@@ -17,7 +17,7 @@ use crate::functions::aggregate::is_row;
 use crate::introspection::has_system_schema;
 use crate::lower::{Lowering, OwnPlanner};
 use crate::plan::{Collated, Named, Optimized, Rel, Scalar, bounds, totals};
-use crate::prepared::LastAnalysis;
+use crate::prepared::{LastAnalysis, changed_meaning};
 use crate::{Catalog, Scatter, Session};
 
 /// What turning a tree into text needs, for each byte of the encoded tree. The library copies it.
@@ -33,6 +33,8 @@ struct Written {
     text: Option<String>,
     /// Why it could not be described here when it was prepared.
     refusal: OnceLock<Error>,
+    /// Of the statement that its literals were taken from.
+    lender: Option<LastAnalysis>,
 }
 
 /// What a query's meaning depends on, apart from its text and its session.
@@ -130,7 +132,8 @@ impl Query {
     }
 
     pub(crate) fn written(tree: SelectStmt, text: Option<&str>) -> Query {
-        let written = Written { tree, text: text.map(str::to_owned), refusal: OnceLock::new() };
+        let written =
+            Written { tree, text: text.map(str::to_owned), refusal: OnceLock::new(), lender: None };
         Query(written.into(), Purpose::Plain, None)
     }
 
@@ -142,8 +145,15 @@ impl Query {
 
     /// Another tree for the same statement.
     pub(crate) fn rewritten(&self, tree: SelectStmt) -> Query {
-        let written = Written { tree, text: None, refusal: self.0.refusal.clone() };
-        Query(written.into(), Purpose::Plain, self.2.clone())
+        let (refusal, lender) = (self.0.refusal.clone(), self.0.lender.clone());
+        Query(Written { tree, text: None, refusal, lender }.into(), Purpose::Plain, self.2.clone())
+    }
+
+    /// Another query with some of its literals. It is refused if one of them now means something else.
+    pub(crate) fn lending_literals(&self, other: &Query) -> Query {
+        let (tree, lender) = (other.tree().clone(), self.2.clone());
+        let written = Written { tree, text: None, refusal: OnceLock::new(), lender };
+        Query(written.into(), Purpose::Plain, None)
     }
 
     /// One that remembers how its literals were read, from when it is first described.
@@ -253,6 +263,11 @@ impl Query {
     fn bind(&self, binder: &mut Binder) -> Result<Bound> {
         if let Some(refusal) = self.0.refusal.get() {
             return Err(refusal.clone());
+        }
+        if let Some(lender) = &self.0.lender {
+            binder.read_literals_in(&lender.known_zone(binder.session));
+            let bound = self.bind_once(binder)?;
+            return if binder.has_read_otherwise { Err(changed_meaning()) } else { Ok(bound) };
         }
         let Some(last) = &self.2 else { return self.bind_once(binder) };
         let (catalog, session, fresh) = (binder.catalog, binder.session, binder.restarted());

@@ -19,6 +19,8 @@ pub struct Session {
     pub search_path: Vec<String>,
     /// If the path names `pg_temp`, how many of those come after it.
     pub schemas_after_temporary: Option<usize>,
+    /// It has made a temporary table. To PostgreSQL the first is a change of the path.
+    pub has_temporary_schema: bool,
     /// `current_user`, and `session_user`.
     pub user: String,
     pub login: String,

@@ -90,6 +90,9 @@ pub struct UserType {
     /// Of a domain, its base type.
     pub ty: PgType,
     pub domain: Option<Domain>,
+    /// Of a composite type. Nothing else shows that a field was dropped and added again.
+    #[serde(deserialize_with = "crate::added::since::<13, _, _>")]
+    pub dropped_fields: u32,
 }
 
 /// With what it takes from the domains that it is based on.

@@ -117,7 +117,10 @@ impl Builder<'_, '_> {
         self.owner.set(row.owner);
         let (schema, name) = (self.schema_name(row.namespace)?.to_owned(), row.name.clone());
         let ty = self.describe(oid, -1).map_or_else(|| self.uninterpreted(oid), |it| it.1);
-        Some(UserType { oid, schema, name, ty, domain: self.constraints(row) })
+        let fields = self.class(row.relation).map(|_| self.attributes(row.relation));
+        let dropped_fields =
+            fields.map_or(0, |all| all.iter().filter(|it| it.is_dropped).count() as u32);
+        Some(UserType { oid, schema, name, ty, domain: self.constraints(row), dropped_fields })
     }
 
     fn constraints(&self, row: &catalog::PgType) -> Option<Domain> {

@@ -77,7 +77,7 @@ pub struct Database {
 }
 
 fn true_unless_outdated<'de, D: serde::Deserializer<'de>>(stored: D) -> Result<bool, D::Error> {
-    Ok(types::added::since::<8, bool, _>(stored)? && types::added::format() >= 12)
+    Ok(types::added::since::<8, bool, _>(stored)? && types::added::format() >= 13)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -114,7 +114,7 @@ impl Session {
             Statement::Unlisten => "UNLISTEN",
             Statement::DiscardAll => self.discard_all().map(|()| "DISCARD ALL")?,
             Statement::DiscardTemporary => {
-                self.temporaries = Default::default();
+                self.temporaries.clear();
                 "DISCARD TEMP"
             }
             Statement::Prepare { name, types, query } => {
@@ -228,7 +228,8 @@ impl Session {
         }
         self.portals.clear();
         self.statements.clear();
-        (self.last_read, self.seen, self.temporaries) = Default::default();
+        (self.last_read, self.seen) = Default::default();
+        self.temporaries.clear();
         self.set(ROLE, None, false)?;
         self.change_settings(false, Settings::reset_all)?;
         self.end_implicit_transaction();

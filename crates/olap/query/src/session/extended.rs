@@ -73,6 +73,12 @@ impl Session {
         }
         let statement = statement.map(|statement| match statement {
             Statement::Query(query) => Statement::Query(query.prepared()),
+            Statement::Declare { name, query, binary, hold } => {
+                Statement::Declare { name, query: query.prepared(), binary, hold }
+            }
+            Statement::SetConfig { calls, arguments } => {
+                Statement::SetConfig { calls, arguments: arguments.prepared() }
+            }
             other => other,
         });
         let (parameters, columns) = self.describe_statement(statement.as_ref(), types).await?;

@@ -464,6 +464,7 @@ impl Session {
             transaction_start: self.transaction.as_ref().map_or(statement_start, |it| it.start),
             statement_start,
             position: tables.reading.position().to_string(),
+            has_temporary_schema: self.temporaries.has_schema,
             falls_back: self.settings.falls_back(),
             settings: self.all_settings(),
             ..Default::default()

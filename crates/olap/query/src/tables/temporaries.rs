@@ -9,7 +9,7 @@ use types::{Error, PgType, Result, Value};
 
 use super::Tables;
 use crate::rights::{Rights, denied};
-use crate::temporary::{Dependency, Temporary};
+use crate::temporary::{Dependency, Fields, Temporary};
 
 impl Tables {
     pub fn has_read_temporary(&self) -> bool {
@@ -74,7 +74,8 @@ impl Tables {
             };
             fields_of(&self.rights.database, *oid).is_some()
                 && fields_of(&self.database, *oid).is_none_or(|now| {
-                    then.len() == now.len() && then.iter().zip(&*now).all(is_same)
+                    (then.columns.len(), then.dropped) == (now.columns.len(), now.dropped)
+                        && then.columns.iter().zip(&*now.columns).all(is_same)
                 })
         };
         if !table.dependencies.iter().all(is_kept) {
@@ -120,11 +121,12 @@ impl Tables {
 }
 
 /// `None` if there is no such type or collation.
-fn fields_of(Database { definitions, tables, .. }: &Database, oid: u32) -> Option<Arc<[Column]>> {
-    let is_defined =
-        definitions.types.get(&oid).is_some() || definitions.collations.get(&oid).is_some();
-    let table = tables.values().find(|it| it.row_type[0] == oid);
-    table.map(|it| it.columns.clone()).or_else(|| is_defined.then(Arc::default))
+fn fields_of(Database { definitions, tables, .. }: &Database, oid: u32) -> Option<Fields> {
+    match (tables.values().find(|it| it.row_type[0] == oid), definitions.types.get(&oid)) {
+        (Some(table), _) => Some(Fields { columns: table.columns.clone(), dropped: 0 }),
+        (_, Some(own)) => Some(Fields { dropped: own.dropped_fields, ..Fields::default() }),
+        _ => definitions.collations.get(&oid).map(|_| Fields::default()),
+    }
 }
 
 /// As at a position from before it was added.

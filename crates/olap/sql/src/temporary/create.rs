@@ -122,6 +122,7 @@ fn with_query(
     if_not_exists: bool,
 ) -> Result<Creation> {
     refuse_if(!into.access_method.is_empty() || !into.table_space_name.is_empty(), "such storage")?;
+    let query = query.prepared();
     let (column_names, shape) = (owned_names(&into.col_names), empty_shape(into.on_commit()));
     Ok(Creation { name, query, has_data: !into.skip_data, if_not_exists, column_names, shape })
 }

@@ -301,11 +301,11 @@ impl Query {
             target(literal.cloned().unwrap_or_else(|| column([word(&own.name)])))
         };
         let target_list = staged.columns.iter().enumerate().map(value).collect();
-        query_of(pb::SelectStmt {
+        self.lending_literals(&query_of(pb::SelectStmt {
             target_list,
             from_clause: vec![staged_as(STAGED)],
             ..Default::default()
-        })
+        }))
     }
 }
 

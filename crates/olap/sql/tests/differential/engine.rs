@@ -299,7 +299,14 @@ impl Endpoint for Engine {
             let (oid, name) = (row.get(0), row.get::<_, String>(2));
             let ty = EnumType { oid, array_oid: row.get(1), name: name.clone(), labels };
             let (schema, ty) = ("public".to_owned(), PgType::Enum(ty.into()));
-            self.definitions.types.insert(UserType { oid, schema, name, ty, domain: None });
+            self.definitions.types.insert(UserType {
+                oid,
+                schema,
+                name,
+                ty,
+                domain: None,
+                dropped_fields: 0,
+            });
         }
         let collations = "SELECT collnamespace::regnamespace::text, collname::text,
                 coalesce(to_jsonb(c) ->> 'colliculocale', nullif(to_jsonb(c) ->> 'colllocale', 'C')),
