@@ -19,10 +19,6 @@
 **Geometric values.** If the first 16 MB of a binary result have a NaN that is held as text, the row store is preferred (`session/nans.rs`). Sending all points by it would have slowed plain queries for a rare value.
 `tests/bugs/analysts/nan_in_a_point_loses_its_sign.sh` fails at 1669b5b.
 
-**Where the row store cannot answer.** A first refusal went by the letters `NaN`, in a text field too, and was undone ([B234](bug-B234-an-ordinary-nan-was-refused.md)).
-The engine now takes the value apart, and refuses only a float that is a NaN and was held as text. That refuses an ordinary NaN too, since its text is the same. It can be read as text.
-`analysts/nan_loses_its_sign_without_the_row_store` fails at 0d2f2c1.
-
 **Sums and filters of sizes** passed over the null, and gave a wrong number or too few rows. The null is now given only to a query in which each size is a column or a key of the order. Any other is refused, and told to leave such tables out.
 `analysts/sum_of_sizes_lacks_an_unlogged_table` fails at 0d2f2c1.
 
@@ -30,6 +26,10 @@ The engine now takes the value apart, and refuses only a float that is a NaN and
 
 **The null in a plain list** (`analysts/list_of_sizes_lacks_an_unlogged_table`). The log has no trace of these sizes, so no position has a right answer. Asking the primary would serve `latest` alone.
 Refusing the list too is one line, and would take `\dt+` from every analyst of a database that has one unlogged table.
+
+**A NaN that the row store cannot send** (`analysts/nan_loses_its_sign_without_the_row_store`). Refusing it was built twice, and undone twice.
+The first went by the letters `NaN`, in a text field too ([B234](bug-B234-an-ordinary-nan-was-refused.md)). The second took the value apart, and refused only a float that was held as text. The script then passed.
+But an ordinary NaN has the same text, and the engine must send that: `analytic styles::every_value_is_sent_as_postgresql_sends_it` failed on its points. A whole table's export is too high a price for one bit.
 
 **A NaN that is taken out of a composite** (`analysts/nan_that_is_taken_out_loses_its_sign`) is an ordinary float by the time that it is sent. Its sign went when the lake's text was written.
 Keeping it takes another form of such columns, which other engines read. Refusing it where it is taken out would fail text results, which are right.

@@ -288,10 +288,10 @@ impl Rows {
             {
                 if let Relayed::Rows(batch) = &next {
                     bytes += batch.get_array_memory_size() + batch.num_rows();
-                    has_nan |= self.may_have_nans.iter().any(|it| {
-                        let (values, ty) = (batch.column(*it), &self.columns[*it].ty);
-                        (0..values.len()).any(|row| nans::is_at(values, row, ty))
-                    });
+                    has_nan |= self
+                        .may_have_nans
+                        .iter()
+                        .any(|it| nans::are_among(batch.column(*it), &self.columns[*it].ty));
                 }
                 held.push(Ok(next));
             }
@@ -318,12 +318,6 @@ impl Rows {
     ) -> Result<bool> {
         let values = batch.column(index);
         if self.relayed_as.is_none() {
-            let ty = &self.columns[index].ty;
-            if format == Format::Binary && nans::may_hide_in(ty) && nans::is_at(values, row, ty) {
-                return Err(Error::unsupported(format!(
-                    "the binary form of a NaN in a value of type {ty}, which can be read as text,"
-                )));
-            }
             return sql::encode(values, row, &self.columns[index], format, zone, out);
         }
         out.extend_from_slice(values.as_binary::<i32>().value(row));
