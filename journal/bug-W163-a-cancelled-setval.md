@@ -6,6 +6,6 @@
 
 **Cause.** Of all functions, only those of advisory locks counted as lasting.
 
-**Fix.** `setval`, `setseed`, `lo_export` and every volatile built-in function named `pg_` count, but for a few that are known to be harmless. Such a request succeeds, and passes the cancel on.
+**Fix.** `setval`, `setseed`, `lo_export` and the built-in functions that act on the server count ([B241](bug-B241-a-cancel-passes-a-write.md)). Such a request succeeds, and passes the cancel on.
 
 **Test.** `tests/bugs/programs/cancelled_select_has_taken_effect.sh`.

@@ -150,21 +150,24 @@ static void note_lasting_effect(void)
     has_lasting_effect |= QueryCancelHoldoffCount == 0;
 }
 
-/* Of PostgreSQL's volatile functions, those that run the server are named pg_. They count unless they are known not to. */
 void cancels_note_function(Oid function)
 {
-    static const char *const HARMLESS[] = {"_sleep", "_notify", "_xact_", "_current_", "_size"};
+    /* How the names begin of PostgreSQL's volatile functions whose effect no rollback undoes. */
+    static const char *const LASTING[] = {
+        "lo_export", "pg_advisory_lock", "pg_advisory_unlock", "pg_backup_", "pg_cancel_backend", "pg_copy_", "pg_create_", "pg_drop_",
+        "pg_log_", "pg_logical_slot_get_", "pg_promote", "pg_reload_conf", "pg_replication_origin_advance",
+        "pg_replication_origin_session_reset", "pg_replication_origin_session_setup", "pg_replication_origin_xact_",
+        "pg_replication_slot_advance", "pg_rotate_", "pg_stat_reset", "pg_switch_wal", "pg_sync_", "pg_terminate_backend",
+        "pg_try_advisory_lock", "pg_wal_replay_", "setseed", "setval",
+    };
     const char *name;
-    bool lasts;
 
     if (requests_left == 0 || function >= FirstNormalObjectId || func_volatile(function) != PROVOLATILE_VOLATILE)
         return;
     name = get_func_name(function);
-    lasts = strncmp(name, "pg_", 3) == 0 || strcmp(name, "setval") == 0 || strcmp(name, "setseed") == 0 || strcmp(name, "lo_export") == 0;
-    for (size_t i = 0; i < lengthof(HARMLESS); i++)
-        lasts &= strstr(name, HARMLESS[i]) == NULL;
-    if (lasts)
-        note_lasting_effect();
+    for (size_t i = 0; i < lengthof(LASTING); i++)
+        if (strncmp(name, LASTING[i], strlen(LASTING[i])) == 0)
+            note_lasting_effect();
 }
 
 void cancels_note_reply(char type)
