@@ -380,6 +380,12 @@ pub async fn call_as_gateway(cluster: &ClusterConfig, primary: &Member, timeout:
     }
 }
 
+/// Whether another node of this cluster answers at a member's address.
+pub async fn is_displaced(cluster: &ClusterConfig, member: &Member, wait: Duration) -> bool {
+    let answer = request(cluster, member, Method::GET, "/status").timeout(wait).send().await;
+    answer.is_ok_and(|it| it.status() == StatusCode::MISDIRECTED_REQUEST)
+}
+
 /// Asks a member for its status.
 pub async fn status_of(
     cluster: &ClusterConfig,

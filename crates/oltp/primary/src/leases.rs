@@ -13,6 +13,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use base::Lsn;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use logclient::Progress;
 use node::clock::BootTime;
@@ -28,6 +29,7 @@ use tokio::time::{sleep, timeout};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(2);
+const DISPLACED_WAIT_MAX: Duration = Duration::from_millis(500);
 
 /// Those of the term that this primary leads, if any.
 #[derive(Clone, Default)]
@@ -91,6 +93,7 @@ impl Leases {
         earlier: Vec<Holder>,
     ) {
         channel.set_withdrawals_known(inherited_end);
+        let earlier = without_the_gone(&cluster, earlier).await;
         let led_until = Mutex::new(progress.borrow().lease_until);
         let (nodes, withdrawn, met) = Default::default();
         let addresses =
@@ -233,9 +236,9 @@ impl OfTerm {
                 continue;
             }
             // A process that is catching up has never asked for a lease.
-            let status = || node::admin::status_of(&self.cluster, &node, STATUS_WAIT_MAX);
-            let has_none = is_vacant(&node.address) && is_vacant(&node.admin_address)
-                || status().await.is_ok_and(|it| it.state == State::CatchingUp);
+            let status = node::admin::status_of(&self.cluster, &node, STATUS_WAIT_MAX);
+            let has_none = is_gone(&self.cluster, &node).await
+                || status.await.is_ok_and(|it| it.state == State::CatchingUp);
             // It may have been removed, and added again elsewhere.
             let has_moved =
                 self.addresses.lock().get(&node.name).is_some_and(|it| *it != node.address);
@@ -268,6 +271,24 @@ fn running_under<'a>(
 /// The holder's clock may be a tenth slower.
 fn end_of(length: Duration) -> BootTime {
     BootTime::now() + length.saturating_add(length / 10)
+}
+
+/// A node that the file now has elsewhere, or lacks, may have been stopped since the last leader named it.
+async fn without_the_gone(cluster: &ClusterConfig, earlier: Vec<Holder>) -> Vec<Holder> {
+    let listed = node::roster::query_nodes(cluster);
+    let unless_gone = async |holder: Holder| {
+        let Holder { node, asked_from } = &holder;
+        let has_moved = asked_from.as_ref().is_some_and(|it| *it != node.address);
+        (listed.contains(node) || has_moved || !is_gone(cluster, node).await).then_some(holder)
+    };
+    join_all(earlier.into_iter().map(unless_gone)).await.into_iter().flatten().collect()
+}
+
+/// Whether its ports on this machine are free, or another node has the one that it would keep to its end.
+async fn is_gone(cluster: &ClusterConfig, node: &Member) -> bool {
+    let is_here = node.admin_address.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback());
+    is_vacant(&node.address) && is_vacant(&node.admin_address)
+        || is_here && node::admin::is_displaced(cluster, node, DISPLACED_WAIT_MAX).await
 }
 
 /// Whether it is an address of this machine at which nothing listens. A refused connection would not
