@@ -4,6 +4,19 @@
 
 **Cause.** K14's fix sleeps in the backend (`gate_admits_message`). At 2422ca2 a hot row fell from 2,335 to 146 updates a second.
 
-**Open,** and not tried. The supervisor could hold the line instead. Deleting that branch of `messages.c` would reopen K14.
+**Fix.** The backend sends the finished line, with the position that it needs, down a socket, and a thread of the supervisor writes it once that is on a majority (`lines.rs`).
+Other sessions' lines queue behind one that is held, so the log keeps its order. On a busy machine and a debug build the hot row took 5,481 updates a second, and 3,843 with a line each.
 
-**Test.** `tests/bugs/leaders/logged_lines_hold_the_pools_backends.sh`.
+| Not taken | Why not |
+|---|---|
+| Keeping the line in the backend until its transaction ends | A long job's progress would not show, and a timer in the backend is cancelled by every error |
+| A worker of PostgreSQL's in place of the supervisor | It dies with the server, and takes the last lines before a crash along |
+
+**First form.** The supervisor wrote to its own log, so with `logging_collector` the backend still waited: 84 updates a second of 4,595. The backend's standard error now travels with the line.
+
+**Cost.** A line can reach the log a millisecond after its statement's reply.
+
+**Remains.** The supervisor cannot write to syslog for a backend, which then waits as before. So it does for a line of over 32 kB, whose pieces others could come between.
+`long_lines_hold_the_pools_backends.sh` is expected to fail.
+
+**Tests.** In `tests/bugs/leaders`: `logged_lines_hold_the_pools_backends.sh`, which fails at 0d2f2c1, and `held_lines_keep_their_order.sh`.

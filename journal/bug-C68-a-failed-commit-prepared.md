@@ -4,6 +4,6 @@
 
 **Cause.** W164's fix noted the commit before the statement, and a subtransaction's abort never cleared the note.
 
-**Fix.** No request waits for a `COMMIT PREPARED`. That leaves W164 open for prepared transactions.
+**Fix.** A handler around the statement clears the note, however it fails. For a while no request waited for a `COMMIT PREPARED` at all, which reopened W164.
 
 **Test.** `tests/bugs/schemas/failed_commit_prepared_stalls_every_request.sh`.

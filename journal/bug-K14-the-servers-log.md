@@ -13,7 +13,7 @@ If the incarnation ends first, the log has only the line's SQLSTATE and where it
 
 **Failed attempt.** The first form waited at the gate itself, and so for rounds that others had begun. `a_lease_alone_lets_no_read_out` found that. Three other tests signalled by `RAISE LOG` beside held commits, and now use a statement's duration.
 
-**Cost.** Beside writers, a logged error or `RAISE LOG` takes up to one commit's time longer, with its locks held. Not measured.
+**Cost.** The backend first waited itself, with its locks, which was [B238](bug-B238-a-logged-line-holds-locks.md).
 
 **Not covered.** What a superuser's C function writes by system calls of its own, which no library can hold back.
 

@@ -22,6 +22,9 @@
 - Logging `postgresql.auto.conf` again, which every release counts. A primary that has set the stored settings aside would erase them.
 - Looking at `pg_database`'s pages in every step, which is a request to another shard on the way of each `latest`.
 
-**Not covered, by reading.** A primary that dies in the drop while a transaction is prepared since before its own boot. And analysts can log in while the drop still runs, where PostgreSQL has them wait.
+**Beside a prepared transaction.** A boot was noticed by the transactions that it abandons, and an older prepared one holds that mark still. So a boot that finds any writes the shim's record too.
+`half_dropped_database_stays_open_beside_a_prepared_transaction.sh` fails at 0d2f2c1.
+
+**Not covered, by reading.** Analysts can log in while the drop still runs, where PostgreSQL has them wait.
 
 **Test.** `tests/bugs/ddl/half_dropped_database_stays_open_until_ddl.sh`. All three of its ways fail at 1669b5b.

@@ -141,6 +141,11 @@ impl Leader {
         Some(census.roster.seat(census.roster.voters().find(knows_better)?)?.name.clone())
     }
 
+    /// `tell` gets each commit position before any safekeeper does, which [`Leader::progress`] cannot promise.
+    pub fn before_announcing(&self, tell: impl Fn(Lsn) + Send + Sync + 'static) {
+        assert!(self.proposer.on_announcing.set(Box::new(tell)).is_ok(), "a term boots once");
+    }
+
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.proposer.progress.subscribe()
     }

@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -65,6 +65,7 @@ pub struct Proposer {
     pub progress: watch::Sender<Progress>,
     pub notes: broadcast::Sender<Bytes>,
     pub contact: Contact,
+    pub on_announcing: OnceLock<Box<dyn Fn(Lsn) + Send + Sync>>,
     may_have_request: Notify,
 }
 
@@ -76,6 +77,7 @@ impl Proposer {
             contact: Contact::new(timing),
             progress: watch::Sender::default(),
             notes: broadcast::Sender::new(QUEUED_NOTES_MAX),
+            on_announcing: OnceLock::new(),
             may_have_request: Notify::new(),
         });
         let connected = proposer.clone();
@@ -163,7 +165,13 @@ impl Proposer {
     fn next_request(&self, member: MemberId) -> Option<Request> {
         match &mut *self.role.lock() {
             Role::Candidate(candidate) => candidate.next_request(now(), member),
-            Role::Leader(leader) => leader.next_request(now(), member),
+            Role::Leader(leader) => {
+                let request = leader.next_request(now(), member)?;
+                if let (Some(tell), Some(commit)) = (self.on_announcing.get(), leader.commit()) {
+                    tell(commit);
+                }
+                Some(request)
+            }
         }
     }
 

@@ -191,11 +191,13 @@ impl Supervisor {
         let skip = skipped.skip_xids(shim::UNLOGGED_XIDS_MAX);
         let abort = skipped.abort_lost(crate::server::unix_seconds());
         let loaded = skipped.load_settings();
+        let overwritten = skipped.declare_overwritten();
         let safe = skipped.declare_safe();
         let boot = skipped.boot(Mode::Primary, crate::server::unix_seconds());
         let next_xid = skipped.state.next_xid();
         drop(skipped);
-        leader.append([&skip[..], &abort, &loaded, &safe, &boot.checkpoint].concat().into());
+        let records = [&skip[..], &abort, &loaded, &overwritten, &safe, &boot.checkpoint];
+        leader.append(records.concat().into());
 
         let channel = Channel::for_primary(
             cluster.epoch,
@@ -208,6 +210,14 @@ impl Supervisor {
         channel.set_forked(self.findings.borrow().is_forked);
         incarnation.channel = Some(channel.clone());
         self.unlogged.begin(&channel);
+        let (told, lines) = (channel.clone(), channel.clone());
+        leader.before_announcing(move |commit| told.announce(commit));
+        std::thread::Builder::new().name("held-lines".into()).spawn(move || {
+            if let Err(error) = lines.pass_lines() {
+                tracing::warn!("cannot read PostgreSQL's lines for the log: {error}");
+                lines.fence();
+            }
+        })?;
         let pump = pump::run(
             cluster.id,
             boot.log_end,

@@ -117,6 +117,15 @@ impl BootState {
         self.append_noop(&[state::AUTO_CONF_TAG, &file].concat())
     }
 
+    /// The last primary may have died in a `DROP DATABASE`. Readers look for that when a boot abandons
+    /// transactions, which one that is prepared can prevent. Returns the log bytes that make them look.
+    pub fn declare_overwritten(&mut self) -> Vec<u8> {
+        match self.state.prepared_count() {
+            0 => Vec::new(),
+            _ => self.append_noop(state::OVERWRITTEN_TAG),
+        }
+    }
+
     fn append_noop(&mut self, data: &[u8]) -> Vec<u8> {
         let mut encoder = Encoder::new(self.state.cluster_id(), self.log_end);
         let record = encoder.noop(data);

@@ -307,7 +307,7 @@ ssize_t read(int fd, void *bytes, size_t length)
 ssize_t write(int fd, const void *bytes, size_t length)
 {
     if (fd == STDERR_FILENO)
-        return write_to_log(bytes, length);
+        return messages_write(bytes, length);
     /* The zeros of a new segment. */
     if (file_of_kind(fd, SHARED_MEMORY))
         return length;

@@ -181,17 +181,22 @@ static void doze(uint64 changes, XLogRecPtr needed)
     wake_others();
 }
 
-/* A line of the server's log waits for the commits that it can show. It may be stale, so it needs no lease. False if the wait is in vain. */
-bool gate_admits_message(void)
+/* The log that a line of the server's log can reflect. The line may be stale, so it needs no lease. */
+XLogRecPtr gate_mark_line(void)
 {
-    XLogRecPtr needed;
-
     /* No row is read in these, and the position cannot be asked for: see find_needed. */
     if (CritSectionCount > 0 || MyProc == NULL || sigismember(&BlockSig, SIGQUIT))
-        return true;
-    needed = ring_publish();
+        return InvalidXLogRecPtr;
+    return ring_publish();
+}
+
+/* For a line that the supervisor cannot hold. It follows those that are held. False if the wait is in vain. */
+bool gate_admits_line(XLogRecPtr needed)
+{
+    const uint64 held = channel->lines_held;
+
     owes_farewell = true;
-    for (long us = 100; channel->safe_log < needed && !is_over(); us = Min(2 * us, 5000))
+    for (long us = 100; (channel->safe_log < needed || channel->lines_written < held) && !is_over(); us = Min(2 * us, 5000))
         pg_usleep(us);
     owes_farewell = false;
     return channel->safe_log >= needed;

@@ -284,6 +284,30 @@ static bool discards_sequences(Node *statement)
     return discard != NULL && (discard->target == DISCARD_ALL || discard->target == DISCARD_SEQUENCES);
 }
 
+static bool commits_prepared(Node *statement)
+{
+    return IsA(statement, TransactionStmt) && ((TransactionStmt *) statement)->kind == TRANS_STMT_COMMIT_PREPARED;
+}
+
+/* Requests wait for the note, so it must go before an error is sent to a client that may not read it. */
+static void commit_prepared(PlannedStmt *plan, const char *text, bool read_only_tree, ProcessUtilityContext context,
+                            ParamListInfo parameters, QueryEnvironment *environment, DestReceiver *destination,
+                            QueryCompletion *completion)
+{
+    PG_TRY();
+    {
+        stragglers_begin_commit(true);
+        next_utility_hook(plan, text, read_only_tree, context, parameters, environment, destination, completion);
+    }
+    PG_CATCH();
+    {
+        stragglers_end_commit();
+        PG_RE_THROW();
+    }
+    PG_END_TRY();
+    stragglers_end_commit();
+}
+
 static bool vacuums_database(Node *statement)
 {
     return IsA(statement, VacuumStmt) && ((VacuumStmt *) statement)->is_vacuumcmd && ((VacuumStmt *) statement)->rels == NIL;
@@ -312,8 +336,8 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     /* It may make PostgreSQL forget which file a sequence had, or that it was used. */
     if (IsTransactionState())
         sequences_note_used(has_set_sequence);
-    (next_utility_hook ? next_utility_hook : standard_ProcessUtility)(plan, text, read_only_tree, context, parameters,
-                                                                      environment, destination, completion);
+    (commits_prepared(plan->utilityStmt) ? commit_prepared : next_utility_hook)(plan, text, read_only_tree, context, parameters,
+                                                                                environment, destination, completion);
     session_note_utility_end(plan->utilityStmt);
     if (resets_sequences)
         sequences_discard();
@@ -340,7 +364,7 @@ void hooks_init(void)
     needs_fmgr_hook = on_lookup;
     RegisterXactCallback(on_transaction_event, NULL);
     RegisterSubXactCallback(on_subtransaction_event, NULL);
-    next_utility_hook = ProcessUtility_hook;
+    next_utility_hook = ProcessUtility_hook ? ProcessUtility_hook : standard_ProcessUtility;
     ProcessUtility_hook = on_utility;
     next_access_hook = object_access_hook;
     object_access_hook = on_object_access;

@@ -1,7 +1,18 @@
 /* PostgreSQL's messages: which may go to the server's log and when, and which end the incarnation. */
 #include "shim.h"
 
+#include <poll.h>
+#include <sys/socket.h>
+
+#define FENCE_LOOK_MS 100
+
 static emit_log_hook_type next_log_hook;
+
+/* Whether the last message is a session's, and the log that it can reflect. For the collector it is written in pieces. */
+static bool is_of_session;
+static XLogRecPtr line_needs;
+/* What is logged in its place if the incarnation ends first. */
+static char notice[NOTICE_BYTES_MAX];
 
 /* The local copy of the log has only its records' own checksums, and is read only for prepared transactions. */
 static bool reads_local_log(const char *function)
@@ -40,26 +51,72 @@ void messages_end_reading_log(void)
 }
 
 /* The lines of log_statement and log_duration have only what the client has sent. */
-static bool may_show_commits(const ErrorData *message)
+static bool is_clients_own(const ErrorData *message)
 {
-    bool is_clients_own = message->elevel == LOG && message->filename && strcmp(message->filename, "postgres.c") == 0;
+    return message->elevel == LOG && message->filename && strcmp(message->filename, "postgres.c") == 0;
+}
 
-    return OidIsValid(MyDatabaseId) && !channel->read_only && !is_clients_own;
+static void say_left_out(void)
+{
+    dprintf(STDERR_FILENO, "%s", notice);
+}
+
+/* To wait here would keep the transaction's locks for a round trip, so the supervisor waits. */
+static bool hand_over(const char *bytes, size_t length)
+{
+    struct iovec parts[] = {{&line_needs, sizeof(line_needs)}, {notice, strlen(notice) + 1}, {(char *) bytes, length}};
+    union {
+        struct cmsghdr header;
+        char room[CMSG_SPACE(sizeof(int))];
+    } log = {.header = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS}};
+    const struct msghdr datagram = {.msg_iov = parts, .msg_iovlen = lengthof(parts), .msg_control = &log, .msg_controllen = sizeof(log)};
+    ssize_t sent;
+
+    if (length > LINE_BYTES_MAX || channel->fenced)
+        return false;
+    memcpy(CMSG_DATA(&log.header), &(int) {STDERR_FILENO}, sizeof(int));
+    channel->lines_held++;
+    while ((sent = REAL(sendmsg)(LINES_FD, &datagram, MSG_DONTWAIT | MSG_NOSIGNAL)) < 0 && errno == EAGAIN) {
+        exit_if_fenced();
+        poll(&(struct pollfd) {LINES_FD, POLLOUT, 0}, 1, FENCE_LOOK_MS);
+    }
+    if (sent < 0)
+        channel->lines_written++;
+    return sent >= 0;
+}
+
+ssize_t messages_write(const char *bytes, size_t length)
+{
+    /* Behind others that are held, so that the log keeps its order. */
+    const bool is_held = is_of_session && (channel->safe_log < line_needs || channel->lines_written < channel->lines_held);
+
+    if (is_held && hand_over(bytes, length))
+        return length;
+    if (!is_held || gate_admits_line(line_needs))
+        return write_to_log(bytes, length);
+    say_left_out();
+    return length;
 }
 
 static void on_message(ErrorData *message)
 {
     if (next_log_hook)
         next_log_hook(message);
+    is_of_session = false;
     end_if_log_is_damaged(message);
     if (message->elevel >= PANIC || !message->output_to_server)
         return;
-    if (!disk_admits_message()) {
+    message->output_to_server = disk_admits_message();
+    if (!message->output_to_server || !OidIsValid(MyDatabaseId) || channel->read_only)
+        return;
+    line_needs = is_clients_own(message) ? InvalidXLogRecPtr : gate_mark_line();
+    snprintf(notice, sizeof(notice), "tidemark: process %d has a message (%s, from %.64s) that is left out, as it may show a commit that no majority has\n",
+             MyProcPid, unpack_sql_state(message->sqlerrcode), message->funcname ?: "?");
+    if (!(Log_destination & LOG_DESTINATION_SYSLOG)) {
+        is_of_session = true;
+    } else if (line_needs != InvalidXLogRecPtr && !gate_admits_line(line_needs)) {
         message->output_to_server = false;
-    } else if (may_show_commits(message) && !gate_admits_message()) {
-        message->output_to_server = false;
-        dprintf(STDERR_FILENO, "tidemark: process %d has a message (%s, from %s) that is left out, as it may show a commit that no majority has\n",
-                MyProcPid, unpack_sql_state(message->sqlerrcode), message->funcname ?: "?");
+        say_left_out();
     }
 }
 

@@ -118,7 +118,8 @@ XLogRecPtr ring_flush(void);
 void wait_for_change(_Atomic uint64 *word, uint64 seen, uint32 bits);
 void gate_note_sequence(void);
 void gate_note_request(void);
-bool gate_admits_message(void);
+XLogRecPtr gate_mark_line(void);
+bool gate_admits_line(XLogRecPtr needed);
 bool gate_mark(const char *bytes, size_t length, XLogRecPtr *needed);
 ssize_t gate_note_sent(const char *bytes, ssize_t sent);
 void exit_if_fenced(void);
@@ -289,11 +290,14 @@ void confinement_init(void);
 
 /* messages.c */
 void messages_init(void);
+ssize_t messages_write(const char *bytes, size_t length);
 void messages_begin_reading_log(void);
 void messages_end_reading_log(void);
 
 /* stragglers.c */
 void stragglers_init(void);
+void stragglers_begin_commit(bool is_of_prepared);
+void stragglers_end_commit(void);
 void stragglers_await(void);
 
 /* reloads.c */

@@ -14,8 +14,9 @@
 #define WAIT_US_MAX 5000
 
 typedef struct {
-    /* The gate opens beyond this before its record is committed. */
+    /* Its record ends beyond this. */
     _Atomic uint64 mark;
+    _Atomic bool is_of_prepared;
 } Commit;
 
 /* By the number of the process. */
@@ -26,16 +27,17 @@ static struct {
 
 static bool is_committing;
 
-static void begin_commit(void)
+void stragglers_begin_commit(bool is_of_prepared)
 {
     const int me = MyProc - ProcGlobal->allProcs;
 
-    atomic_store_explicit(&shared->commits[me].mark, channel->written + channel->rounds_begun, memory_order_relaxed);
+    atomic_store_explicit(&shared->commits[me].is_of_prepared, is_of_prepared, memory_order_relaxed);
+    atomic_store_explicit(&shared->commits[me].mark, channel->written, memory_order_relaxed);
     shared->under_way[me / 64] |= UINT64CONST(1) << me % 64;
     is_committing = true;
 }
 
-static void end_commit(void)
+void stragglers_end_commit(void)
 {
     const int me = MyProc - ProcGlobal->allProcs;
 
@@ -45,13 +47,16 @@ static void end_commit(void)
 }
 
 /* Until it begins on its record it may wait for a lock of the caller's. From then on it takes none. */
-static bool straggles(int number, uint64 open_to)
+static bool straggles(int number, uint64 announced)
 {
     const volatile PGPROC *process = &ProcGlobal->allProcs[number];
     TransactionId id;
 
-    if (!(shared->under_way[number / 64] >> number % 64 & 1) || shared->commits[number].mark >= open_to)
+    if (!(shared->under_way[number / 64] >> number % 64 & 1) || shared->commits[number].mark >= announced)
         return false;
+    /* Its transaction is another process's, so there is no telling how far it has come. */
+    if (shared->commits[number].is_of_prepared)
+        return process->waitLock == NULL;
     if (process->delayChkptFlags & DELAY_CHKPT_START)
         return true;
     pg_read_barrier();
@@ -61,13 +66,13 @@ static bool straggles(int number, uint64 open_to)
 
 void stragglers_await(void)
 {
-    const uint64 open_to = channel->open_to;
+    const uint64 announced = channel->announced;
 
     if (MyProc == NULL || !OidIsValid(MyDatabaseId) || is_committing)
         return;
     for (int word = 0; word <= MaxBackends / 64; word++) {
         for (uint64 bits = shared->under_way[word]; bits != 0; bits &= bits - 1) {
-            for (long us = WAIT_US_MIN; straggles(word * 64 + __builtin_ctzll(bits), open_to); us = Min(2 * us, WAIT_US_MAX)) {
+            for (long us = WAIT_US_MIN; straggles(word * 64 + __builtin_ctzll(bits), announced); us = Min(2 * us, WAIT_US_MAX)) {
                 exit_if_fenced();
                 pg_usleep(us);
             }
@@ -78,9 +83,9 @@ void stragglers_await(void)
 static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
 {
     if (event == XACT_EVENT_PRE_COMMIT && TransactionIdIsValid(GetTopTransactionIdIfAny()))
-        begin_commit();
+        stragglers_begin_commit(false);
     else
-        end_commit();
+        stragglers_end_commit();
 }
 
 void stragglers_init(void)

@@ -21,6 +21,7 @@ use crate::layout::{
     DOORBELL_FOR_LOG, DOORBELL_FOR_ROUND, GATE_BIT_SHIFT, LISTED_FIELDS, LISTED_PATH_BYTES,
     RING_BYTES, RING_OFFSET, Word, Words,
 };
+use crate::lines::Lines;
 use crate::warmth::{HotPages, Inheritance, ReadyMemory, Warmth};
 
 /// It names the version of the words that another process reads.
@@ -34,6 +35,7 @@ pub struct Channel {
     file: File,
     doorbell: OwnedFd,
     pub(crate) warmth: Warmth,
+    pub(crate) lines: Lines,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,8 +73,8 @@ impl Channel {
         let file = File::from(memfd_create(MEMORY_NAME, MFdFlags::MFD_CLOEXEC)?);
         file.set_len((RING_OFFSET + RING_BYTES) as u64)?;
         let doorbell = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?.into();
-        let channel =
-            Channel { memory: MmapRaw::map_raw(&file)?, file, doorbell, warmth: Warmth::none()? };
+        let (warmth, lines) = (Warmth::none()?, Lines::new()?);
+        let channel = Channel { memory: MmapRaw::map_raw(&file)?, file, doorbell, warmth, lines };
         channel.words().cache_pages_max.set(cache_bytes / pgformat::PAGE_BYTES as u64);
         Ok(channel)
     }
@@ -165,6 +167,11 @@ impl Channel {
     /// Lines of the server's log wait for this.
     pub fn set_safe_log(&self, position: Lsn) {
         self.words().safe_log.set(position.0);
+    }
+
+    /// Must come before any other node is told that the log is committed up to `position`.
+    pub fn announce(&self, position: Lsn) {
+        self.words().announced.0.fetch_max(position.0, SeqCst);
     }
 
     /// Bulk writers wait while the pageservers are far behind what has been written.
@@ -293,7 +300,7 @@ impl Channel {
         }
     }
 
-    fn words(&self) -> &Words {
+    pub(crate) fn words(&self) -> &Words {
         // SAFETY: the mapping is page-aligned, large enough and lives as long as `self`. `Words`
         // is all atomics, for which any bytes are valid and other processes' writes are expected.
         unsafe { &*self.memory.as_ptr().cast() }
@@ -337,7 +344,7 @@ fn waiters_between(after: u64, up_to: u64) -> u32 {
 }
 
 impl Word {
-    fn get(&self) -> u64 {
+    pub(crate) fn get(&self) -> u64 {
         self.0.load(SeqCst)
     }
 

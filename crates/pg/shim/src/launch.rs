@@ -16,7 +16,7 @@ use pgformat::Version;
 
 use crate::layout::{
     BOOT_FILES_FD, CACHE_FILE, CHANNEL_FD, DIRECTORY_FD, DOORBELL_FD, HELD_PAGES_FD, HOT_PAGES_FD,
-    LIBRARY_FD, PAGE_SOCKET, PINNED_VARIABLE, READY_MEMORY_FD,
+    LIBRARY_FD, LINES_FD, PAGE_SOCKET, PINNED_VARIABLE, READY_MEMORY_FD,
 };
 use crate::{BootFiles, Channel};
 
@@ -78,6 +78,7 @@ impl ShimDirectory {
             (channel.warmth.memory.0.as_raw_fd(), READY_MEMORY_FD),
             (channel.warmth.held.as_raw_fd(), HELD_PAGES_FD),
             (self.boot_files.as_raw_fd(), BOOT_FILES_FD),
+            (channel.lines.for_shim.as_raw_fd(), LINES_FD),
         ];
         // SAFETY: the closure makes only system calls that are allowed between fork and exec.
         unsafe { postgres.pre_exec(move || inherit(inherited)) };
@@ -94,13 +95,12 @@ pub(crate) fn library_for(postgres: &Postgres) -> &'static [u8] {
     found.expect("the shim is built for each PostgreSQL that can be found").1
 }
 
-fn inherit(mut descriptors: [(RawFd, usize); 8]) -> io::Result<()> {
+fn inherit(mut descriptors: [(RawFd, usize); 9]) -> io::Result<()> {
     let checked = |result| if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) };
     // A source may have the number that another is to get, so all move out of the way first.
     for (source, _) in &mut descriptors {
         // SAFETY: duplicating a descriptor touches no memory.
-        *source =
-            checked(unsafe { libc::fcntl(*source, libc::F_DUPFD_CLOEXEC, BOOT_FILES_FD + 1) })?;
+        *source = checked(unsafe { libc::fcntl(*source, libc::F_DUPFD_CLOEXEC, LINES_FD + 1) })?;
     }
     for (source, target) in descriptors {
         // SAFETY: what this closes belongs to the parent's copy of the process, which exec discards.

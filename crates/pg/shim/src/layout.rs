@@ -30,6 +30,11 @@ pub const READY_MEMORY_FD: usize = 8;
 pub const HELD_PAGES_FD: usize = 9;
 /// For each file that the boot has written: its path, a zero, its size in 64 bits, and each block's sum in 32.
 pub const BOOT_FILES_FD: usize = 10;
+/// Each datagram is a position in 64 bits, a notice, a zero, and a line of the server's log. The line
+/// waits for the position. If that never comes, the notice is logged. With it comes the descriptor to write to.
+pub const LINES_FD: usize = 11;
+pub const LINE_BYTES_MAX: usize = 32 << 10;
+pub const NOTICE_BYTES_MAX: usize = 256;
 
 /// The file of hot pages has entries with these fields, 32 bits each. First come the held pages, each
 /// with its place in their file. Then the shim keeps one for each shared buffer, with its heat.
@@ -231,6 +236,11 @@ channel_words! {
     open_to,
     /// The same, without the rounds.
     safe_log,
+    /// No other node has been told that more of the log is committed.
+    announced,
+    /// How many lines of the server's log have been handed to the supervisor, and how many it has written.
+    lines_held,
+    lines_written,
     /// On the boot clock. Nothing may leave after it.
     lease_until_ns,
     /// Grows after either of the two above has changed, or `fenced`. A futex.
@@ -293,6 +303,9 @@ pub fn c_header() -> String {
         READY_MEMORY_FD,
         HELD_PAGES_FD,
         BOOT_FILES_FD,
+        LINES_FD,
+        LINE_BYTES_MAX,
+        NOTICE_BYTES_MAX,
         PAGE_SOCKET,
         CACHE_FILE,
         LEFT_OUT_FILE,

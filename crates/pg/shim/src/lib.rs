@@ -8,6 +8,7 @@ mod channel;
 mod imports;
 mod launch;
 mod layout;
+mod lines;
 mod request;
 mod sums;
 mod warmth;

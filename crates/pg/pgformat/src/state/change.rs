@@ -16,7 +16,7 @@ use crate::relation::Oid;
 /// A no-op record whose data starts with this carries the whole of `postgresql.auto.conf` after it.
 pub const AUTO_CONF_TAG: &[u8] = b"tidemark.auto.conf\0";
 /// A `DROP DATABASE` has failed, and may have overwritten its row with no commit.
-const OVERWRITTEN_TAG: &[u8] = b"tidemark.overwritten\0";
+pub(crate) const OVERWRITTEN_TAG: &[u8] = b"tidemark.overwritten\0";
 const CONTESTED_TAG: &[u8] = b"tidemark.contested\0";
 pub(crate) const SAFE_TAG: &[u8] = b"tidemark.safe\0";
 

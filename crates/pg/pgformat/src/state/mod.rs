@@ -29,7 +29,7 @@ pub use relations::{RelationEvent, relation_events};
 pub use timestamp::Timestamp;
 pub use transactions::{Outcome, Xid, XidStatus};
 
-pub(crate) use change::{CLOG_ZERO_PAGE, SAFE_TAG, XLOG_CHECKPOINT_SHUTDOWN};
+pub(crate) use change::{CLOG_ZERO_PAGE, OVERWRITTEN_TAG, SAFE_TAG, XLOG_CHECKPOINT_SHUTDOWN};
 pub(crate) use multixacts::{MEMBERS_DIRECTORY, OFFSETS_DIRECTORY};
 pub(crate) use records::abort;
 pub(crate) use transactions::{PREPARED_DIRECTORY, STATUS_DIRECTORY};
