@@ -38,6 +38,7 @@ At first each text search configuration had readings of its own on both sides, u
 It takes 9 s now, and took 4.5 s on 1669b5b: one run each, on a busy machine.
 A GiST index that goes by the configuration is refused, even if every writer had the database's.
 
-So is one whose function has `EXECUTE`. A function in C is taken at its word about its library's own settings.
+So is one whose function has `EXECUTE`. A function in C is taken at its word about its library's own settings. That is open, and no fix was built: refusing each call of a `STABLE` one would refuse the usual wrapper of `unaccent`,
+and a trial of each library's settings would read the table once more for each. `tests/bugs/import/index_goes_by_a_librarys_setting.sh` is expected to fail.
 
 **Test.** `tests/bugs/import/index_goes_by_a_writers_session.sh`, which fails on 1669b5b.

@@ -1,9 +1,9 @@
 #!/bin/bash
 # P97, P206. Every index here has just the entries that the copy would get. `import` says that it "would have other entries".
 #   late: a wrapper of to_tsvector, whose first 1,000 rows have no word that a configuration changes.
-#   owner: the same wrapper, where another role owns the database.  reader: imported by a role that may only read.
+#   owner: the same wrapper, where another role owns the database.  reader: imported by a role that may only read, in a script of its own.
 #   word: a pure SQL function with the string 'execute'.  alias: a pure function that catches errors, with an alias that is also a table's name.
-# Cases: HOW=control, HOW=late, HOW=owner, HOW=reader, HOW=word, HOW=alias
+# Cases: HOW=control, HOW=late, HOW=owner, HOW=word, HOW=alias
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up --query-nodes 0
 plain=900; owner=app; user=postgres; word=run; label=element

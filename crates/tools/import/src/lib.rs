@@ -12,6 +12,7 @@ mod heirs;
 mod indexes;
 mod labels;
 mod locks;
+mod members;
 mod omissions;
 mod precautions;
 mod roles;
@@ -229,6 +230,7 @@ impl Import<'_> {
         let mut copies = vec![rows::copy(&source, early, &target, None, self.jobs).await?];
         let heirs = std::mem::take(&mut source.heirs);
         let traits = std::mem::take(&mut source.traits);
+        let members = std::mem::take(&mut source.members);
         // Dropping it lets the source vacuum, and change its tables, again.
         let source = Some(source).filter(|_| !late.is_empty());
         (self.tell)("Building indexes and constraints.");
@@ -239,7 +241,7 @@ impl Import<'_> {
         if let Some(source) = source {
             copies.push(rows::copy(&source, late, &target, None, self.jobs).await?);
         }
-        omissions::require_none(&traits, &target).await?;
+        omissions::require_none(&traits, &members, &target).await?;
         constants.require_in(&target).await?;
         heirs::require_same_columns(&heirs, &target).await?;
         unproven.require_steady(&target, self.jobs).await?;

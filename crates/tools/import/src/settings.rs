@@ -10,7 +10,7 @@ use serde::Deserialize;
 
 use crate::Name;
 use crate::draft::require_empty;
-use crate::server::{Server, literal, literals};
+use crate::server::{Server, literal, literals, quoted};
 
 /// The settings that decide how a value is converted, and lend nobody any rights.
 pub const CONVENTIONS: &str = "timezone|timezone_abbreviations|datestyle|intervalstyle|\
@@ -116,9 +116,26 @@ async fn by_name(server: &Server, names: &[String]) -> Result<Vec<Setting>> {
         let setting = setting?;
         let is_own = own.iter().any(|it| it.name == setting.name)
             || options.replace('-', "_").contains(&format!("{}=", setting.name));
-        settings.push(Setting { value: setting.value.filter(|_| !is_own), ..setting });
+        if !is_own || may_be_servers(server, &setting.name).await {
+            settings.push(Setting { value: setting.value.filter(|_| !is_own), ..setting });
+        }
     }
     Ok(settings)
+}
+
+/// Whether the server may have a value of an application's setting, behind the user's own.
+///
+/// Such a setting keeps the spelling of whoever set it first: the server, then a login's options, then its role.
+/// So if two logins that spell it differently each get their own spelling back, the server has none.
+async fn may_be_servers(server: &Server, name: &str) -> bool {
+    let keeps = async |spelling: &str| {
+        let login =
+            server.with_parameter("options", &format!("-c {spelling}= {}", server.options()));
+        let shown = login.execute(&format!("\\pset tuples_only off\nSHOW {};", quoted(name))).await;
+        shown.is_ok_and(|it| it.starts_with(format!("{spelling}\n").as_bytes()))
+    };
+    let (lower, upper) = (name.to_ascii_lowercase(), name.to_ascii_uppercase());
+    !(lower != upper && keeps(&lower).await && keeps(&upper).await)
 }
 
 /// What one session can see of them.
@@ -289,8 +306,26 @@ impl Inherited {
 /// That of a login which gives only a style. No stored setting hides it.
 async fn date_order(server: &Server) -> Result<&'static str> {
     let ask = "SELECT reset_val AS name FROM pg_settings WHERE name = 'DateStyle'";
-    let style = server.with_options("-c DateStyle=ISO").text(ask).await?;
+    let options = format!("{} -c DateStyle=ISO", without_date_order(&server.options()));
+    let style = server.with_parameter("options", &options).text(ask).await?;
     Ok(["YMD", "DMY"].into_iter().find(|it| style.ends_with(it)).unwrap_or("MDY"))
+}
+
+/// A login's other options stay, since a proxy may route by them. A backslash keeps a space within a word, and `-e` means DMY.
+fn without_date_order(options: &str) -> String {
+    let mut is_escaped = false;
+    let words = options.split(|it: char| {
+        let ends = !is_escaped && it.is_ascii_whitespace();
+        is_escaped = !is_escaped && it == '\\';
+        ends
+    });
+    let kept = words.filter(|it| *it != "-e").map(|word| {
+        match word.to_ascii_lowercase().find("datestyle=") {
+            Some(at) => format!("{}DateStyle=ISO", &word[..at]),
+            None => word.to_owned(),
+        }
+    });
+    Vec::from_iter(kept).join(" ")
 }
 
 /// One spelling for values that mean the same.

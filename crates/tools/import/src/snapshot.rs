@@ -10,6 +10,7 @@ use crate::Name;
 use crate::extensions::{self, ExtensionTable};
 use crate::heirs::{self, Heir, Mould};
 use crate::indexes::{self, Index};
+use crate::members::{self, Member};
 use crate::omissions::{self, Trait};
 use crate::sequences::{self, Sequence};
 use crate::server::{Server, as_json, ask, finish, literal};
@@ -224,6 +225,7 @@ pub struct Snapshot {
     pub parts: Vec<Part>,
     pub heirs: Vec<Heir>,
     pub traits: Vec<Trait>,
+    pub members: Vec<Member>,
     pub with_row_security: Vec<Name>,
     pub scans_page_ranges: bool,
     /// Rows stay in it, since a conversion may merge characters.
@@ -263,6 +265,10 @@ impl Snapshot {
         let (holder, parts) = ask(holder, &as_json(&values::listing(version))).await?;
         let (holder, heirs) = ask(holder, &as_json(heirs::LISTING)).await?;
         let (holder, traits) = ask(holder, &as_json(omissions::LISTING)).await?;
+        // Printing a definition locks the tables that it names, which extensions' jobs may need.
+        let unlocking =
+            format!("SAVEPOINT it; {} ROLLBACK TO it; RELEASE it;\n", as_json(members::LISTING));
+        let (holder, members) = ask(holder, &unlocking).await?;
         let (holder, moulds) = ask(holder, &as_json(&heirs::moulds(version, cluster))).await?;
         let (holder, of_extensions) = ask(holder, &as_json(&extensions::listing())).await?;
         let (holder, not_dumped) = ask(holder, &as_json(NOT_DUMPED)).await?;
@@ -296,6 +302,7 @@ impl Snapshot {
             parts,
             heirs,
             traits,
+            members,
             with_row_security,
             scans_page_ranges: version >= 140000,
             encoding,
@@ -350,7 +357,25 @@ impl Snapshot {
 
     /// The one text that a query on a table that is safe to plan gives, under these settings.
     pub async fn decide(&self, table: &Table, settings: &str, query: &str) -> Result<String> {
-        decide_as(table.planner.as_deref(), &self.server, &self.enter(table), settings, query).await
+        self.decide_keeping(&[], table, settings, query).await
+    }
+
+    /// The `schemas` keep their names meanwhile, since their rows are locked.
+    /// This fails if one has changed since the snapshot, or unless a superuser acts as the table's owner.
+    pub async fn decide_keeping(
+        &self,
+        schemas: &[u32],
+        table: &Table,
+        settings: &str,
+        query: &str,
+    ) -> Result<String> {
+        let keep = |oid| {
+            format!(
+                "; SELECT FROM (SELECT FROM pg_namespace WHERE oid = {oid} FOR SHARE NOWAIT) it OFFSET 1"
+            )
+        };
+        let enter = self.enter(table) + &String::from_iter(schemas.iter().map(keep));
+        decide_as(table.planner.as_deref(), &self.server, &enter, settings, query).await
     }
 
     fn copy(&self, table: &Table, what: &str) -> Result<Child> {

@@ -53,15 +53,17 @@ pub fn listing() -> String {
                 JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)
                 JOIN pg_operator o ON o.oid = amopopr JOIN pg_namespace n ON n.oid = oprnamespace) key
             HAVING count(*) = array_length(indclass, 1)) AS keys,
-           NOT EXISTS (
-               SELECT FROM pg_depend, pg_identify_object(refclassid, refobjid, 0) named
+           array(
+               SELECT DISTINCT n.oid::bigint FROM pg_depend, pg_identify_object(refclassid, refobjid, 0) named
                JOIN pg_namespace n ON quote_ident(nspname) = named.schema
                JOIN pg_roles keeper ON keeper.oid = CASE WHEN pg_get_userbyid(nspowner) <> 'pg_database_owner' THEN nspowner
                    ELSE (SELECT datdba FROM pg_database WHERE datname = current_database()) END
                WHERE classid = 'pg_class'::regclass AND objid = indexrelid
-                 AND NOT rolsuper AND keeper.oid <> relowner AND rolname <> session_user) AS has_firm_names,
-           (SELECT format('(%s)', pg_get_indexdef(indexrelid, 1, false)) FROM pg_opclass class JOIN pg_am method ON method.oid = opcmethod
-            WHERE class.oid = indclass[0] AND class.oid < 16384 AND indnatts = 1 AND (amname, opcname) = ('gin', 'tsvector_ops')) AS words,
+                 AND NOT rolsuper AND keeper.oid <> relowner AND rolname <> session_user) AS thirds_schemas,
+           (SELECT array_agg(format('(%s)', pg_get_indexdef(indexrelid, place + 1, false)))
+            FROM generate_subscripts(indclass, 1) place JOIN pg_opclass class ON class.oid = indclass[place]
+            JOIN pg_am method ON method.oid = opcmethod WHERE indkey[place] = 0 OR indnatts = 1
+            HAVING bool_and(class.oid < 16384 AND (amname, opcname) = ('gin', 'tsvector_ops'))) AS words,
            (SELECT to_jsonb(reading) FROM {READING}) AS reading
     FROM pg_index JOIN pg_class c ON c.oid = indrelid
     WHERE indisvalid AND (indclass::oid[] && array(TABLE users_classes) OR EXISTS (
@@ -93,10 +95,10 @@ pub struct Index {
     expressions: Option<String>,
     /// Only of a B-tree whose keys can all be looked up.
     keys: Option<Vec<Key>>,
-    /// No third role could put something of its own under a name that the comparison uses.
-    has_firm_names: bool,
-    /// The one key of a GIN index on a `tsvector`.
-    words: Option<String>,
+    /// Those whose owner, a third role, could put something of its own under a name that the comparison uses.
+    thirds_schemas: Vec<u32>,
+    /// The computed keys of a GIN index, if each is a `tsvector`.
+    words: Option<Vec<String>>,
     reading: Reading,
     /// It has the words that the copy's text search configuration gives.
     #[serde(skip)]
@@ -146,7 +148,7 @@ fn require_none_differs<'a>(differing: impl Iterator<Item = &'a Index>) -> Resul
     let differing = Vec::from_iter(differing.map(|it| &*it.name));
     ensure!(
         differing.is_empty(),
-        "the copy would have other entries than the source in these indexes: {}; each calls a function \
+        "the copy could have other entries than the source in these indexes: {}; each calls a function \
          that is declared IMMUTABLE and is not, as when it depends on a role's setting or on the search \
          path; give that function its settings with ALTER FUNCTION ... SET, and REINDEX at the source",
         differing.join(", ")
@@ -222,16 +224,20 @@ impl Index {
     }
 
     async fn is_same(&self, source: &Snapshot, table: &Table, settings: &str) -> Result<bool> {
+        // A materialized view is not locked, so a schema's owner could drop the index with its function.
+        let keeps_names = self.thirds_schemas.is_empty() || self.words.is_some() && !table.is_view;
         ensure!(
-            table.is_safe_to_plan && self.has_firm_names,
+            table.is_safe_to_plan && keeps_names,
             "that could run one role's code with another's rights"
         );
-        if let Some(words) = &self.words {
-            ensure!(
-                self.goes_by_configuration(words, source, table, settings).await?,
-                "it needs no lookup"
-            );
-            return self.has_same_words(words, source, table, settings).await;
+        if let Some(keys) = &self.words {
+            ensure!(self.reading.takes_configuration, "it needs no lookup");
+            for words in keys {
+                if !self.has_same_words(words, source, table, settings).await? {
+                    return Ok(false);
+                }
+            }
+            return Ok(true);
         }
         let Some(keys) = &self.keys else {
             anyhow::bail!("it is not a B-tree, or has a composite or a user's operator class")

@@ -14,9 +14,14 @@ const VALUES_MAX: usize = 8;
 /// An expression for the name of the schema that [`make_stand_ins`] makes. Checks run side by side.
 const STAND_INS: &str = "('tidemark_' || pg_current_xact_id())";
 
-/// Of text search. The first keeps every word as it is.
-pub const CONFIGURATIONS: [&str; 3] =
-    ["pg_catalog.simple", "pg_catalog.english", "pg_catalog.german"];
+/// The text search configuration that keeps every word as it is.
+pub const SIMPLE: &str = "pg_catalog.simple";
+
+/// The database's own configuration is not in force while the copy lacks it, but will be when indexes are built.
+const AWAITED: &str = r"
+    SELECT substr(entry, length(name) + 2) FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) entry
+    WHERE setrole = 0 AND datname = current_database() AND entry ~ '^default_text_search_config=.*\.'
+      AND name = 'default_text_search_config' AND source IN ('default', 'configuration file', 'global')";
 
 /// A twin's columns after its owner.
 const OF_FUNCTION: &str = "prolang, procost, prorows, provariadic, prosupport, CASE WHEN is_trusted THEN prokind ELSE 'p' END,
@@ -36,13 +41,13 @@ pub struct Surroundings {
     pub of_restore: String,
     /// What the source's roles and files set otherwise. These scripts follow the first.
     pub stored: Vec<String>,
-    other_configurations: Vec<String>,
+    other_configuration: &'static str,
 }
 
 impl Surroundings {
     pub async fn of(source: &Server, target: &Server) -> Result<Surroundings> {
         let conventions = format!(
-            "SELECT name, reset_val AS value FROM pg_settings WHERE name ~* '^({CONVENTIONS})$'"
+            "SELECT name, coalesce(({AWAITED}), reset_val) AS value FROM pg_settings WHERE name ~* '^({CONVENTIONS})$'"
         );
         let conventions = target.query::<Setting>(&conventions).await?;
         let mut of_restore =
@@ -62,18 +67,23 @@ impl Surroundings {
             )
         };
         let own = of_restore.get("default_text_search_config").map(String::as_str);
-        let configurations = CONFIGURATIONS.into_iter().filter(|it| Some(*it) != own);
         Ok(Surroundings {
-            other_configurations: configurations.map(set_configuration).collect(),
+            other_configuration: if own == Some(SIMPLE) { "pg_catalog.english" } else { SIMPLE },
             of_restore: String::from_iter(of_restore.iter().map(set)) + "SET search_path = '';",
             stored: (0..VALUES_MAX).map(nth).filter(|it| !it.is_empty()).collect(),
         })
     }
 
     /// What a client may have set for its session alone. Each script is one more reading of the `table`, so they are few.
+    ///
+    /// Real configurations agree on a language that none of them knows, so one trial has that of [`make_stand_ins`].
     pub fn of_clients(&self, table: &str, varies_words: bool) -> Vec<String> {
-        let trials = other_conventions(table).into_iter().zip(&self.other_configurations);
-        trials.map(|(script, words)| if varies_words { script + words } else { script }).collect()
+        let wordless = format!(
+            "SELECT WHERE set_config('default_text_search_config', {STAND_INS} || '.wordless', false) IS NULL;"
+        );
+        let configurations = [set_configuration(self.other_configuration), wordless];
+        let trials = other_conventions(table).into_iter().zip(configurations);
+        trials.map(|(script, words)| if varies_words { words + &script } else { script }).collect()
     }
 }
 
@@ -100,6 +110,7 @@ fn trusted(table: &str) -> String {
 /// A mixed schema must not be in the path, or a third role's code would run as the `table`'s owner. These statements, which
 /// are never committed, make one that can take its place. It has a twin of each function and operator of these `names`.
 /// A third role's is a procedure or a shell, so a statement that would choose it fails as it is parsed.
+/// It also has a text search configuration that finds no word.
 pub fn make_stand_ins(table: &str, names: &[String]) -> String {
     let (mixed, trusted, names) = (mixed_schemas(table), trusted(table), literals(names));
     let twins = |catalog: &str, prefix: &str, arguments: &str, other_columns: &str| {
@@ -114,7 +125,9 @@ pub fn make_stand_ins(table: &str, names: &[String]) -> String {
     };
     format!(
         "INSERT INTO pg_namespace SELECT pg_nextoid('pg_namespace', 'oid', 'pg_namespace_oid_index'), {STAND_INS}, 10,
-                                         ARRAY[makeaclitem(0, 10, 'USAGE', false)]; {} {}",
+                                         ARRAY[makeaclitem(0, 10, 'USAGE', false)];
+         INSERT INTO pg_ts_config SELECT pg_nextoid('pg_ts_config', 'oid', 'pg_ts_config_oid_index'), 'wordless', {STAND_INS}::regnamespace, 10, min(oid)
+         FROM pg_ts_parser; {} {}",
         twins("pg_proc", "pro", "proargtypes", OF_FUNCTION),
         twins("pg_operator", "opr", "oprleft, oprright", OF_OPERATOR)
     )
