@@ -353,9 +353,9 @@ impl Query {
             && self.2.as_ref().is_none_or(|last| !last.has_lost_labels())
     }
 
-    /// The one that its literals were first read in, if the session has another by now.
+    /// The one that its literals are known to have been read in last, if the session has another by now.
     pub fn zone_at_prepare(&self, session: &Session) -> Option<types::Zone> {
-        Some(self.2.as_ref()?.first_zone(session)).filter(|it| *it != session.zone)
+        Some(self.2.as_ref()?.known_zone(session)).filter(|it| *it != session.zone)
     }
 }
 
