@@ -251,7 +251,7 @@ impl Session {
         let mut first = (table.rows(), error);
         self.temporaries.set(EDITED, Some(table.to_edit_in_row_store()));
         for key in &table.shape.keys {
-            let mut rows = self.start_query(&table.shape.first_duplicate(key)?, &[]).await?;
+            let mut rows = self.start_own_query(&table.shape.first_duplicate(key)?).await?;
             if let [Value::Int8(row)] = rows.only_row(&mut self.output).await?[..]
                 && (row as usize) < first.0
             {
@@ -283,7 +283,7 @@ impl Session {
                 *table = before;
                 let source = self.stage(&insertion.source, None, parameters, error).await?;
                 let query = Insertion { source, ..insertion.clone() }.query(shape)?;
-                let rows = self.start_giving(&shape.columns, &query, &vec![]).await?;
+                let rows = giving(&shape.columns, self.start_own_query(&query).await?)?;
                 shape.give_back(&drawn);
                 self.take_rows(table, rows, &counted).await
             }
@@ -306,6 +306,8 @@ impl Session {
             let mut context = self.context_to_describe().await?;
             context.tables.temporaries.set(EDITED, edited.map(Temporary::to_edit_in_row_store));
             let rows = self.referred(source, parameters, refusal, &context).await?;
+            let wait = self.last_read.map(|(_, wait)| wait).unwrap_or_default();
+            self.last_read = Some((context.tables.reading.position(), wait));
             let types = rows.columns.iter().map(|it| it.ty.clone());
             let mut staged = staging(context.tables.readers_rights().role, types)?;
             self.take_rows(&mut staged, rows, &[]).await.map(|()| staged)
@@ -334,7 +336,7 @@ impl Session {
             Err(error) if error.code == SqlState::FEATURE_NOT_SUPPORTED || is_doubted(&error) => {
                 let source = edit.source(&table.shape)?;
                 let staged = self.stage(&source, Some(&table), parameters, error).await?;
-                let rows = self.start_query(&edit.stored(staged, &table.shape), &[]).await?;
+                let rows = self.start_own_query(&edit.stored(staged, &table.shape)).await?;
                 self.take_edits(&table, rows).await?
             }
             outcome => outcome?,
@@ -373,14 +375,15 @@ impl Session {
         query: &Query,
         parameters: &Parameters,
     ) -> Result<Rows> {
-        let rows = self.start_query(query, parameters).await?;
-        let (given, wanted) =
-            (rows.columns.iter().map(|it| &it.ty), columns.iter().map(|it| &it.ty));
-        let described = |ty: &PgType| (ty.oid(), ty.modifier());
-        match given.map(described).eq(wanted.map(described)) {
-            true => Ok(rows),
-            false => Err(Error::unsupported("a query whose columns change while it is stored")),
-        }
+        giving(columns, self.start_query(query, parameters).await?)
+    }
+
+    /// One that reads no lasting table, and so is not the client's last reading.
+    async fn start_own_query(&mut self, query: &Query) -> Result<Rows> {
+        let last_read = self.last_read;
+        let rows = self.start_query(query, &[]).await;
+        self.last_read = last_read;
+        rows
     }
 
     async fn take_rows(
@@ -419,7 +422,7 @@ impl Session {
         self.temporaries.set(STAGED, None);
         self.temporaries.set(name, Some(table));
         for key in &shape.keys {
-            let mut duplicates = self.start_query(&Shape::duplicates(name, key)?, &[]).await?;
+            let mut duplicates = self.start_own_query(&Shape::duplicates(name, key)?).await?;
             if duplicates.skip(None, &mut self.output).await? > 0 {
                 return Err(duplicate(name, key));
             }
@@ -435,6 +438,15 @@ impl Context {
             "" => self.session.search_path.iter().find_map(|it| self.tables.table(it, name)),
             _ => self.tables.table(schema, name),
         }
+    }
+}
+
+fn giving(columns: &[TableColumn], rows: Rows) -> Result<Rows> {
+    let (given, wanted) = (rows.columns.iter().map(|it| &it.ty), columns.iter().map(|it| &it.ty));
+    let described = |ty: &PgType| (ty.oid(), ty.modifier());
+    match given.map(described).eq(wanted.map(described)) {
+        true => Ok(rows),
+        false => Err(Error::unsupported("a query whose columns change while it is stored")),
     }
 }
 
