@@ -12,6 +12,8 @@ use crate::temporary::Temporary;
 /// Of one table in memory. PostgreSQL keeps several copies of its text.
 const BYTES_MAX: usize = 8 << 20;
 
+const SYSTEM_COLUMNS: [&str; 5] = ["ctid", "xmin", "xmax", "cmin", "cmax"];
+
 impl Request {
     /// One for each that the query names.
     pub(super) fn enclosed_tables(&self, with_rows: bool) -> Result<Vec<String>> {
@@ -27,7 +29,23 @@ impl Request {
                 }),
             )
         };
-        self.query.relations().into_iter().filter_map(enclose).collect()
+        let all: Vec<_> = self.query.relations().into_iter().filter_map(enclose).try_collect()?;
+        if !all.is_empty() {
+            self.check_system_columns_are_qualified()?;
+        }
+        Ok(all)
+    }
+
+    /// A table that is enclosed has none, so in a subquery a bare name would mean the outer table's.
+    fn check_system_columns_are_qualified(&self) -> Result<()> {
+        let text = self.query.text().unwrap_or_default().to_lowercase();
+        let is_qualified = |at: usize| text[..at].trim_end_matches('"').ends_with('.');
+        match SYSTEM_COLUMNS.iter().find(|name| !places_of(name, &text).all(is_qualified)) {
+            None => Ok(()),
+            Some(name) => Err(Error::unsupported(format!(
+                "{name} without its table's name, in a query on a temporary table,"
+            ))),
+        }
     }
 
     /// As a type or a `regclass`, the name of a temporary table would mean a lasting one there.
@@ -38,15 +56,10 @@ impl Request {
         {
             return Err(Error::unsupported("tableoid in this query, beside temporary tables,"));
         }
-        let is_in_word = |it: char| it.is_alphanumeric() || it == '_';
         for table in self.tables.hidden_by_temporaries() {
             let text = self.query.text().unwrap_or_default().to_lowercase();
-            let is_word = |(at, name): (usize, &str)| {
-                !text[..at].ends_with(is_in_word)
-                    && !text[at + name.len()..].starts_with(is_in_word)
-            };
             let is_on_path = self.session.search_path.contains(&table.schema);
-            if is_on_path && text.match_indices(&table.name.to_lowercase()).any(is_word) {
+            if is_on_path && places_of(&table.name.to_lowercase(), &text).next().is_some() {
                 let name = &table.name;
                 return Err(Error::unsupported(format!(
                     "this query, while a temporary table hides \"{name}\","
@@ -95,6 +108,14 @@ impl Request {
         zone.style.version = self.session.zone.style.version;
         zone
     }
+}
+
+/// Where it is a whole word.
+fn places_of(name: &str, text: &str) -> impl Iterator<Item = usize> {
+    let is_in_word = |it: char| it.is_alphanumeric() || it == '_';
+    text.match_indices(name).map(|(at, _)| at).filter(move |&at| {
+        !text[..at].ends_with(is_in_word) && !text[at + name.len()..].starts_with(is_in_word)
+    })
 }
 
 fn type_name(column: &TableColumn, known: &Definitions) -> Option<String> {
