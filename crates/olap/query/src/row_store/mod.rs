@@ -355,6 +355,13 @@ impl Request {
     }
 }
 
+/// Whether the row store is given a setting, and may compute by it.
+pub fn bears_on_rows(name: &str) -> bool {
+    let is_passed =
+        is_made_up(name) || PASSED_SETTINGS.contains(&name) || SET_AFTER_LOGIN.contains(&name);
+    is_passed && !["client_min_messages", "statement_timeout"].contains(&name)
+}
+
 /// Whether an error says that a query breaks SQL's rules, or names what does not exist.
 pub fn blames_query(error: &Error) -> bool {
     error.code.as_str().starts_with("42") && error.code != SqlState::INSUFFICIENT_PRIVILEGE

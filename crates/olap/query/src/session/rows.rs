@@ -7,6 +7,7 @@ use std::time::Duration;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringViewArray};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
+use pgformat::catalog::FIRST_USER_OID;
 use sql::{CopyFormat, Field, Format};
 use types::named::Kind;
 use types::text::Style;
@@ -15,11 +16,11 @@ use types::{ColumnBuilder, Error, PgType, Result, SqlState, Value, Zone};
 use super::fetch::Claim;
 use super::nans;
 use super::portal::Parameters;
-use super::settings::{MESSAGE_LEVEL, ROLE, SEARCH_PATH, Settings, is_made_up};
+use super::settings::{MESSAGE_LEVEL, ROLE, SEARCH_PATH, Settings};
 use crate::metrics::METRICS;
 use crate::protocol::backend::{Output, Signal};
 use crate::protocol::frontend::Formats;
-use crate::row_store::{Form, Reach, Relayed, Request};
+use crate::row_store::{Form, Reach, Relayed, Request, bears_on_rows};
 
 const HELD_BYTES_MAX: usize = 16 << 20;
 /// For a client that has asked only for the first rows.
@@ -34,6 +35,10 @@ pub struct Rows {
     pub computed_in: Option<Zone>,
     /// The same for its role, and the settings that it may read by name.
     pub asked_in: Option<Arc<sql::Session>>,
+    /// It has outlasted its transaction, so later settings change only how it is printed.
+    is_held: bool,
+    /// Those that have changed, and that it may yet turn out to read.
+    changed: Vec<String>,
     /// By temporary table, the users' functions that read it.
     pub watchers: BTreeMap<String, BTreeSet<u32>>,
     /// The plan may compute what PostgreSQL would spare, so the row store has the last word on a bad value.
@@ -63,6 +68,8 @@ impl Rows {
             command: None,
             computed_in: None,
             asked_in: None,
+            is_held: false,
+            changed: vec![],
             watchers: BTreeMap::new(),
             may_fail_needlessly: false,
             may_fail_late: false,
@@ -116,9 +123,7 @@ impl Rows {
     /// that is printed. But the row store prints too.
     pub fn hold(&mut self, settings: &Settings) {
         let zone = settings.zone();
-        if self.check_read_settings(settings).is_ok() {
-            self.asked_in = None;
-        }
+        self.is_held = self.check_read_settings(settings).is_ok();
         if !self.is_refused {
             self.computed_in.take_if(|then| computes_alike(then, zone));
         }
@@ -139,19 +144,34 @@ impl Rows {
 
     fn check_read_settings(&mut self, now: &Settings) -> Result<()> {
         let Some(then) = self.asked_in.clone() else { return Ok(()) };
-        let names =
-            then.settings.keys().chain(now.all().keys()).filter(|it| !it.starts_with("tidemark."));
-        for name in names.filter(|it| then.settings.get(*it) != now.all().get(*it)) {
-            // What the row store reads is not known.
-            let is_for_queries = is_made_up(name) || [ROLE, SEARCH_PATH].contains(&name.as_str());
-            self.instead.retain(|_| !is_for_queries);
-            if self.is_refused && is_for_queries || then.read_settings().contains(name) {
-                return Err(Error::unsupported(format!(
-                    "reading this cursor after a change of {name}"
-                )));
+        let has_changed = |name: &str| then.settings.get(name) != now.all().get(name);
+        if has_changed(SEARCH_PATH)
+            && self.columns.iter().any(|it| it.ty.has_part(&is_printed_by_path))
+        {
+            return Err(changed(SEARCH_PATH));
+        }
+        if self.is_held {
+            return Ok(());
+        }
+        let names = then.settings.keys().chain(now.all().keys());
+        self.changed =
+            names.filter(|it| !it.starts_with("tidemark.") && has_changed(it)).cloned().collect();
+        // What the row store reads is not known.
+        if let Some(name) = self.changed.iter().find(|it| *it == ROLE || bears_on_rows(it)) {
+            self.instead.clear();
+            if self.is_refused {
+                return Err(changed(name));
             }
         }
-        Ok(())
+        self.check_nothing_changed_was_read()
+    }
+
+    /// A name that a column gives is known only once its row is computed.
+    fn check_nothing_changed_was_read(&self) -> Result<()> {
+        let is_read = |name: &&String| {
+            self.asked_in.as_ref().is_some_and(|it| it.read_settings().contains(*name))
+        };
+        self.changed.iter().find(is_read).map_or(Ok(()), |name| Err(changed(name)))
     }
 
     /// Gets ready to read on, after the rows that a `FETCH` has left unsent.
@@ -193,6 +213,7 @@ impl Rows {
                 Err(error) => self.ask_row_store(error, form, output).await?,
             }
         }
+        self.check_nothing_changed_was_read()?;
         let Some(batch) = self.rest.take_if(|_| rows_max > 0) else { return Ok(None) };
         let taken = batch.num_rows().min(rows_max as usize);
         self.rest =
@@ -461,6 +482,15 @@ pub fn doubt(error: &Error) -> Error {
     SqlState::FEATURE_NOT_SUPPORTED.error(format!(
         "the columnar engine has failed on a value that may not be needed ({error})"
     ))
+}
+
+fn changed(setting: &str) -> Error {
+    Error::unsupported(format!("reading this cursor after a change of {setting}"))
+}
+
+/// `regclass` and its kin leave out a schema that is on the path.
+fn is_printed_by_path(ty: &PgType) -> bool {
+    ty.oid() < FIRST_USER_OID && ty.to_string().starts_with("reg")
 }
 
 fn computes_alike(a: &Zone, b: &Zone) -> bool {
