@@ -100,6 +100,11 @@ impl Temporaries {
         self.tables.get(name).map(|it| &**it)
     }
 
+    /// Whether a table or an index has the name.
+    pub fn has_relation(&self, name: &str) -> bool {
+        self.tables.iter().any(|(own, table)| own == name || table.shape.indexes.contains(name))
+    }
+
     pub fn names(&self) -> impl Iterator<Item = &String> {
         self.tables.keys()
     }

@@ -107,11 +107,18 @@ impl Session {
                     self.temporaries.set(&name, Some(table.emptied()))
                 }
                 Action::Drop { .. } => self.temporaries.set(&name, None),
-                Action::Index { columns, is_unique } => {
+                Action::Index { name: own, if_not_exists, columns, is_unique } => {
                     table.shape.places(columns)?;
+                    if !self.is_free(own, *if_not_exists)? {
+                        continue;
+                    }
+                    let shape = std::sync::Arc::make_mut(&mut table.shape);
+                    shape.indexes.extend(Some(own.clone()).filter(|it| !it.is_empty()));
                     if *is_unique {
-                        std::sync::Arc::make_mut(&mut table.shape).keys.push(columns.clone());
+                        shape.keys.push(columns.clone());
                         self.keep(&name, table).await?;
+                    } else {
+                        self.temporaries.set(&name, Some(table));
                     }
                 }
                 Action::Analyze | Action::Create(_) => {}
@@ -153,6 +160,18 @@ impl Session {
         Ok(targets)
     }
 
+    /// Whether a new table or index can have the name. If not, that is an error or a notice.
+    fn is_free(&mut self, name: &str, if_not_exists: bool) -> Result<bool> {
+        if !self.temporaries.has_relation(name) {
+            return Ok(true);
+        }
+        let error = DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists"));
+        if_not_exists
+            .then(|| self.notify(format!("{error}, skipping")))
+            .ok_or(error)
+            .map(|()| false)
+    }
+
     /// Gives the number of rows, if it takes any.
     async fn create(
         &mut self,
@@ -164,12 +183,7 @@ impl Session {
         if !rights.catalog.roles.may_make_temporary(rights.role, &rights.database) {
             return Err(denied("temporary tables in database", &rights.database.name));
         }
-        if self.temporaries.get(name).is_some() {
-            let error = DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists"));
-            creation
-                .if_not_exists
-                .then(|| self.notify(format!("{error}, skipping")))
-                .ok_or(error)?;
+        if !self.is_free(name, creation.if_not_exists)? {
             return Ok(None);
         }
         check_room(self.temporaries.count(), "temporary tables")?;

@@ -87,6 +87,15 @@ impl Creation {
                 is_dated && matches!(default, Some(Ast::AConst(it)) if !it.isnull),
                 "such a default",
             )?;
+            // Its length and its scale are checked only when it is used.
+            if let Some(Ast::AConst(pb::AConst {
+                val: Some(pb::a_const::Val::Sval(literal)), ..
+            })) = default
+                && let Err(error) = types::text::parse(&literal.sval, ty, &types::Zone::utc())
+                && error.code == SqlState(*b"22P02")
+            {
+                return Err(error);
+            }
         }
         let shape = Shape { columns, ..self.shape.clone() };
         shape.places(&Vec::from_iter(shape.columns.iter().map(|it| it.name.clone())))?;

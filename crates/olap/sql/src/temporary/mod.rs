@@ -48,6 +48,9 @@ pub enum Action {
     },
     /// Only a unique one has an effect.
     Index {
+        /// Empty unless it was written.
+        name: String,
+        if_not_exists: bool,
         columns: Vec<String>,
         is_unique: bool,
     },
@@ -130,7 +133,8 @@ fn index(index: &pb::IndexStmt) -> Result<Action> {
         Ok(key.name.clone())
     };
     let columns = index.index_params.iter().map(column).collect::<Result<_>>()?;
-    Ok(Action::Index { columns, is_unique: index.unique })
+    let (name, if_not_exists) = (index.idxname.clone(), index.if_not_exists);
+    Ok(Action::Index { name, if_not_exists, columns, is_unique: index.unique })
 }
 
 fn query_of(select: pb::SelectStmt) -> Query {

@@ -18,6 +18,8 @@ pub struct Shape {
     /// The unique ones, the primary key too.
     pub keys: Vec<Vec<String>>,
     pub primary_key: Vec<String>,
+    /// The names that its indexes were given.
+    pub indexes: BTreeSet<String>,
     pub on_commit: OnCommit,
     /// It is another after whatever makes PostgreSQL analyse the table's prepared statements anew.
     pub version: Arc<()>,
