@@ -47,7 +47,9 @@ fn declarable(ty: &PgType) -> u32 {
 
 impl Session {
     pub(super) async fn parse(&mut self, name: String, text: &str, types: Vec<u32>) -> Result<()> {
-        self.statements.remove("");
+        if name.is_empty() {
+            self.statements.remove("");
+        }
         self.show_active(shortened(text));
         let mut statements = self.statements_in(text).await?;
         if statements.len() > 1 {
