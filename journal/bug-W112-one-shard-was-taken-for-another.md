@@ -45,7 +45,7 @@ A spoiled table is now written anew as a new Iceberg table, with another UUID. A
 
 ## Between the upgrade and the image: open
 
-`tests/bugs/storage/spoiled_lake_is_read_after_an_upgrade.sh` is the expected failure: 2422e60 spoils the lake, and this release reads it. Nothing but a comparison with the pages tells such a table from a sound one. These were designed, and none was built.
+`tests/bugs/storage/spoiled_lake_is_read_after_an_upgrade.sh` is the expected failure: 2422e60 spoils the lake, and this release reads it. Nothing but a comparison with the pages tells such a table from a sound one. These were designed, and the second was built.
 
 | Option | Why not |
 |---|---|
@@ -53,3 +53,17 @@ A spoiled table is now written anew as a new Iceberg table, with another UUID. A
 | The same for cuts of format 10 alone | d792f16 and 1669b5b have carried such tables into cuts of format 11, and no table says which release wrote its rows |
 | Image every changed stripe once, at the upgrade | That is `checkpoint --compact`, the upgrade step. Analysts get the wrong rows until it has ended |
 | In the past, read every dropped or rewritten table from its pages | For want of that mark it would be for ever, and a large table that was dropped by mistake is just what the past is read for |
+
+### The attempt
+
+[The patch](bug-W112-writing-all-tables-anew.patch) marks each table of a cut before format 11. Query nodes read a marked table from its pages, at any position. The Iceberg catalog refuses it, and the publisher writes it anew under another UUID.
+This script and [W137's](bug-W137-a-new-table-inherits-dropped-rows.md) both passed with it. It was then tried on a sound cluster of 2422e60, with one table of 4 million rows and `--query-memory 400MB`, on a busy machine:
+
+| After the upgrade | Without | With |
+|---|---|---|
+| The first answer to `count(*)` | At once | After 21 s of refusals |
+| A position from before the upgrade | 0.3 s | Fails for want of memory, and would for all its retention |
+| Parquet in the bucket | 134 MiB | 269 MiB |
+
+It was not kept. The wait grows with the lake, and would be a cost. But every cluster would lose the past of its large tables, which is promised, for the sake of the few that are spoiled.
+It also misses a table that d792f16 or a later release has carried on. `checkpoint --compact` and `verify` remain the upgrade's step.

@@ -55,6 +55,16 @@ That request is also what it sends for a statement on `credit` alone. pyiceberg'
 Naming the session, by the prefix that the catalog hands out, would allow the last two, and would not tell the columns apart.
 Moving a session on when it asks for a table a second time is worse than today: a join of a new table and a known one would then mix cuts every time.
 
-**DuckDB with a clock that is ahead.** A failing snapshot for all times after each answer would make it exact for any clock. But every read would then fail for a client that is a few milliseconds ahead, so it was not built.
+**DuckDB with a clock that is ahead.** This was built, and not kept. Each answer had a failing snapshot for all times from 100 ms after its request, and a new cut counted only from 100 ms after the last request for the old.
+That is exact for any clock. It was tried with DuckDB's clock moved, and with another client loading tables meanwhile:
+
+| DuckDB's clock | | Without | With |
+|---|---|---|---|
+| 1 s or 30 s ahead | A transaction across a cut | Half a transaction | An error |
+| 1 s or 30 s ahead | Plain reads | All right | All fail |
+| Right | A read just after `checkpoint` | 10 of 10 right | 6 of 10 have the cut before |
+
+The last could be mended by having `checkpoint` wait for the margin. The second cannot: any margin shuts out the clocks beyond it, and is added to the age of every read.
+`tests/bugs/outside/duckdb_whose_clock_is_ahead_mixes_cuts.sh` is expected to fail.
 
 `tests/bugs/outside/other_engines_mix_cuts.sh` is expected to fail. `ENGINE=spark` runs it on Spark.
