@@ -8,22 +8,27 @@
 
 **Fix.** `deploy prepare`, the first step, makes the check if the leader reports another page protocol than the program's, or none. It takes `--discard-unlogged`.
 
-**Not taken.** New pageservers that also speak the old protocol. That would end the outage too, but the old handshake does not say which node it wants, which is what W112 mended.
-
-**Remains,** where no old pageserver is [kept until the handover](bug-B205-an-upgrade-was-a-failover.md). Rows that are first written after `deploy prepare` still stop `handover`, and may be unreadable by then. So it is if `prepare` cannot reach the leader. The old leader has nothing that could hold writers for that long.
-
 **Test.** `tests/bugs/again/upgrade_refuses_too_late_to_keep_unlogged_rows.sh`. Two other scripts made their table before `prepare`, which now refuses. They make it just after.
 
-**Why the rest stays.** The program that loses its pageservers, and takes the rows, is the old release. A new pageserver could refuse to start beside it, but the old one has been stopped by then.
-Keeping one old replica until the handover avoids it. `tests/bugs/upgrades/unlogged_rows_after_prepare_cannot_be_saved.sh` is expected to fail.
+## Rows that come after `deploy prepare`
 
-To close it, the new release must keep the rows from being written, or keep them readable. Each way was weighed, and none was built:
+Where no old pageserver was [kept until the handover](bug-B205-an-upgrade-was-a-failover.md), those still stopped `handover`, and were unreadable by then. The new release must keep them from being written, or keep them readable.
 
-| Way | Why it does not close it |
+| Way | |
 |---|---|
 | Hold the old leader's bar from `prepare` on | A bar is an open stream, and no new process runs yet. `prepare` would have to stay, and stop writers for the hours that an upgrade may take |
-| A new pageserver holds the bar, or refuses to start | Rows can come before the first one starts, and with one replica the old one is gone by then |
+| A new pageserver holds the bar, or refuses to start | Rows can come before the first one starts. And it does not know that the operator has passed `--discard-unlogged` |
 | Read the rows from the old leader's cache | They are in its shared buffers, and only its own SQL writes them out, which needs catalog pages |
-| New pageservers speak the old protocol | **This would close it.** But that handshake names no node, so it reopens W112, in which a wrong pageserver's pages are taken |
+| New pageservers speak the old protocol | That handshake names no node, so all of it would reopen W112 |
+| They speak it for pages alone | **Built** |
 
-So a fix exists, at the price of a wrong answer. As it is, nothing is dropped unasked: `handover` refuses until it is given `--discard-unlogged`.
+**The guess that this too would reopen W112 was wrong**, and kept the bug open. W112 came from questions whose answer depends on who is asked, such as "your rows" or "how far are you".
+A request for pages names its stripe, and a pageserver refuses one that it does not hold. The handshake has always proved the cluster and the epoch. So whoever answers gives the right page.
+
+**Fix.** A pageserver takes versions 1, 2 and 4 of the page protocol with no name in the handshake. That request and its replies are the same in all. Every other question is refused, and no split is announced.
+So an old leader still counts as one with no pageserver, and hands over as before, and no old primary can boot from a new pageserver. But `SET LOGGED` and `pg_dump` work.
+
+**Cost.** None between nodes of one release. 2422e60's own `verify` or `rows-at`, run against upgraded pageservers, may wait where it said that the versions differ.
+
+**Tests**, in `tests/bugs/upgrades`, both of which fail on 0d2f2c1. `unlogged_rows_after_prepare_cannot_be_saved.sh` now also hands over and counts the rows.
+`old_leader_reads_from_new_pageservers.sh` updates and vacuums through a cache of 1 MB, on two shards. It passed with leaders of 47bbd8f, a6a0212 and 2422e60.

@@ -30,6 +30,7 @@ pub async fn shake(
     side: Side,
     credentials: &Credentials,
     protocols: &[Protocol],
+    unnamed: &[Protocol],
 ) -> Result<(Sender, Receiver), Error> {
     stream.socket().set_nodelay(true)?;
     let (reader, writer) = stream.into_split()?;
@@ -43,7 +44,8 @@ pub async fn shake(
     let describe = |protocol: &Protocol| format!("{} version {}", protocol.name, protocol.version);
     let is_chosen =
         |it: &&Protocol| heard.as_ref().is_some_and(|hello| hello.protocol == describe(it));
-    let protocol = *protocols.iter().find(is_chosen).unwrap_or(&protocols[0]);
+    let protocol = *protocols.iter().chain(unnamed).find(is_chosen).unwrap_or(&protocols[0]);
+    let server = credentials.server.clone().filter(|_| !unnamed.contains(&protocol));
     let mut sender = Sender::new(writer, protocol);
 
     let ours = Hello {
@@ -73,7 +75,7 @@ pub async fn shake(
         Side::Server => Side::Client,
     };
     sender.queue(&proof(credentials, side, &ours, &theirs).finalize().into_bytes().to_vec())?;
-    credentials.server.iter().try_for_each(|server| sender.queue(server))?;
+    server.iter().try_for_each(|server| sender.queue(server))?;
     sender.flush().await?;
     let their_proof: Vec<u8> = receiver.receive().await?;
     proof(credentials, other_side, &theirs, &ours)
@@ -81,7 +83,7 @@ pub async fn shake(
         .map_err(|_| Error::WrongSecret)?;
 
     receiver.frame_bytes_max = protocol.frame_bytes_max;
-    if let Some(server) = credentials.server.clone() {
+    if let Some(server) = server {
         let (meant, found) = match side {
             Side::Client => (server, receiver.receive().await?),
             Side::Server => (receiver.receive().await?, server),

@@ -142,7 +142,7 @@ pub async fn connect_after(
         socket.set_nodelay(true)?;
         socket.write_all(greeting).await?;
         let stream = credentials.tls.connect_node(socket).await?;
-        handshake::shake(stream, handshake::Side::Client, credentials, &[protocol]).await
+        handshake::shake(stream, handshake::Side::Client, credentials, &[protocol], &[]).await
     };
     tokio::time::timeout(HANDSHAKE_TIMEOUT, connecting)
         .await
@@ -154,17 +154,18 @@ pub async fn accept(
     credentials: &Credentials,
     protocol: Protocol,
 ) -> Result<(Sender, Receiver), Error> {
-    accept_any(stream, credentials, &[protocol]).await
+    accept_any(stream, credentials, &[protocol], &[]).await
 }
 
 async fn accept_any(
     stream: TcpStream,
     credentials: &Credentials,
     protocols: &[Protocol],
+    unnamed: &[Protocol],
 ) -> Result<(Sender, Receiver), Error> {
     let accepting = async {
         let stream = credentials.tls.accept_node(stream).await?;
-        handshake::shake(stream, handshake::Side::Server, credentials, protocols).await
+        handshake::shake(stream, handshake::Side::Server, credentials, protocols, unnamed).await
     };
     tokio::time::timeout(HANDSHAKE_TIMEOUT, accepting).await.map_err(|_| Error::HandshakeTimeout)?
 }
@@ -180,14 +181,16 @@ pub async fn serve<H, F, E>(
     F: Future<Output = Result<(), E>> + Send,
     E: fmt::Display,
 {
-    serve_any(listener, credentials, [protocol], handle).await
+    serve_any(listener, credentials, [protocol], &[], handle).await
 }
 
 /// Serves several protocols at one address. [`Sender::protocol`] says which one a peer chose.
+/// In those that are `unnamed` a client does not say which node it means, so it may be mistaken.
 pub async fn serve_any<const COUNT: usize, H, F, E>(
     listener: TcpListener,
     credentials: Credentials,
     protocols: [Protocol; COUNT],
+    unnamed: &'static [Protocol],
     handle: H,
 ) where
     H: Fn(Sender, Receiver) -> F + Clone + Send + 'static,
@@ -199,7 +202,7 @@ pub async fn serve_any<const COUNT: usize, H, F, E>(
         let (credentials, handle) = (credentials.clone(), handle.clone());
         async move {
             let peer = visitor.address();
-            match accept_any(stream, &credentials, &protocols).await {
+            match accept_any(stream, &credentials, &protocols, unnamed).await {
                 Ok((sender, receiver)) => {
                     visitor.admit();
                     let name = sender.protocol().name;

@@ -15,6 +15,13 @@ const PART_BYTES: usize = 64 << 10;
 pub const PROTOCOL: wire::Protocol =
     wire::Protocol { name: "pages", version: 5, frame_bytes_max: 1 << 30 };
 
+/// Of earlier releases, whose handshake names no node. [`Question::Pages`] and its replies are the same in all.
+pub const EARLIER_PROTOCOLS: [wire::Protocol; 3] = [
+    wire::Protocol { version: 1, ..PROTOCOL },
+    wire::Protocol { version: 2, ..PROTOCOL },
+    wire::Protocol { version: 4, ..PROTOCOL },
+];
+
 pub const PAGES_PER_REQUEST_MAX: u32 = 128;
 
 /// How often a pageserver shows that it is there, so that a long wait is not taken for a dead peer.

@@ -58,7 +58,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::FutureExt;
 use node::NodeConfig;
-use pageclient::protocol::PROTOCOL;
+use pageclient::protocol::{EARLIER_PROTOCOLS, PROTOCOL};
 
 use health::{Concern, Health};
 use remote::Bucket;
@@ -89,13 +89,14 @@ pub async fn run(mut config: NodeConfig) -> Result<()> {
     let serving = Serving::default();
     let (served, cluster) = (serving.subscribe(), Arc::new(config.cluster.clone()));
     let converse = move |sender: wire::Sender, receiver| match sender.protocol() {
-        PROTOCOL => {
-            service::converse(cluster.clone(), served.clone(), sender, receiver).left_future()
+        ::feed::protocol::PROTOCOL => {
+            feed::converse(served.clone(), sender, receiver).left_future()
         }
-        _ => feed::converse(served.clone(), sender, receiver).right_future(),
+        _ => service::converse(cluster.clone(), served.clone(), sender, receiver).right_future(),
     };
     let protocols = [PROTOCOL, ::feed::protocol::PROTOCOL];
-    tokio::spawn(wire::serve_any(listener, config.cluster.credentials_at(me), protocols, converse));
+    let credentials = config.cluster.credentials_at(me);
+    tokio::spawn(wire::serve_any(listener, credentials, protocols, &EARLIER_PROTOCOLS, converse));
 
     let mut source = Source::Disk;
     loop {

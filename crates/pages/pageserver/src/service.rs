@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use node::ClusterConfig;
 use pageclient::protocol::{
-    Answer, HEARTBEAT_INTERVAL, PAGES_PER_REQUEST_MAX, Question, Refusal, Reply, Request,
+    Answer, HEARTBEAT_INTERVAL, PAGES_PER_REQUEST_MAX, PROTOCOL, Question, Refusal, Reply, Request,
 };
 use pageclient::{Error, PAGE_BYTES, ReadAt, Stripe};
 use pgformat::relation::{BlockNumber, RelFork};
@@ -36,12 +36,15 @@ pub async fn converse(
     let mut in_flight = FuturesUnordered::new();
     let mut heartbeat = tokio::time::interval(HEARTBEAT_INTERVAL);
     heartbeat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    let mut told_shards = 0;
+    let (mut told_shards, is_current) = (0, sender.protocol() == PROTOCOL);
     loop {
         let has_room =
             in_flight.len() < REQUESTS_IN_FLIGHT_MAX && sender.queued_bytes() < UNSENT_BYTES_MAX;
         tokio::select! {
             request = receiver.receive(), if has_room => match request {
+                Ok(Request { id, question }) if !is_current && !matches!(question, Question::Pages { .. }) => {
+                    sender.queue(&Reply::To { id, outcome: Err(not_for_earlier_releases(&question)) })?;
+                }
                 Ok(request) => {
                     let is_alone = in_flight.is_empty();
                     in_flight.push(reply(serving.borrow().clone(), request, is_alone));
@@ -50,7 +53,7 @@ pub async fn converse(
                 Err(error) => return Err(error),
             },
             Some(mut reply) = in_flight.next() => {
-                if let Some(shards) = cluster.heard_beyond(told_shards) {
+                if is_current && let Some(shards) = cluster.heard_beyond(told_shards) {
                     told_shards = shards.count;
                     sender.queue(&Reply::Shards(shards))?;
                 }
@@ -62,6 +65,16 @@ pub async fn converse(
             flushed = sender.flush(), if sender.queued_bytes() > 0 => flushed?,
             _ = heartbeat.tick(), if sender.queued_bytes() == 0 => sender.queue(&Reply::Heartbeat)?,
         }
+    }
+}
+
+/// A leader of an earlier release needs pages until it has handed over, or it could not save its unlogged rows.
+/// It may take this node for another shard's. Only a request for pages shows that, and is refused then.
+fn not_for_earlier_releases(question: &Question) -> Refusal {
+    let why = "it is of a later release, and gives this one only pages".to_owned();
+    match question.is_for_the_uploader() {
+        true => Error::Failed(why).into(),
+        false => Refusal::Unavailable(why),
     }
 }
 
