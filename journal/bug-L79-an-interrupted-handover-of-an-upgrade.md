@@ -14,14 +14,24 @@
 
 **A bar that failed.** By reading, the invited primary took any failure to get the bar for a leader without bars, and offered itself. Now only a missing route counts. This has no test.
 
-**Remains.** Releases before 7f11d97 have no bars, and nothing else by which another process could hold their writers and still let them hand over. In a deployment they need `--discard-unlogged` anyway.
-On one machine the command looks at the leader's files, and a row can come after that. `down` pauses the leader first, and is safe. `tests/bugs/upgrades/handover_from_an_early_release_drops_late_rows.sh` is expected to fail.
+## Releases with no bars
 
-The last look and the end of the term must have no commit between them. Each way to that was weighed, and none was built:
+Those before 7f11d97 have nothing by which another process could hold their writers. In a deployment they need `--discard-unlogged` anyway.
+On one machine the command looked at the leader's files, and a row could come after that. The last look and the end of the term must have no commit between them.
 
-| Way | Why not |
+| Way | |
 |---|---|
-| Pause the leader before the look, as `down` does, and then kill it | It closes the gap, and makes every such upgrade a failover, which `restart` is promised not to be |
-| Always require `--discard-unlogged` | It closes the gap, and refuses the promised `restart` of a cluster that has no unlogged table |
+| Pause the leader before the last look, as `down` does, until another has taken over | **Built** |
+| Always require `--discard-unlogged` | It refuses the promised `restart` of a cluster that has no unlogged table |
 | Lock each unlogged table through SQL | A table can be made after the locks, and a sequence cannot be locked |
+| Pause only its PostgreSQL, and ask for the handover | An interrupted command would leave a leader that serves nobody, and keeps its lease |
 | Look again afterwards | The rows are gone by then |
+
+The first was rejected at first, since it makes the upgrade a failover. **That was a wrong guess:** those releases do not drain, so their handover always ended sessions as a failover does.
+The paused leader is not asked to hand over, or it might take a row and then give way once it is let go on. Only a missing route counts as no bar, so a slow leader of a later release is never paused.
+
+**Cost.** Only for such a leader: the successor waits for the lease, and the command reported 3 s. If none can boot, nobody leads for the minute that the command waits.
+An interrupted `handover` leaves the old leader paused. An interrupted `restart` goes on when it is run again.
+
+**Test.** `tests/bugs/upgrades/handover_from_an_early_release_drops_late_rows.sh`, which fails on 0d2f2c1. It waited for the command to call the safekeepers, which it now need not do.
+So it also takes a paused leader or an ended command for the sign that the look is over, repeats the insert until one is acknowledged, and requires the handover to succeed.

@@ -36,8 +36,8 @@ pub struct ClusterOptions {
 pub async fn handover(dir: &ClusterDir, options: ClusterOptions, unlogged: Unlogged) -> Result<()> {
     let cluster = dir.load_unless(options.config.as_deref())?;
     await_warm_successors(&cluster).await;
-    let bars = unlogged.check(dir, &cluster, None).await?;
-    output(hand_over(&cluster, unlogged, &bars).await?)
+    let mut bars = unlogged.check(dir, &cluster, None).await?;
+    output(hand_over(dir, &cluster, unlogged, &mut bars).await?)
 }
 
 /// A cold one would take many seconds to reach the leader's rate. This comes before any writer is held back.
@@ -55,7 +55,12 @@ pub async fn leader(cluster: &ClusterConfig) -> Result<&Member> {
 }
 
 /// Gives the name of the new leader.
-async fn hand_over(cluster: &ClusterConfig, unlogged: Unlogged, bars: &Bars) -> Result<String> {
+async fn hand_over(
+    dir: &ClusterDir,
+    cluster: &ClusterConfig,
+    unlogged: Unlogged,
+    bars: &mut Bars,
+) -> Result<String> {
     // An earlier handover, whose command was interrupted, may still be under way.
     let deadline = Instant::now() + HANDOVER_WITHIN;
     let primaries = loop {
@@ -84,13 +89,17 @@ async fn hand_over(cluster: &ClusterConfig, unlogged: Unlogged, bars: &Bars) -> 
             sleep(POLL_EVERY).await;
         }
     };
-    let has_bar = bars.is_kept_by(&old.name);
+    let (has_bar, is_barless) = (bars.is_kept_by(&old.name), bars.is_barless(&old.name));
+    // It is not asked, or it might give way after it has been let go on.
+    if is_barless {
+        bars.pause_if_empty(dir, &old.name)?;
+    }
     let (new, gap) = tokio::select! {
         outcome = timeout(HANDOVER_WITHIN, succeeded) => outcome.context(
             "no other primary has taken over; that takes one which reaches the safekeepers, the \
              pageservers and a gateway, and pageservers that are not far behind",
         )?,
-        never = primary::ask_for_handover(cluster, term, has_bar) => match never {},
+        never = primary::ask_for_handover(cluster, term, has_bar), if !is_barless => match never {},
         never = primary::consent_to_discard(cluster, old), if unlogged.discard_unlogged => match never {},
     };
     ensure!(new.name != old.name, "no other primary could boot, and {} leads again", old.name);
@@ -108,7 +117,7 @@ pub async fn ask_primaries(cluster: &ClusterConfig) -> Vec<(&Member, Status)> {
     futures::future::join_all(cluster.with_role(Role::Primary).map(ask)).await
 }
 
-/// Whether this is a leader that cannot read from this release's pageservers.
+/// Whether this is a leader that gets only pages from this release's pageservers.
 pub fn leads_with_other_pages(status: &Status) -> bool {
     let ours = pageclient::protocol::PROTOCOL.version.into();
     status.state == State::Leading && status.page_protocol != Some(ours)
@@ -136,7 +145,7 @@ pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
         await_caught_up(&cluster, member).await?;
     }
     // The leader is the last of the primaries, so one handover is enough.
-    // If it cannot read from new pageservers, it keeps an old replica of each shard until then.
+    // If it cannot drain with new pageservers, it keeps an old replica of each shard until then.
     let is_upgrade = nodes.iter().any(|(_, status)| leads_with_other_pages(status));
     let is_kept = |member: &Member| {
         let replicas = cluster.with_role(Role::Pageserver).filter(|it| it.shard == member.shard);
@@ -154,12 +163,18 @@ pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
             // A leader of an earlier release may be unable to serve its rows without the old pageservers.
             unlogged.check(dir, &cluster, None).await?;
         }
-        let bars = unlogged.check(dir, &cluster, Some(&member.name)).await?;
+        let mut bars = unlogged.check(dir, &cluster, Some(&member.name)).await?;
+        if bars.is_barless(&member.name) {
+            // An interruption may leave it paused.
+            write_private(&dir.restarting_file(), member.name.as_bytes())?;
+        }
         let primaries = ask_primaries(&cluster).await;
         if primaries.len() > 1
             && leader_among(&primaries).is_some_and(|it| it.0.name == member.name)
         {
-            hand_over(&cluster, unlogged, &bars).await?;
+            hand_over(dir, &cluster, unlogged, &mut bars).await?;
+        } else if bars.is_barless(&member.name) {
+            bars.pause_if_empty(dir, &member.name)?;
         }
         restart_node(dir, &member.name, true).await?;
         await_caught_up(&cluster, member).await?;

@@ -1,6 +1,6 @@
 //! The check by which a planned stop refuses to end the rows of unlogged tables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -28,6 +28,8 @@ pub struct Unlogged {
 pub struct Bars {
     /// By the name of the primary that holds its writers back.
     streams: BTreeMap<String, Box<dyn Send>>,
+    /// The primaries whose release cannot do that.
+    barless: BTreeSet<String>,
     /// The primaries are about to be killed, and so need not answer again.
     may_pause: bool,
     paused: Vec<Paused>,
@@ -70,13 +72,13 @@ impl Unlogged {
         Ok(bars)
     }
 
-    /// For the first step of an upgrade by hand. A leader that cannot read from this release's
-    /// pageservers can save its rows only while the old ones run.
+    /// For the first step of an upgrade by hand. A leader that gets only pages from this release's
+    /// pageservers gives way as in a failure, so its rows are best saved first.
     pub async fn check_upgrade(self, dir: &ClusterDir, cluster: &ClusterConfig) -> Result<()> {
         for (member, status) in ask_primaries(cluster).await {
             if leads_with_other_pages(&status) {
                 self.check(dir, cluster, Some(&member.name)).await.context(
-                    "this release is an upgrade, and the leader cannot read from its pageservers",
+                    "this release is an upgrade, and the leader must hand over",
                 )?;
             }
         }
@@ -93,6 +95,16 @@ impl Unlogged {
 impl Bars {
     pub fn is_kept_by(&self, name: &str) -> bool {
         self.streams.contains_key(name)
+    }
+
+    pub fn is_barless(&self, name: &str) -> bool {
+        self.barless.contains(name)
+    }
+
+    /// For a leader that [is barless](Bars::is_barless). Its term ends while it is paused, so the look is the last.
+    pub fn pause_if_empty(&mut self, dir: &ClusterDir, name: &str) -> Result<()> {
+        self.may_pause = true;
+        require_no_rows(name, self.look_from_outside(dir, name))
     }
 
     async fn require_empty(
@@ -122,26 +134,18 @@ impl Bars {
             // No signal reaches it from here, and it checks for itself before it hands over.
             None => Ok(false),
         };
-        let has_rows = has_rows.with_context(|| {
-            format!(
-                "{name} does not say whether unlogged tables have rows; try again, or pass --discard-unlogged"
-            )
-        })?;
-        ensure!(
-            !has_rows,
-            "unlogged tables have rows or unlogged sequences have been used, and that would end \
-             with {name}; keep them with ALTER TABLE or ALTER SEQUENCE ... SET LOGGED, empty them with \
-             TRUNCATE ... RESTART IDENTITY or ALTER SEQUENCE ... RESTART, or pass --discard-unlogged"
-        );
-        Ok(())
+        require_no_rows(name, has_rows)
     }
 
     /// Whether it has rows, by its own word.
     async fn ask(&mut self, cluster: &ClusterConfig, member: &Member) -> Result<bool> {
-        // An older build has no bar.
         let bar = node::admin::open_stream(cluster, member, primary::UNLOGGED_BAR_PATH);
-        if let Ok(bar) = timeout(ANSWER_WITHIN, bar).await? {
-            self.streams.insert(member.name.clone(), Box::new(bar));
+        match timeout(ANSWER_WITHIN, bar).await? {
+            Ok(bar) => drop(self.streams.insert(member.name.clone(), Box::new(bar))),
+            Err(error) if node::admin::lacks_route(&error) => {
+                self.barless.insert(member.name.clone());
+            }
+            Err(_) => {}
         }
         let status = node::admin::status_of(cluster, member, STATUS_WITHIN).await?;
         let Some(pid) = status.postmaster_pid else { return Ok(false) };
@@ -166,4 +170,19 @@ impl Bars {
         }
         Ok(has_rows()?)
     }
+}
+
+fn require_no_rows(name: &str, has_rows: Result<bool>) -> Result<()> {
+    let has_rows = has_rows.with_context(|| {
+        format!(
+            "{name} does not say whether unlogged tables have rows; try again, or pass --discard-unlogged"
+        )
+    })?;
+    ensure!(
+        !has_rows,
+        "unlogged tables have rows or unlogged sequences have been used, and that would end \
+         with {name}; keep them with ALTER TABLE or ALTER SEQUENCE ... SET LOGGED, empty them with \
+         TRUNCATE ... RESTART IDENTITY or ALTER SEQUENCE ... RESTART, or pass --discard-unlogged"
+    );
+    Ok(())
 }
