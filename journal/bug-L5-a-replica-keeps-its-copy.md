@@ -70,5 +70,20 @@ And each stripe's last change is where the manifest says. Entries from before th
 
 **Cost.** None until a layer is lost. `aside/` has one more empty file, which earlier releases ignore.
 
-**Left.** Files whose epoch is unknown, for a layer from after a restore. And old pages of a table whose later image has lost its skeleton, when the log between has expired too: the skeleton was the only record of
-which versions were alive and where, so nothing can show that the old pages are still right. Both need three independent losses, the files are kept, and the error names the object. `storage/last_copy_stays_aside_after_a_restore` is the expected failure for the first.
+## After a restore
+
+Only the catalogs said of which epoch a directory was. With both damaged it counted as one of the first, so nothing from after a restore came back.
+
+**Fix.** Once a start has deleted the files that its catalog does not name, it leaves an empty file `epoch-N`. A name has no contents that could be damaged.
+It goes with a catalog that turns out to be another history's. A directory that lacks it counts as before, so a lost or stale note only keeps files from being taken.
+
+**Cost.** One empty file, in a cluster that has been restored. Earlier releases ignore it. **Test.** `storage/last_copy_stays_aside_after_a_restore`, which was the expected failure.
+
+## Left
+
+Old pages of a table whose later image has lost its skeleton, when the log between has expired and the uploader's disk is gone too. The files are kept, and the error names the object.
+`storage/last_copy_stays_aside_without_its_skeleton` is the expected failure. It passes if the image's rows are lost instead.
+
+The skeleton has the pages' checksums, and was the only record of which versions were alive and where. The manifest has checksums only of the image's own bytes.
+One could take the old pages apart again and compare those. But the bytes depend on the release's Parquet writer, on the catalog and on which transactions had ended at the image's position, and the ledger of that position has expired.
+So a match would show nothing for most tables, and taking the pages with no match would serve old rows for a table that did change. That was not built.

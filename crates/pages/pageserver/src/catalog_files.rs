@@ -5,6 +5,7 @@
 //! catalog, catalog.spare       the manifest's root, and the own layers
 //! list-<name>, list-<name>.spare
 //! catalog.unchecked            empty
+//! epoch-<epoch>                empty; no file of layers/ has changes that were given up before that epoch
 //! ```
 //!
 //! All is there twice: nothing else says what the own layers hold, and they may be a last copy.
@@ -15,17 +16,20 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use base::Epoch;
 use parking_lot::Mutex;
 
 use crate::disk::{self, Owner};
 use crate::layer_map::Catalog;
 use crate::remote::{List, ListId, Root};
+use crate::repair::aside::names_in;
 use crate::sealed::{seal, seal_manifest, unseal, unseal_manifest};
 
 const FIRST: &str = "";
 const SPARE: &str = ".spare";
 const UNCHECKED: &str = ".unchecked";
 const LIST: &str = "list-";
+const EPOCH: &str = "epoch-";
 
 /// Which layers of each list are in the manifest.
 type Listed = Vec<(ListId, Vec<bool>)>;
@@ -131,12 +135,31 @@ impl CatalogFiles {
 
     /// The next start is as from an empty directory.
     pub fn remove(&self) -> io::Result<()> {
+        self.noted_epochs()?.into_iter().try_for_each(|it| fs::remove_file(self.epoch_path(it)))?;
         // An earlier version wrote none.
         drop(fs::remove_file(self.root_path(SPARE)));
         match fs::remove_file(self.root_path(FIRST)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             outcome => outcome,
         }
+    }
+
+    /// Comes after the files that the catalog does not name were deleted. It outlasts damage to both copies.
+    pub fn note_epoch(&self, epoch: Epoch) -> io::Result<()> {
+        let noted = self.noted_epochs()?;
+        let mut others = noted.iter().filter(|it| **it != epoch);
+        others.try_for_each(|it| fs::remove_file(self.epoch_path(*it)))?;
+        if epoch == Epoch::default() || noted.contains(&epoch) {
+            return Ok(());
+        }
+        File::open(&self.layers_dir)?.sync_all()?;
+        File::create(self.epoch_path(epoch))?;
+        File::open(&self.dir)?.sync_all()
+    }
+
+    pub fn noted_epochs(&self) -> io::Result<Vec<Epoch>> {
+        let parse = |name: String| name.strip_prefix(EPOCH)?.parse().ok().map(Epoch);
+        Ok(names_in(&self.dir)?.into_iter().filter_map(parse).collect())
     }
 
     /// Whether the catalog is the bucket's, and has not been compared with the log yet.
@@ -161,6 +184,10 @@ impl CatalogFiles {
 
     fn root_path(&self, suffix: &str) -> PathBuf {
         self.dir.join(format!("catalog{suffix}"))
+    }
+
+    fn epoch_path(&self, epoch: Epoch) -> PathBuf {
+        self.dir.join(format!("{EPOCH}{}", epoch.0))
     }
 
     fn list_path(&self, id: ListId, copy: &str) -> PathBuf {

@@ -130,6 +130,10 @@ pub async fn live(
     };
     let layers = LayerMap::new(catalog);
     disk.take_stock(&layers).context("cannot list the local layers")?;
+    // Without it, a last copy is only put back less often. So a full disk need not stop the start.
+    if let Err(error) = disk.catalog.note_epoch(layers.catalog.manifest.epoch) {
+        tracing::warn!("cannot note the directory's epoch: {error}");
+    }
     let is_whole = layers.catalog.own.iter().all(|layer| disk.has(layer));
     let (bucket, health) = (bucket.clone(), health.clone());
     let shard = Arc::new(Shard::new(config.clone(), number, disk, bucket, lake, health, layers));

@@ -89,8 +89,9 @@ pub fn keep(
     );
 
     let aside = dir.join(DIRECTORY);
-    // An earlier release noted no epoch.
-    let epoch = old.catalog.manifest.epoch;
+    // An earlier release noted no epoch, here or there.
+    let noted = disk.catalog.noted_epochs()?.into_iter().min().unwrap_or_default();
+    let epoch = if old.tip().is_some() { old.catalog.manifest.epoch } else { noted };
     let epoch = earliest_epoch(&aside).map_or(epoch, |earlier| earlier.min(epoch));
     fs::create_dir_all(&aside)?;
     for Published { layer, .. } in lost {
@@ -149,7 +150,7 @@ async fn are_losses_over(shard: &Arc<Shard>, names: &[String]) -> bool {
     true
 }
 
-/// That any of the files may be of. A directory with no catalog counts as one of the first.
+/// That any of the files may be of. A directory that did not say counts as one of the first.
 pub fn earliest_epoch(aside: &Path) -> io::Result<Epoch> {
     let names = names_in(aside)?;
     let epochs = names.iter().filter_map(|it| it.strip_prefix(EPOCH)?.parse().ok().map(Epoch));
