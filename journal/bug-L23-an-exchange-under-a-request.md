@@ -106,5 +106,19 @@ A deletion's witness is checked likewise, and the local store lists through one 
 **Still open.**
 
 - A deletion that is on its way reaches whichever outside bucket has the address. S3 has no condition on another key, and an older copy has the same key and tag, so no request can tell them apart. The versions keep the object, and a restore takes it back.
-- As `storage/restores_record_reaches_an_exchanged_bucket` shows, `restore`'s last write, `epochs/restores`, can reach a bucket that was exchanged since its last request. It must be conditional against a rival restore, and S3's copy cannot be. That bucket's manifests are then "from before the last restore", and it is refused until the record is taken away.
+  `storage/deletion_reaches_an_exchanged_bucket_with_versions` is the expected failure.
 - By reading, a command's comparison is several requests, and only its manifest is tied to the listing. And a copy that is taken while an object is staged has that object too.
+
+## The record of a restore
+
+`restore`'s last write, `epochs/restores`, could reach a bucket that was exchanged since its last request, and end that one's epoch. It cannot be staged: it must be conditional against a rival restore, and S3's copy cannot be.
+
+**Fix.** The record is first written as it is, with a random number after it, which every release's reader passes over. That does no harm in any bucket. It is read back beside the manifest that the restore has just written.
+The real write is then conditional on that version, which no other bucket has.
+
+**Cost.** A restore makes two more requests in a row. One that is cut short can leave a record of no restores, and so can an exchange in the other bucket. Of two restores at once both may fail, and one must be run again.
+
+**Left, by reading.** The two reads are not one request. So a store that sends both writes and the record's read to the other bucket, and the manifest's read between them to the right one, still gets through.
+
+**Tests.** `storage/restores_record_reaches_an_exchanged_bucket` fails on 0d2f2c1. It forbade any write of that key in the other bucket. It now forbids one that names a restore, and requires that the restore can be run again.
+`a_restore_can_be_killed_at_each_step` kills it after each of the two writes.

@@ -177,14 +177,26 @@ async fn a_restore_can_be_killed_at_each_step() {
     cluster.checkpoint().await;
     crash(&cluster).await;
     wipe_safekeepers(&cluster).await;
-    for step in
-        ["bucket/pages/0/manifest", "bucket/lake/head", "bucket/epochs/restores", "cluster.toml"]
-    {
+    for (step, is_second_write) in [
+        ("bucket/pages/0/manifest", false),
+        ("bucket/lake/head", false),
+        ("bucket/epochs/restores", false),
+        ("bucket/epochs/restores", true),
+        ("cluster.toml", false),
+    ] {
         let contents = || fs::read(cluster.dir().join(step)).ok();
         let before = contents();
         let mut restore = cluster.command(&["restore"]).spawn().unwrap();
         wait_until(step, async || contents() != before).await;
-        restore.kill().await.unwrap();
+        if is_second_write {
+            // A busy machine may have missed the first.
+            let first = contents();
+            wait_until(step, async || contents() != first || restore.try_wait().unwrap().is_some())
+                .await;
+        }
+        if restore.id().is_some() {
+            restore.kill().await.unwrap();
+        }
         wipe_safekeepers(&cluster).await;
     }
     restore(&cluster, &[]).await;

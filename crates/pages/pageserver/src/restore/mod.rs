@@ -285,6 +285,7 @@ impl Survey {
     async fn try_to_restore(&self) -> Result<Restore> {
         let Plan { manifests, restore } = self.plan(self.reach).await?;
         let (generation, oldest) = (manifests[0].generation.0, manifests[0].oldest());
+        let first = manifests[0].clone();
         let writes = self.shards.iter().zip(manifests);
         try_join_all(writes.map(|((bucket, stored), next)| bucket.publish(stored, next))).await?;
         let identity = Identity { epoch: restore.epoch, ..self.cluster.identity() };
@@ -292,7 +293,8 @@ impl Survey {
             lake::rewind(&*self.store, identity, generation, oldest..=self.reach),
             Receipts::strike_out_after(&*self.store, self.reach)
         )?;
-        self.restores.add(&*self.store, restore.clone()).await?;
+        let is_ours = async { Ok(*first_manifest(self.store.clone()).await? == first) };
+        self.restores.add(&*self.store, restore.clone(), is_ours).await?;
         Ok(restore)
     }
 

@@ -1,7 +1,7 @@
 //! What the bucket remembers of restores.
 //!
 //! ```text
-//! epochs/restores      every restore so far; not there before the first
+//! epochs/restores      every restore so far; not there before the first is about to end
 //! epochs/N/NAME        that safekeeper has been made a founder of epoch N
 //! epochs/closed/N      a restore has begun to end epoch N
 //! epochs/expired/X     every shard has been published up to X, and the log before it is let go
@@ -139,10 +139,23 @@ impl Restores {
         Ok(())
     }
 
-    pub(super) async fn add(&self, store: &dyn ObjectStore, restore: Restore) -> Result<()> {
-        let all: Vec<_> = self.all.iter().cloned().chain([restore]).collect();
+    /// Reaches only the bucket of which `is_ours` holds. The record is first written as it is, with a
+    /// random number after it that readers pass over. No other bucket has that version to replace.
+    pub(super) async fn add(
+        &self,
+        store: &dyn ObjectStore,
+        restore: Restore,
+        is_ours: impl Future<Output = Result<bool>>,
+    ) -> Result<()> {
+        let problem = "another restore is under way, or the bucket has been exchanged";
+        let marked = seal(&(&self.all, rand::random::<u128>()));
         let mode = self.version.clone().map_or(PutMode::Create, PutMode::Update);
-        ensure!(put(store, KEY, seal(&all), mode).await?, "another restore is under way");
+        ensure!(put(store, KEY, marked.clone(), mode).await?, problem);
+        let (found, is_ours) = tokio::try_join!(get(store, KEY), is_ours)?;
+        let (_, version) = found.filter(|it| is_ours && it.0 == marked).context(problem)?;
+
+        let all: Vec<_> = self.all.iter().cloned().chain([restore]).collect();
+        ensure!(put(store, KEY, seal(&all), PutMode::Update(version)).await?, problem);
         Ok(())
     }
 }
