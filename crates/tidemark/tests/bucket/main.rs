@@ -9,6 +9,7 @@ mod fence;
 mod forks;
 mod manifests;
 mod old_disks;
+mod old_manifests;
 mod outside;
 mod owners;
 mod past;
