@@ -86,4 +86,4 @@ Old pages of a table whose later image has lost its skeleton, when the log betwe
 
 The skeleton has the pages' checksums, and was the only record of which versions were alive and where. The manifest has checksums only of the image's own bytes.
 One could take the old pages apart again and compare those. But the bytes depend on the release's Parquet writer, on the catalog and on which transactions had ended at the image's position, and the ledger of that position has expired.
-So a match would show nothing for most tables, and taking the pages with no match would serve old rows for a table that did change. That was not built.
+So unchanged pages need not match, and taking the pages with no match would serve old rows for a table that did change. That was not built.
