@@ -29,7 +29,8 @@ With other versions, a missing member is excused only if a statement of the exte
 **Cost.** An extension that differs between two builds of one version is refused, until the extra members are dropped from it at the source.
 
 **Open.** What was changed in place is not always seen: a new body of a function, if the copy has another version of its extension, a member's owner, and a change to one of PostgreSQL's own functions or views.
-Later versions rewrite bodies too, and the cluster has no older one to compare with. A row's `xmin` does not tell, since `GRANT ... ON ALL FUNCTIONS` renews it. Comparing owners and built-in objects was not tried.
+Later versions rewrite bodies too, and the cluster has no older one to compare with. A row's `xmin` does not tell, since `GRANT ... ON ALL FUNCTIONS` renews it. An owner is compared only for a `SECURITY DEFINER` function, which would gain a superuser's rights.
+Comparing built-in objects was not built: a host that has changed one could never be imported.
 `tests/bugs/import/replaced_function_of_an_older_extension_is_reset.sh` is expected to fail.
 
 **Tests.** `tests/bugs/import/function_added_to_an_extension_is_left_behind.sh`, `tests/bugs/schemas/import_leaves_what_was_added_to_an_extension.sh` and `tests/bugs/import/contrib_extensions_come_over.sh` fail on 0d2f2c1.

@@ -38,7 +38,15 @@ At first each text search configuration had readings of its own on both sides, u
 It takes 9 s now, and took 4.5 s on 1669b5b: one run each, on a busy machine.
 A GiST index that goes by the configuration is refused, even if every writer had the database's.
 
-So is one whose function has `EXECUTE`. A function in C is taken at its word about its library's own settings. That is open, and no fix was built: refusing each call of a `STABLE` one would refuse the usual wrapper of `unaccent`,
-and a trial of each library's settings would read the table once more for each. `tests/bugs/import/index_goes_by_a_librarys_setting.sh` is expected to fail.
+So is one whose function has `EXECUTE`.
 
 **Test.** `tests/bugs/import/index_goes_by_a_writers_session.sh`, which fails on 1669b5b.
+
+## A library's settings
+
+A function in C was taken at its word, so a wrapper of `pg_trgm`'s `%` was indexed under another threshold. Refusing each call of a `STABLE` one would refuse the usual wrapper of `unaccent`.
+Now the two trials also load the extensions' libraries, and put each user's setting that is named after an extension at its least and at its greatest value. That takes no further reading.
+
+A setting that is a text has no such values, and one under another prefix is not found. No function of `contrib` is known to give other results by one, so no script shows that.
+
+**Test.** `tests/bugs/import/index_goes_by_a_librarys_setting.sh`, which failed before.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# What is left of W126. An index's function calls one in C, which reads a setting of its library that only the writers' sessions had.
+# W126. An index's function calls one in C, which reads a setting of its library that only the writers' sessions had.
 # A refusal that names the index would pass.
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/moving.sh"
 stock 15; up --query-nodes 0; SETTING="SET pg_trgm.similarity_threshold = 0.9"

@@ -31,7 +31,8 @@ pub const LISTING: &str = "
            concat('the ', named.type, ' ', replace(replace(identity, chr(34), ''), 'pg_catalog.', '')) AS name,
            lower(coalesce((SELECT proname::text FROM pg_proc WHERE oid = oprcode), object_names[cardinality(object_names)])) AS word,
            class IN ('pg_amop'::regclass, 'pg_amproc'::regclass) AS is_entry, coalesce(p.oid, oprcode, 0) IN (TABLE compiled) AS is_compiled,
-           concat(proconfig, CASE WHEN prosecdef THEN 'definer' END) AS surroundings,
+           concat(proconfig, CASE WHEN prosecdef THEN (SELECT concat('as ', CASE WHEN NOT rolsuper THEN rolname END)
+                                                     FROM pg_roles WHERE oid = proowner) END) AS surroundings,
            md5(concat(CASE WHEN p.oid NOT IN (SELECT aggfnoid FROM pg_aggregate) THEN pg_get_functiondef(p.oid) END,
                       CASE WHEN relkind = 'v' THEN pg_get_viewdef(c.oid) END,
                       (SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE (attrelid, attnum) = (c.oid, part)),
@@ -68,7 +69,9 @@ pub async fn omitted<'a>(source: &'a [Member], copy: &Server) -> Result<Vec<&'a 
         let Member { extension, release, name, word, surroundings, .. } = member;
         let is_same_release = releases.contains(&(extension, release));
         let is_right = match kept.get(name) {
-            Some(twin) if is_same_release => twin.definition == member.definition,
+            Some(twin) if is_same_release => {
+                (&twin.definition, &twin.surroundings) == (&member.definition, surroundings)
+            }
             Some(twin) => surroundings.is_empty() || twin.surroundings == *surroundings,
             None if is_same_release => false,
             None if member.is_entry => true,

@@ -82,8 +82,11 @@ impl Surroundings {
             "SELECT WHERE set_config('default_text_search_config', {STAND_INS} || '.wordless', false) IS NULL;"
         );
         let configurations = [set_configuration(self.other_configuration), wordless];
-        let trials = other_conventions(table).into_iter().zip(configurations);
-        trials.map(|(script, words)| if varies_words { words + &script } else { script }).collect()
+        let configurations = configurations.map(|it| if varies_words { it } else { String::new() });
+        // These run as the superuser, so the path comes last.
+        let trials =
+            extremes_of_libraries().into_iter().zip(configurations).zip(other_conventions(table));
+        trials.map(|((libraries, words), conventions)| libraries + &words + &conventions).collect()
     }
 }
 
@@ -131,6 +134,23 @@ pub fn make_stand_ins(table: &str, names: &[String]) -> String {
         twins("pg_proc", "pro", "proargtypes", OF_FUNCTION),
         twins("pg_operator", "opr", "oprleft, oprright", OF_OPERATOR)
     )
+}
+
+/// The least and the greatest value of each setting that an extension's library has for its users, but for texts.
+///
+/// A library has no settings until it is loaded, which checking one of its functions does.
+fn extremes_of_libraries() -> [String; 2] {
+    [("min_val", "off", "1"), ("max_val", "on", "cardinality(enumvals)")].map(|(number, switch, choice)| {
+        format!(
+            "SELECT FROM (SELECT fmgr_c_validator(min(p.oid)) FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+                          JOIN pg_depend ON (classid, objid, deptype) = (p.tableoid, p.oid, 'e')
+                          WHERE lanname = 'c' AND p.oid >= 16384 GROUP BY probin) loaded OFFSET 2147483647;
+             SELECT FROM pg_settings WHERE CASE
+                 WHEN context = 'user' AND vartype <> 'string' AND name LIKE '%.%'
+                  AND split_part(name, '.', 1) IN (SELECT extname FROM pg_extension WHERE oid >= 16384 AND extname <> 'tidemark')
+                 THEN set_config(name, coalesce({number}, enumvals[{choice}], '{switch}'), false) IS NULL END;"
+        )
+    })
 }
 
 /// Two values of every convention, and a path with all schemas.
