@@ -20,9 +20,20 @@ A node that the leader's file lacks is granted zero. A refusal would not do, sin
 
 **The protocol's version.** The first fix had added a field and a header to version 2. They are now version 3, whose grant is a structure. Both sides still speak version 2 to an older peer.
 
-**Remains.** A primary with an empty disk that has never reached the last leader knows only its file. The holders could be in the log, at the price of a new format of the ledger. That was not tried.
+**With all primaries' disks lost,** the new leader knew only its file. So the safekeepers save the list too, once a second, and a primary that no leader has answered since its start asks them.
+Where their lists disagree on an address, no process may confirm that lease.
 
-**Tests.** In `tests/bugs/answers`: `removed_node_honours_a_revoked_grant_after_a_failover.sh`, which fails at 1669b5b, and `removed_node_is_unknown_to_new_primaries.sh`, which is expected to fail.
+| Not taken | Why not |
+|---|---|
+| Waiting a lease out whenever the disk is empty | A `REVOKE` would take 66 s after each start of primaries that keep no disk, and after an upgrade |
+| The list in the log | A new format of the ledger |
+| The list in the bucket | The store may be away, and restores and backups would have one more object to judge |
+
+**Cost.** Each safekeeper asks each primary once a second. A leader that has just started grants its first lease up to half a second later if a safekeeper hangs.
+
+**Limit.** The list is not written by a quorum before a grant. A node is missed if it is added, hangs and is removed before any other node has asked, or if all who saved it are away.
+
+**Tests.** In `tests/bugs/answers`: `removed_node_honours_a_revoked_grant_after_a_failover.sh`, which fails at 1669b5b, and `removed_node_is_unknown_to_new_primaries.sh`, which fails at 0d2f2c1.
 `tests/bugs/upgrades/leases_lapse_between_releases.sh` mixes the versions.
 
 **Failed attempt.** With two processes under one name, the leader first passed on the address whose lease ended first. That changes with each renewal, so the successor could confirm the old process's lease, and the first script failed again. It now passes on none.

@@ -31,6 +31,14 @@ A start also takes no unnoted tail from a scar, and trimming stops before one or
 **Cost.** Two more CRCs of a group while it is in a scar. Plain damage in a scar makes all of it unreadable on that member. `progress` has a further part, with a version of its own, which earlier releases pass over.
 
 **Remains.** A member that has also lost `progress` knows no scars, and keeps the dead records: `safekeeper_without_progress_serves_a_lost_cut.sh` is expected to fail. By reading, so does one whose cut an earlier release made.
-It could give up all its log after a change of terms, but that may be the last copy, which `restore` would want. That was not tried.
+Its disk is then byte for byte that of a member whose log is right, so only a peer can tell. Three forms were worked through against the code, and none was built:
+
+| Form | Why not |
+|---|---|
+| Cut the log at the first change of terms | It may be the last copy, which `restore` wants |
+| Save the scars' ranges in `control`, and take them for damage until a peer has given them again | The last copy stays on the disk, but cannot be read. Nor can members mend each other who have all lost `progress` and share a scar |
+| Compare with a peer, and serve the log unproven if none answers | The script's peers are silent just then, so it still fails |
+
+The first two give up commits after two faults, to prevent a wrong answer that takes three and a coincidence of positions.
 
 **Test.** `tests/bugs/ledger/restarted_safekeeper_serves_a_lost_cut.sh`, which fails at 1669b5b.

@@ -9,6 +9,7 @@ pub mod cores;
 pub mod deed;
 pub mod disk;
 pub mod genesis;
+pub mod holders;
 pub mod http;
 pub mod logs;
 pub mod memory;

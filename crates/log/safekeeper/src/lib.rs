@@ -13,6 +13,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use base::{LogEnd, Lsn};
 use logclient::protocol::{configured_seats, member_id};
+use node::holders::Holders;
 use node::{NodeConfig, State, Status};
 use quorum::{Duty, MemberId, Recall, Seat, Standing};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -68,7 +69,8 @@ async fn serve_until_failure(config: NodeConfig) -> Result<()> {
     tasks.spawn(Janitor::new(&config, store.clone(), chores.clone(), events).run());
     tasks.spawn(janitor::prepare_segments(store.clone()));
     let me = member_id(&config.name);
-    node::admin::serve(&config, move || status(me, &store, &chores)).await?;
+    let holders = Holders::follow(&config);
+    node::admin::serve_with(&config, move || status(me, &store, &chores), holders.routes()).await?;
     tasks.join_next().await.context("no task was started")??
 }
 

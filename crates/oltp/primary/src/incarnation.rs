@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use logclient::{Leader, Progress, Witnesses};
 use node::clock::BootTime;
+use node::holders::Holders;
 use node::postgres::Postgres;
 use node::{NodeConfig, State, Status};
 use pageclient::{PageClient, ReadAt};
@@ -19,7 +20,6 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::directory::Directory;
 use crate::follower::Follower;
 use crate::herald::Herald;
-use crate::holders::Holders;
 use crate::leases::Leases;
 use crate::rows_at::Standby;
 use crate::server::Server;
@@ -234,7 +234,7 @@ impl Supervisor {
             channel.clone(),
             leader.progress(),
             inherited.end,
-            self.holders.list(),
+            self.holders.list(cluster.clone()),
         );
         let _leasing = AbortOnDropHandle::new(tokio::spawn(leasing));
 

@@ -31,6 +31,9 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(2);
 const DISPLACED_WAIT_MAX: Duration = Duration::from_millis(500);
 
+/// No process has this address, so none can speak for all that have a name.
+const SEVERAL: &str = "several";
+
 /// Those of the term that this primary leads, if any.
 #[derive(Clone, Default)]
 pub struct Leases(Arc<Mutex<std::sync::Weak<OfTerm>>>);
@@ -90,10 +93,10 @@ impl Leases {
         channel: Arc<Channel>,
         progress: watch::Receiver<Progress>,
         inherited_end: Lsn,
-        earlier: Vec<Holder>,
+        earlier: impl Future<Output = Vec<Holder>>,
     ) {
         channel.set_withdrawals_known(inherited_end);
-        let earlier = without_the_gone(&cluster, earlier).await;
+        let earlier = one_for_each_name(without_the_gone(&cluster, earlier.await).await);
         let led_until = Mutex::new(progress.borrow().lease_until);
         let (nodes, withdrawn, met) = Default::default();
         let addresses =
@@ -146,8 +149,7 @@ impl OfTerm {
                     Some((_, address)) => Some(address.to_owned()),
                     None => self.addresses.lock().get(key).cloned(),
                 },
-                // No process has this address, so none can speak for them all.
-                _ => Some("several".to_owned()),
+                _ => Some(SEVERAL.to_owned()),
             };
             Some(Holder { node: node.clone(), asked_from })
         };
@@ -282,6 +284,18 @@ async fn without_the_gone(cluster: &ClusterConfig, earlier: Vec<Holder>) -> Vec<
         (listed.contains(node) || has_moved || !is_gone(cluster, node).await).then_some(holder)
     };
     join_all(earlier.into_iter().map(unless_gone)).await.into_iter().flatten().collect()
+}
+
+fn one_for_each_name(all: Vec<Holder>) -> Vec<Holder> {
+    let mut by_name = BTreeMap::<String, Holder>::new();
+    for holder in all {
+        let first = by_name.entry(holder.node.name.clone()).or_insert(holder.clone());
+        first.asked_from = match (first.asked_from.take(), holder.asked_from) {
+            (Some(one), Some(other)) if one != other => Some(SEVERAL.to_owned()),
+            (one, other) => one.or(other),
+        };
+    }
+    by_name.into_values().collect()
 }
 
 /// Whether its ports on this machine are free, or another node has the one that it would keep to its end.

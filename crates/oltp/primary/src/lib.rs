@@ -10,7 +10,6 @@ mod follower;
 mod fork;
 mod held;
 mod herald;
-mod holders;
 mod incarnation;
 mod leases;
 mod metrics;

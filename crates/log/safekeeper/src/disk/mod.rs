@@ -7,7 +7,8 @@
 //! | `wal/` | the log, as PostgreSQL's segment files | and synced before each acknowledgement |
 //! | `progress` | how far the log was synced and committed, under which term, the peers' marks, and the [scars](scars), twice | after each sync of the log, and synced before the acknowledgement |
 //! | `lock` | which imprint is about this directory | at a start that finds none |
-//! | `epoch-N/` | all of those, from before a restore | never again, and not read |
+//! | `lease-holders-1.json` | the query nodes that may have a [lease](node::holders) | when that changes, and not synced |
+//! | `epoch-N/` | the log and its files, from before a restore | never again, and not read |
 //!
 //! The [imprint](imprint) is not in the directory, so that it does not go back with it.
 
