@@ -68,17 +68,56 @@ static void on_subtransaction_event(SubXactEvent event, SubTransactionId own pg_
                 errdetail("Its commit record would have more than %d MB.", MESSAGE_MB_MAX));
 }
 
+static void refuse_on_a_fork(void)
+{
+    if (channel->forked)
+        ereport(ERROR, errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+                errmsg("cannot commit, because the bucket or a node is of another history than this cluster's log"),
+                errhint("The database can still be read and dumped. \"tidemark status\" says how to go on."));
+}
+
+/* Whether it stores nothing for the client but by its own transaction's commit. Others, as ALTER SYSTEM, may act without one. */
+static bool may_run_on_a_fork(Node *statement)
+{
+    switch (nodeTag(statement)) {
+    case T_TransactionStmt:
+        return ((TransactionStmt *) statement)->kind != TRANS_STMT_COMMIT_PREPARED &&
+               ((TransactionStmt *) statement)->kind != TRANS_STMT_ROLLBACK_PREPARED;
+    case T_CallStmt:
+    case T_CheckPointStmt:
+    case T_ClosePortalStmt:
+    case T_ConstraintsSetStmt:
+    case T_CopyStmt:
+    case T_DeallocateStmt:
+    case T_DeclareCursorStmt:
+    case T_DiscardStmt:
+    case T_DoStmt:
+    case T_ExecuteStmt:
+    case T_ExplainStmt:
+    case T_FetchStmt:
+    case T_ListenStmt:
+    case T_LoadStmt:
+    case T_LockStmt:
+    case T_NotifyStmt:
+    case T_PrepareStmt:
+    case T_UnlistenStmt:
+    case T_VacuumStmt:
+    case T_VariableSetStmt:
+    case T_VariableShowStmt:
+        return true;
+    default:
+        return false;
+    }
+}
+
 /*
  * The gate waits for the log that is written. So a commit must write its record before it becomes
  * visible, whatever synchronous_commit says, and also if it logged nothing else, as NOTIFY does.
  */
 static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
 {
-    if ((event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) && channel->forked &&
-        TransactionIdIsValid(GetTopTransactionIdIfAny()))
-        ereport(ERROR, errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
-                errmsg("cannot commit, because the bucket or a node is of another history than this cluster's log"),
-                errhint("The database can still be read and dumped. \"tidemark status\" says how to go on."));
+    if ((event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) && TransactionIdIsValid(GetTopTransactionIdIfAny()))
+        refuse_on_a_fork();
 
     /* Also without an id: NOTIFY takes one after this callback. */
     if (event == XACT_EVENT_PRE_COMMIT) {
@@ -322,6 +361,8 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
 
     session_note_utility(plan->utilityStmt);
     refuse_if_unsafe(plan->utilityStmt);
+    if (!may_run_on_a_fork(plan->utilityStmt))
+        refuse_on_a_fork();
     rewrites_note_utility(plan->utilityStmt);
     withdrawals_note_utility(plan->utilityStmt);
     stamps_note_utility(plan->utilityStmt);

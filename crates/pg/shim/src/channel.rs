@@ -184,7 +184,7 @@ impl Channel {
         self.words().backlog.set(has_backlog.into());
     }
 
-    /// While it holds, no transaction that has written can commit.
+    /// While it holds, no transaction that has written can commit, and no command runs that could act without that.
     pub fn set_forked(&self, is_forked: bool) {
         self.words().forked.set(is_forked.into());
     }
