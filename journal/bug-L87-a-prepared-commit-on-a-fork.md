@@ -7,8 +7,8 @@ A `COMMIT PREPARED` succeeded, and its row could be read. After `restore` the ro
 
 **Cause.** `on_transaction_event` in `hooks.c` refuses only a transaction that has an id, and that of a `COMMIT PREPARED` has none. 2422e60 has it too.
 
-**Fix.** On a fork a command is refused before it runs, unless it is listed as storing nothing but by its own transaction's commit. That also stops `ROLLBACK PREPARED`, `ALTER SYSTEM`, which has no commit,
-and `DROP DATABASE`, which removed its files before its commit was refused. Reading and dumping go on.
+**Fix.** On a fork a command is refused before it runs, unless it is listed as storing nothing but by its own transaction's commit. That also stops `ROLLBACK PREPARED`, and `DROP DATABASE`, which was seen to remove its database before its commit was refused.
+`ALTER SYSTEM` got the error already, but by reading only after it had written its file. Reading and dumping go on.
 
 **Cost.** A prepared transaction keeps its locks until the fork is resolved.
 
