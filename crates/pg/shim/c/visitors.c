@@ -73,25 +73,45 @@ static bool is_in_word(char letter)
     return isalnum((unsigned char) letter) || letter == '_' || letter == ' ' || IS_HIGHBIT_SET(letter);
 }
 
-/* Also with its schema, in an array, or in a pattern of psql's. A "char" is none, since it is a kind of relation. */
+static char *without_escapes(const char *pattern)
+{
+    char *plain = palloc0(strlen(pattern) + 1), *end = plain;
+
+    for (; *pattern != '\0'; pattern++) {
+        if (*pattern == '\\' && pattern[1] != '\0')
+            pattern++;
+        *end++ = *pattern;
+    }
+    return plain;
+}
+
+static bool has_word(const char *text, const char *name)
+{
+    for (const char *at = strcasestr(text, name); at != NULL; at = strcasestr(at + 1, name)) {
+        if ((at == text || !is_in_word(at[-1])) && !is_in_word(at[strlen(name)]))
+            return true;
+    }
+    return false;
+}
+
+/* Also with its schema, in an array, or in a pattern. A "char" is none, since it is a kind of relation. */
 static bool names_temporary(Oid type, Datum value)
 {
     Oid element = OidIsValid(get_element_type(type)) ? get_element_type(type) : type, printer;
     bool is_long;
     ListCell *cell;
-    char *text;
+    char *text, *plain;
 
     if (TypeCategory(element) != TYPCATEGORY_STRING)
         return false;
     getTypeOutputInfo(type, &printer, &is_long);
     text = OidOutputFunctionCall(printer, value);
+    plain = without_escapes(text);
     foreach (cell, temporaries) {
         char *name = strVal(&lfirst_node(A_Const, cell)->val);
 
-        for (char *at = strcasestr(text, name); at != NULL; at = strcasestr(at + 1, name)) {
-            if ((at == text || !is_in_word(at[-1])) && !is_in_word(at[strlen(name)]))
-                return true;
-        }
+        if (has_word(text, name) || has_word(plain, name))
+            return true;
     }
     return false;
 }
@@ -124,18 +144,37 @@ static void pg_attribute_noreturn() refuse_lookup(void)
 }
 
 /* The name is as SQL writes it, so its case counts only in quotes. */
-static Datum to_lasting_regclass(PG_FUNCTION_ARGS)
+static void check_is_lasting(const char *name)
 {
     List *parts;
     ListCell *cell;
 
-    if (temporaries != NIL && SplitIdentifierString(TextDatumGetCString(PG_GETARG_DATUM(0)), '.', &parts) && parts != NIL) {
-        foreach (cell, temporaries) {
-            if (strcmp(llast(parts), strVal(&lfirst_node(A_Const, cell)->val)) == 0)
-                refuse_lookup();
-        }
+    if (temporaries == NIL || !SplitIdentifierString(pstrdup(name), '.', &parts) || parts == NIL)
+        return;
+    if (list_length(parts) > 1 && strncmp(list_nth(parts, list_length(parts) - 2), "pg_temp", strlen("pg_temp")) != 0)
+        return;
+    foreach (cell, temporaries) {
+        if (strcmp(llast(parts), strVal(&lfirst_node(A_Const, cell)->val)) == 0)
+            refuse_lookup();
     }
+}
+
+static Datum to_lasting_regclass(PG_FUNCTION_ARGS)
+{
+    check_is_lasting(TextDatumGetCString(PG_GETARG_DATUM(0)));
     return to_regclass(fcinfo);
+}
+
+static Datum lasting_regclassin(PG_FUNCTION_ARGS)
+{
+    check_is_lasting(PG_GETARG_CSTRING(0));
+    return regclassin(fcinfo);
+}
+
+static Datum lasting_text_regclass(PG_FUNCTION_ARGS)
+{
+    check_is_lasting(TextDatumGetCString(PG_GETARG_DATUM(0)));
+    return text_regclass(fcinfo);
 }
 
 static bool search_for_temporaries(Node *node, void *context)
@@ -147,7 +186,9 @@ static bool search_for_temporaries(Node *node, void *context)
     if (IsA(node, Query))
         return query_tree_walker((Query *) node, search_for_temporaries, search, QTW_EXAMINE_RTES_BEFORE);
     if (IsA(node, RangeTblEntry)) {
-        search->looks_up_names |= ((RangeTblEntry *) node)->relid == RelationRelationId;
+        Oid catalog = ((RangeTblEntry *) node)->relid;
+
+        search->looks_up_names |= catalog == RelationRelationId || catalog == TypeRelationId;
         return false;
     }
     if (IsA(node, OpExpr) || IsA(node, ScalarArrayOpExpr))
@@ -305,6 +346,8 @@ void visitors_leave_time_to_node(void)
 void visitors_init(void)
 {
     replace_builtin(F_TO_REGCLASS, to_lasting_regclass);
+    replace_builtin(F_REGCLASSIN, lasting_regclassin);
+    replace_builtin(F_REGCLASS, lasting_text_regclass);
     replace_builtin(F_PG_INDEXES_SIZE, known_pg_indexes_size);
     replace_builtin(F_PG_RELATION_SIZE_REGCLASS_TEXT, known_pg_relation_size);
     replace_builtin(F_PG_TABLE_SIZE, known_pg_table_size);
