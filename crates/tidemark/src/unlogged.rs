@@ -77,9 +77,9 @@ impl Unlogged {
     pub async fn check_upgrade(self, dir: &ClusterDir, cluster: &ClusterConfig) -> Result<()> {
         for (member, status) in ask_primaries(cluster).await {
             if leads_with_other_pages(&status) {
-                self.check(dir, cluster, Some(&member.name)).await.context(
-                    "this release is an upgrade, and the leader must hand over",
-                )?;
+                self.check(dir, cluster, Some(&member.name))
+                    .await
+                    .context("this release is an upgrade, and the leader must hand over")?;
             }
         }
         Ok(())

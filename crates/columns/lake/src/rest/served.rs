@@ -104,8 +104,20 @@ async fn follow(cuts: Weak<ServedCuts>) {
 }
 
 impl State {
+    /// After the clock was set back, later cuts would all count from a time that has not come. So it begins again,
+    /// as a new process does, and a transaction that is open gets an error.
+    fn forget_the_future(&mut self) {
+        let now = Stamp::ago(Duration::ZERO);
+        // Each cut counts from at least 1 ms after the one before.
+        let is_ahead = |last: &Served| last.since.0 > now.0 + KEPT_MAX as u64;
+        if self.asked > now || self.cuts.front().is_some_and(is_ahead) {
+            *self = State { cuts: VecDeque::new(), asked: now };
+        }
+    }
+
     /// To the head that was last read.
     async fn advance(&mut self, ServedCuts { lake, vouch, .. }: &ServedCuts) -> Result<()> {
+        self.forget_the_future();
         let entry = lake.find(|_| true).await?;
         let stamp = entry.as_ref().map_or(Stamp::default(), |entry| entry.stamp);
         if self.cuts.front().is_some_and(|last| last.newest.stamp == stamp) {
