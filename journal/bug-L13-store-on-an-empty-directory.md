@@ -50,6 +50,19 @@ It is then written as a replica would write a lost one. It was first under `epoc
 
 **Cost.** One staged write, about 16 times in a retention and after each merge. Earlier releases ignore the object.
 
-**Left.** With the spare lost too, or one of a large manifest's lists, or if the uploader died between a deletion and the spare's write, `restore` refuses as before. No sweep waits for the spare, since a full store must delete. `storage/manifest_is_lost_with_its_spare` is the expected failure.
+**Left.** With the spare lost too, or if the uploader died between a deletion and the spare's write, `restore` refuses as before. No sweep waits for the spare, since a full store must delete. `storage/manifest_is_lost_with_its_spare` is the expected failure.
 
 **A test that changed.** `a_restore_does_not_take_a_lost_manifest_or_record_for_an_empty_one` loses the spare too, since its loss could otherwise be mended. It requires the same.
+
+## A list that is lost with every disk
+
+A manifest of more than about 8,000 stripes keeps its layers in lists, which its spare shares. So a large shard still hung on single small objects. On 0d2f2c1, `restore` refused a cluster of 9,000 sequences for one missing list.
+
+**Fix.** Each list is written twice, side by side, the second under `pages/N/list-spares/`. A reader takes that if the first is missing or damaged. The uploader writes either again, which also gives an earlier release's lists their spares, and sweeps both.
+
+**Cost.** The lists' bytes twice, and one more listing for each sweep and each search for losses. Earlier releases ignore the spares, and do not sweep them. A backup has its lists in its index already.
+
+**Tests.** `storage/lost_list_of_a_manifest_stops_a_restore`, which fails on 0d2f2c1. The unit test of large manifests now loses both copies where it lost the one, and also each copy alone.
+
+**What stays open** takes both copies of one object and every disk. A third copy would only move the line. Rebuilding from a listing was weighed again, and not built: a layer that was never published,
+or that a restore gave up, has a name and contents like any other's, and the checksums that tie a table's parts to the lake are in the manifest alone. A wrong choice would serve another history's rows, where a refusal loses no object.

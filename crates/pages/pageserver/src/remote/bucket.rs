@@ -4,6 +4,7 @@
 //! pages/<shard>/manifest
 //! pages/<shard>/spare
 //! pages/<shard>/lists/<revision>-<random>
+//! pages/<shard>/list-spares/<revision>-<random>
 //! pages/<shard>/staged/<random>
 //! pages/<shard>/<generation>/<layer>
 //! ```
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use node::ClusterConfig;
 use node::bucket::{Protection, Versions, retry, try_conditions};
@@ -34,6 +36,11 @@ use crate::sealed::{is_intact, seal, seal_manifest, unseal, unseal_manifest};
 const READ_ATTEMPTS: usize = 3;
 
 const LIST_REQUESTS_MAX: usize = 32;
+
+/// A manifest and its spare share their lists, so each is there twice. Earlier releases know only the first.
+const LISTS: &str = "lists";
+const LIST_SPARES: &str = "list-spares";
+const LIST_COPIES: [&str; 2] = [LISTS, LIST_SPARES];
 
 #[derive(Clone)]
 pub struct Bucket {
@@ -69,7 +76,8 @@ impl Stored {
 
     /// As they are stored, so that the release which wrote them can read them.
     pub fn objects(&self, shard: u32) -> Vec<(Path, Bytes)> {
-        let lists = self.lists.iter().map(|it| (list_path(shard, it.id), seal(&it.layers).into()));
+        let lists =
+            self.lists.iter().map(|it| (list_path(shard, LISTS, it.id), seal(&it.layers).into()));
         let root = match self.version {
             Some(_) => self.sealed.clone(),
             None => seal_manifest(&Root::new(&self.manifest, &[]).0).into(),
@@ -198,41 +206,49 @@ impl Bucket {
         self.list(&format!("pages/{}", self.shard)).await.into_iter().filter_map(parse).collect()
     }
 
-    /// The lists that neither the newest manifest nor any later one names.
+    /// The lists that neither the newest manifest nor any later one names, and their spares.
     pub async fn unused_lists(&self) -> Result<Vec<Path>> {
-        let directory = format!("pages/{}/lists", self.shard);
-        let (stored, mut paths) = tokio::join!(self.manifest(self.shard), self.list(&directory));
+        let (stored, listings) = tokio::join!(self.manifest(self.shard), self.list_lists());
         let Stored { manifest, lists, .. } = stored?;
-        let first_unwritten =
-            list_path(self.shard, ListId { revision: manifest.revision + 1, random: 0 });
-        paths.retain(|path| {
-            *path < first_unwritten
-                && path.parts().count() == first_unwritten.parts().count()
-                && lists.iter().all(|list| list_path(self.shard, list.id) != *path)
+        let unused = LIST_COPIES.into_iter().zip(listings).flat_map(|(copy, mut paths)| {
+            let first_unwritten =
+                list_path(self.shard, copy, ListId { revision: manifest.revision + 1, random: 0 });
+            paths.retain(|path| {
+                *path < first_unwritten
+                    && path.parts().count() == first_unwritten.parts().count()
+                    && lists.iter().all(|list| list_path(self.shard, copy, list.id) != *path)
+            });
+            paths
         });
-        Ok(paths)
+        Ok(unused.collect())
     }
 
-    /// Writes again those of the manifest's lists that are missing, and one of the others if it is
-    /// damaged. A reader that knows a list never asks for it, so nobody else would notice.
+    /// Writes again those of the manifest's lists and their spares that are missing, and one of the others
+    /// if it is damaged. A reader that knows a list never asks for it, so nobody else would notice.
     pub async fn put_back_lists(&self) {
         let lists = self.known.lock().get(&self.shard).map(|it| it.lists.clone());
         let Some(lists) = lists.filter(|lists| !lists.is_empty()) else { return };
-        let listed = self.list(&format!("pages/{}/lists", self.shard)).await;
+        let listed = self.list_lists().await.concat();
         let chosen = rand::random_range(0..lists.len());
         for (number, List { id, layers }) in lists.iter().enumerate() {
-            let path = list_path(self.shard, *id);
-            if number == chosen || !listed.contains(&path) {
-                let Err(error) =
-                    parse::<Vec<Published>>(path.clone(), self.get(&path).await, unseal)
-                else {
+            for path in LIST_COPIES.map(|copy| list_path(self.shard, copy, *id)) {
+                if number != chosen && listed.contains(&path) {
                     continue;
-                };
-                // If it has just become garbage, the next sweep finds it again.
-                tracing::warn!("{error}; writing it again");
-                self.put(&path, seal(layers).into()).await;
+                }
+                let bytes = self.get(&path).await;
+                if let Err(error) = parse::<Vec<Published>>(path.clone(), bytes, unseal) {
+                    // If it has just become garbage, the next sweep finds it again.
+                    tracing::warn!("{error}; writing it again");
+                    self.put(&path, seal(layers).into()).await;
+                }
             }
         }
+    }
+
+    /// In the order of [`LIST_COPIES`].
+    async fn list_lists(&self) -> Vec<Vec<Path>> {
+        let directories = LIST_COPIES.map(|copy| format!("pages/{}/{copy}", self.shard));
+        join_all(directories.iter().map(|it| self.list(it))).await
     }
 
     pub async fn list(&self, directory: &str) -> Vec<Path> {
@@ -344,8 +360,12 @@ impl Bucket {
             if let Some(list) = known.iter().find(|list| list.id == id) {
                 return Ok(list.clone());
             }
-            let path = list_path(shard, id);
-            let bytes = self.get(&path).await;
+            let path = list_path(shard, LISTS, id);
+            let mut bytes = self.get(&path).await;
+            if !bytes.as_deref().is_some_and(is_intact) {
+                let spare = self.get(&list_path(shard, LIST_SPARES, id)).await;
+                bytes = spare.filter(|it| is_intact(it)).or(bytes);
+            }
             let list = parse(path, bytes.clone(), unseal).map(|layers| List { id, layers });
             list.map_err(|error| (error, bytes.unwrap_or_default()))
         };
@@ -402,7 +422,9 @@ impl Bucket {
         let (root, lists) = Root::new(&manifest, &previous.lists);
         let new = lists.iter().filter(|list| list.id.revision == manifest.revision).cloned();
         let write_list = |List { id, layers }| async move {
-            self.put(&list_path(self.shard, id), seal(&layers).into()).await
+            let bytes = Bytes::from(seal(&layers));
+            let paths = LIST_COPIES.map(|copy| list_path(self.shard, copy, id));
+            join_all(paths.iter().map(|path| self.put(path, bytes.clone()))).await;
         };
         futures::stream::iter(Vec::from_iter(new))
             .for_each_concurrent(LIST_REQUESTS_MAX, write_list)
@@ -457,8 +479,8 @@ pub fn manifest_path(shard: u32) -> Path {
 }
 
 /// They sort by revision.
-fn list_path(shard: u32, ListId { revision, random }: ListId) -> Path {
-    Path::from(format!("pages/{shard}/lists/{revision:016X}-{random:016X}"))
+fn list_path(shard: u32, copy: &str, ListId { revision, random }: ListId) -> Path {
+    Path::from(format!("pages/{shard}/{copy}/{revision:016X}-{random:016X}"))
 }
 
 fn parse<T>(
@@ -471,112 +493,4 @@ fn parse<T>(
 }
 
 #[cfg(test)]
-mod tests {
-    use std::time::{Duration, Instant};
-
-    use object_store::memory::InMemory;
-    use object_store::throttle::{ThrottleConfig, ThrottledStore};
-
-    use super::*;
-    use crate::layer::LayerKind;
-    use crate::remote::lists::tests::layer;
-
-    #[tokio::test]
-    async fn a_repeated_write_is_recognised_and_a_rivals_deposes() {
-        let bucket = Bucket::new(Arc::new(InMemory::new()), 0, Arc::new(Health::new()));
-        let mut previous = Stored::default();
-        for revision in 1..=2 {
-            let by =
-                |name: &str| Manifest { revision, uploader: name.into(), ..Manifest::default() };
-            bucket.publish(&previous, by("first")).await.unwrap();
-            assert!(
-                bucket.publish(&previous, by("second")).await.is_err_and(|it| it.is::<Deposed>())
-            );
-            // As when the store's answer to the first write was lost.
-            previous = bucket.publish(&previous, by("first")).await.unwrap();
-        }
-    }
-
-    #[tokio::test]
-    async fn a_manifest_that_is_not_found_is_an_empty_one_only_if_nothing_came_after_it() {
-        for (key, is_empty) in [
-            ("pages/1/manifest", true),
-            ("pages/0/1/layer", false),
-            ("log/run", false),
-            ("lake/head", false),
-            (node::deed::KEY, false),
-        ] {
-            let bucket = Bucket::new(Arc::new(InMemory::new()), 0, Arc::new(Health::new()));
-            bucket.put(&key.into(), Bytes::new()).await;
-            assert_eq!(bucket.manifest(0).await.is_ok(), is_empty, "{key}");
-        }
-    }
-
-    #[tokio::test]
-    async fn a_write_that_waits_is_a_problem_though_reads_are_answered() {
-        let slow =
-            ThrottleConfig { wait_put_per_call: Duration::from_secs(3600), ..Default::default() };
-        let (store, health) = (ThrottledStore::new(InMemory::new(), slow), Arc::new(Health::new()));
-        let (bucket, path) = (Bucket::new(Arc::new(store), 0, health.clone()), Path::from("a"));
-        let in_a_minute = || health.silence_of_store(Instant::now() + Duration::from_secs(60));
-        let mut put = Box::pin(bucket.put(&path, Bytes::new()));
-        assert!(futures::poll!(&mut put).is_pending());
-        bucket.get(&path).await;
-        assert!(in_a_minute().is_some());
-        drop(put);
-        assert_eq!(in_a_minute(), None);
-    }
-
-    #[tokio::test]
-    async fn a_request_that_fails_is_a_problem_at_once_though_others_are_answered() {
-        let health = Arc::new(Health::new());
-        let bucket = Bucket::new(Arc::new(InMemory::new()), 0, health.clone());
-        let fail = || async { Err::<(), _>(Error::Generic { store: "S3", source: "full".into() }) };
-        let mut failing = Box::pin(bucket.until_answered(fail));
-        assert!(futures::poll!(&mut failing).is_pending());
-        bucket.get(&"a".into()).await;
-        assert!(health.status().problem.is_some());
-        drop(failing);
-        assert_eq!(health.status().problem, None);
-    }
-
-    #[tokio::test]
-    async fn a_large_manifest_is_whole_for_any_reader_while_its_old_lists_are_deleted() {
-        let store = Arc::new(InMemory::new());
-        let open = || Bucket::new(store.clone(), 0, Arc::new(Health::new()));
-        let (uploader, follower, mut stored) = (open(), open(), Stored::default());
-        let delete = async |paths: Vec<Path>| {
-            for path in paths {
-                store.delete(&path).await.unwrap();
-            }
-        };
-        let random = &mut rand::SeedableRng::seed_from_u64(1);
-        for revision in 1..=60 {
-            let mut next = Manifest { revision, ..Manifest::clone(&stored.manifest) };
-            next.layers.push(layer(LayerKind::Changes, revision, 3000, random));
-            next.layers.drain(..next.layers.len().saturating_sub(20));
-            let rival = Manifest { uploader: "rival".into(), ..next.clone() };
-            let previous = stored.clone();
-            stored = uploader.publish(&previous, next).await.unwrap();
-            assert!(open().publish(&previous, rival).await.is_err_and(|it| it.is::<Deposed>()));
-            delete(uploader.unused_lists().await.unwrap()).await;
-            assert_eq!(uploader.list("pages/0/lists").await.len(), stored.lists.len());
-            for reader in [&follower, &open()] {
-                assert!(reader.manifest(0).await.unwrap().manifest == stored.manifest);
-            }
-        }
-        assert!(!stored.lists.is_empty());
-
-        delete(uploader.list("pages/0/lists").await).await;
-        assert!(open().manifest(0).await.is_err());
-        uploader.put_back_lists().await;
-        assert!(open().manifest(0).await.unwrap().manifest == stored.manifest);
-
-        // After a restart, a replica has the manifest in its catalog, and not the bucket's lists.
-        delete(uploader.list("pages/0/lists").await).await;
-        let vacancy = Unreadable::vacancy_of(&open().manifest(0).await.err().unwrap());
-        let again = Manifest { revision: 100, ..Manifest::clone(&stored.manifest) };
-        open().publish(&vacancy.unwrap().into(), again.clone()).await.unwrap();
-        assert!(*open().manifest(0).await.unwrap().manifest == again);
-    }
-}
+mod tests;

@@ -67,7 +67,7 @@ impl Survey {
     }
 }
 
-/// None for a manifest that has lost one of its lists, since its spare lacks that too.
+/// None for a manifest that has lost both copies of a list, since its spare lacks that too.
 fn vacancy_in(error: &anyhow::Error) -> Option<(u32, Stored)> {
     let Unreadable { path, vacancy, .. } = error.downcast_ref()?;
     let shard = path.parts().nth(1)?.as_ref().parse().ok()?;
