@@ -10,10 +10,10 @@ run() { local more=
         layout "" "$more" && start pageserver-3 pageserver-4 && tm reshard 2 >/dev/null 2>&1 || exit 2; fi
     also_stop; rm -r "$DIR"/data/*; cp -a "$DIR/backup" "$DIR/data/bucket"; layout "" "$more"
     start store-1 safekeeper-{1,2,3}; sleep 2
-    tm restore --config "$DIR/etc/gateway-1.toml" 2>&1 | grep Restored || exit 2
+    epoch=$(tm restore --config "$DIR/etc/gateway-1.toml" 2>&1 | grep Restored | grep -oE 'epoch = [0-9]+') || exit 2
     also_stop
     # Whichever of these the layout takes.
-    layout $'epoch = 1\nshards = 1' "$more" || layout "epoch = 1" || layout "epoch = 1" "$more" || exit 2
+    layout "$epoch"$'\nshards = 1' "$more" || layout "$epoch" || layout "$epoch" "$more" || exit 2
     start $NODES; local end=$((SECONDS + 25))
     until got=$(timeout 10 psql -XAt "$OLTP" -c "SELECT count(*) FROM t" 2>&1) || [ $SECONDS -gt $end ]; do sleep 1; done; }
 run plain >/dev/null; echo "control, with no split: $got rows"; [ "$got" = 1000 ] || exit 2

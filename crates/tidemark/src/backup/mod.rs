@@ -121,8 +121,11 @@ pub async fn survey(place: &Place) -> Result<Survey> {
 }
 
 /// Whether the cluster's configuration is known to have had another password at the time of the backup.
-pub async fn had_another_password(place: &Place, password: &Secret) -> Result<bool> {
-    let verifier = Index::read(&*place.open()?).await?.and_then(|(index, _)| index.verifier);
+pub async fn had_another_password(
+    store: &dyn object_store::ObjectStore,
+    password: &Secret,
+) -> Result<bool> {
+    let verifier = Index::read(store).await?.and_then(|(index, _)| index.verifier);
     Ok(verifier.is_some_and(|it| !query::is_verifier_of(&it, password.reveal().as_bytes())))
 }
 

@@ -30,7 +30,7 @@ pub struct Layout {
     /// What `tidemark restore` last printed.
     #[serde(default)]
     epoch: Epoch,
-    /// Likewise, if the bucket was from before a split.
+    /// Likewise. The bucket may have been from before a split.
     shards: Option<u32>,
     /// Each host, with the names of its nodes.
     machines: BTreeMap<String, Vec<String>>,
@@ -98,7 +98,7 @@ impl Layout {
         if let Some(restored) = self.shards {
             let now = cluster.shards;
             ensure!(
-                now.is_multiple_of(restored),
+                now.is_multiple_of(restored) || restored > 0 && restored.is_multiple_of(now),
                 "{now} shards cannot have been split from {restored}"
             );
             cluster.shards = restored;

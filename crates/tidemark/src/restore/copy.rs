@@ -196,7 +196,7 @@ async fn make_cluster(
         write_private(&dir.new_password_file(), b"")?;
         progress("The superuser gets a new password, which \"tidemark status --secrets\" shows.");
     } else if let Some(place) = &source.backup
-        && backup::had_another_password(place, &cluster.postgres.password).await?
+        && backup::had_another_password(&*place.open()?, &cluster.postgres.password).await?
     {
         write_private(&dir.new_password_file(), b"")?;
     }

@@ -19,7 +19,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use base::Lsn;
+use base::{Lsn, OtherHistory};
 use clap::Args;
 use futures::future::{join_all, try_join_all};
 use logclient::protocol::configured_seats;
@@ -31,9 +31,9 @@ use quorum::Roster;
 use safekeeper::Memory;
 use tokio::time::timeout;
 
-use crate::cluster_dir::ClusterDir;
+use crate::cluster_dir::{ClusterDir, write_private};
 use crate::nodes::{self, Started};
-use crate::{output, progress, start_logging, status};
+use crate::{backup, output, progress, start_logging, status};
 use checks::Losses;
 use silent::Silent;
 use tail::Tail;
@@ -144,6 +144,12 @@ async fn restore_elsewhere(
     if manner.dry_run {
         return Ok(reach);
     }
+    if has_an_earlier_password(&survey).await? {
+        progress(
+            "The backup has the superuser's earlier password. Once the nodes run, replace it with \
+             \"tidemark reset-password\".",
+        );
+    }
     fence::close(&survey.cluster).await?;
     fence::let_primaries_notice(&survey.cluster).await?;
     let census = voters::census(&survey.cluster, roster.clone()).await?;
@@ -164,11 +170,10 @@ async fn name_epoch(cluster: &ClusterConfig, restore: &Restore, shards: u32) -> 
         "Restored to {position}, to go on with {founders}. Set \"epoch = {epoch}\" under [cluster] \
          in every node's configuration, and start them all. Nodes without it stop."
     ));
-    if shards < cluster.shards {
-        progress(format_args!(
-            "The bucket is from before a split, so set \"shards = {shards}\" beside the epoch."
-        ));
-    }
+    // A split leaves the nodes' files as they were, so this one does not show whether the count has changed.
+    progress(format_args!(
+        "Set \"shards = {shards}\" beside it, since the bucket may be from before a split."
+    ));
     Ok(position)
 }
 
@@ -202,9 +207,14 @@ async fn restore_here(
         let flushed = Disks::read(dir, &cluster).flushed;
         // A restore that was cut short must be finished. It may have rewound what showed these disks to be old.
         if flushed == Lsn::ZERO || !fence::has_begun(&survey, &cluster).await? {
-            ensure!((Lsn(1)..seen).contains(&flushed) || !is_all_here, refusal);
-            let census = voters::census(&cluster, disks.roster.clone()).await?;
-            ensure!(!voters::can_commit(&census) || voters::lack(&census, seen), refusal);
+            let may_be_lost = ((Lsn(1)..seen).contains(&flushed) || !is_all_here) && {
+                let census = voters::census(&cluster, disks.roster.clone()).await?;
+                !voters::can_commit(&census) || voters::lack(&census, seen)
+            };
+            if !may_be_lost {
+                require_one_history(&survey, disks.roster).await?;
+                bail!(refusal);
+            }
         }
         nodes::abandon(dir, started).await?;
     }
@@ -240,6 +250,7 @@ async fn restore_here(
     if manner.dry_run {
         return Ok(reach);
     }
+    note_new_password(dir, &survey).await?;
     fence::close(&survey.cluster).await?;
     if !silent.is_home {
         fence::let_primaries_notice(&survey.cluster).await?;
@@ -337,7 +348,21 @@ pub async fn restore_if_lost(
         checks::all(&survey, stopped_at, &Roster::default(), losses).await?;
     }
     members::complete(dir, cluster, survey.cluster.shards, &census.roster)?;
+    note_new_password(dir, &survey).await?;
     begin_epoch(dir, cluster, survey).await.map(drop)
+}
+
+/// Has `up` replace a password that a backup brings back. It comes first, since the bucket is soon no backup any more.
+async fn note_new_password(dir: &ClusterDir, survey: &Survey) -> Result<()> {
+    match has_an_earlier_password(survey).await? {
+        true => write_private(&dir.new_password_file(), b""),
+        false => Ok(()),
+    }
+}
+
+async fn has_an_earlier_password(survey: &Survey) -> Result<bool> {
+    let password = &survey.cluster.postgres.password;
+    Ok(survey.is_backup() && backup::had_another_password(survey.store(), password).await?)
 }
 
 pub async fn start_store(
@@ -416,10 +441,10 @@ async fn count_survivors(
     let roster = std::cmp::max_by_key(roster, voters::on_record(cluster, listed), Roster::edition);
     let (census, seen) = (voters::census(cluster, roster).await?, seen.max(witnessed));
     if voters::can_commit(&census) && !fence::has_begun(survey, cluster).await? {
-        ensure!(
-            voters::lack(&census, seen),
-            "most safekeepers are up, so nothing is lost and there is nothing to restore"
-        );
+        if !voters::lack(&census, seen) {
+            require_one_history(survey, census.roster).await?;
+            bail!("most safekeepers are up, so nothing is lost and there is nothing to restore");
+        }
         progress(format_args!("The safekeepers' disks are old: the log had reached {seen}."));
     }
     for seat in voters::unheard(cluster, &census) {
@@ -428,6 +453,23 @@ async fn count_survivors(
     let reach = census.reports.values().map(|it| it.commit.end).fold(survey.reach, Lsn::max);
     progress(format_args!("The bucket holds the database up to {}.", survey.reach));
     Ok(Survivors { reach, seen, census })
+}
+
+/// Comes before saying that nothing is lost. Only safekeepers that run can show otherwise.
+/// Each history may have acknowledged commits, and the bucket may be the wrong one, so no command chooses.
+async fn require_one_history(survey: &Survey, roster: Roster) -> Result<()> {
+    if !voters::can_commit(&Census::take(&survey.cluster, roster).await) {
+        return Ok(());
+    }
+    match timeout(ANSWER_WITHIN, check_surveyed(survey, Lsn::MAX)).await {
+        Ok(Err(error)) if error.is::<OtherHistory>() => bail!(
+            "the bucket and the safekeepers are of different histories, and each may have commits that \
+             the other lacks. If it is the wrong bucket, mount the right one. To go on from this one, \
+             dump what you need, stop all nodes, move the directories of all but the store away, and \
+             restore again; \"restore --to\" makes a new cluster from it instead"
+        ),
+        _ => Ok(()),
+    }
 }
 
 /// Stops the safekeepers, and puts all that they and the pageservers have by then in the bucket. It comes after

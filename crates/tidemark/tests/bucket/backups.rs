@@ -206,6 +206,8 @@ async fn a_backup_is_not_misled_by_an_old_file_a_lost_run_or_another_history() {
 
     // Two histories of the same epoch, from the same position. The second is the longer.
     copy_dir(&backup, &first).await;
+    // It must pass for a plain copy, since a restore from a backup uses no epoch again.
+    fs::remove_file(first.join("backup.json")).unwrap();
     for (rows, is_refused) in [(10, false), (10_000, true)] {
         fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
         copy_dir(&first, &bucket(&cluster)).await;
@@ -406,6 +408,8 @@ async fn a_restore_goes_on_when_a_backup_from_after_a_split_replaces_the_one_tha
     let wanted = patiently("the restore to read the table", wanted).await.unwrap().into();
     cluster.psql("INSERT INTO t VALUES (1)").await;
     cluster.tidemark(&["reshard", "2"]).await;
+    // While the next backup still has the position, the restore rightly keeps to it.
+    cluster.compact_until_expired().await;
     wait_until("a backup that deletes what the restore wants", async || {
         cluster.compact().await;
         cluster.tidemark(&["backup", place]).await;
