@@ -24,7 +24,7 @@ Those marked so were checked independently, by reading.
 | The two scripts of deployed upgrades, the gateway's tests of signals, waiting and cores, `cancel_hits_a_later_statement.sh`, the tests of importing and following, the other two in `losses.rs`, `exactness/outside.py`, `analytic/access.rs`, `cache/extensions.rs`, the users of `left_to_the_row_store`, chaos's `trial.rs`, `try-upgrade`, `s3.py` | Checked: as strict, or stricter |
 | The scripts of B45 and B73 | Checked: as strict. They now pass by the row store's answer, which is the default |
 | All changes after 14e1b6a6: the mends above, [B217's expected failures](bug-B217-compaction-starves-beside-writers.md), and the keys of `operating/following` | Not checked |
-| The older bugs' scripts now have the fallback on | Not run again as a whole |
+| The older bugs' scripts now have the fallback on | Run again at 0d2f2c1: see below |
 
 ## Failures that were seen once
 
@@ -86,3 +86,16 @@ Checked independently, by reading, and by running where a result is given.
 | The two `moved_pageservers_old_process…` scripts | As strict. Only their set-up waits for less, and a clean status is still required after each restart |
 | `primary_lacks_what_an_analyst_has_seen.sh` | Stricter: 80 and 30 s again |
 | `tests/bugs/open` | **Weaker by one script.** B212's `newer_role_cannot_use_the_row_store.sh` was listed as mended, and is now expected to fail, since its fix was undone. No other that had to pass has moved there |
+
+## The older scripts, run as a whole at 0d2f2c1
+
+Twelve of the cases from before 2422e60 did not pass. None showed a wrong answer.
+
+| Script | Why | Change |
+|---|---|---|
+| Seven cases that use `sql/compare.sh` | They got PostgreSQL's answer from the row store, and took its notice for a difference | That answer with its notice counts wherever 0A000 did, and nowhere else |
+| `pooled_answers_against_an_invalidated_stock.sh` | Stock's session sometimes read the queue of invalidations as fast as it filled, and so was not invalidated | It is stopped meanwhile |
+| `bucket_is_exchanged_under_a_request.sh` | Writes now stop while the bucket is another history's, so its second round could not write | Each round waits for a write and a checkpoint first |
+| `term_history_is_bounded.sh` | It forges terms in `control`, which a safekeeper now checks against `progress` and against the log's own records | |
+| `catalog_writes_hold_up_latest.sh` | 2.9 s against a limit of 2.6, at a load of 120 | None: it is U6's open rest |
+| `prepared_clients_collapse.sh` | U13's, which is open, and cannot be set up beside others | None |

@@ -12,7 +12,7 @@ SQL
 n=0
 while read -r sql; do n=$((n + 1))
     rows=$(answer "$OLAP" "SELECT * FROM ($sql) v ORDER BY 1, 2;")
-    [[ $rows == *0A000* ]] || control "SELECT * FROM ($sql) v ORDER BY 1, 2;"
+    [[ $rows == *0A000* || $rows == NOTICE:* ]] || control "SELECT * FROM ($sql) v ORDER BY 1, 2;"
     q "$OLTP" -c "CREATE VIEW v$n AS $sql" || exit 2
     same "SELECT * FROM v$n ORDER BY 1, 2; -- $sql"
 done <<'SQL'

@@ -16,6 +16,8 @@ up; write ours 20000; tm checkpoint >/dev/null 2>&1 || exit 2
 theirs=$(ls "$DIR/other/log")
 # A request takes effect at a random moment of its 3 s. The layer is sent with the look, so the log follows it.
 for _ in 1 2 3 4; do
+    # Writes stop while the bucket is another history's.
+    for _ in $(seq 300); do q "$OLTP" -c "INSERT INTO t VALUES ('ours')" 2>/dev/null && break; sleep 0.2; done; tm checkpoint >/dev/null 2>&1
     tm store-faults --latency 3s >/dev/null 2>&1
     known=$(layers); write ours 100; timeout 20 "$BIN" checkpoint --dir "$DIR/c" >/dev/null 2>&1 &
     for _ in $(seq 400); do [ -z "$(comm -13 <(echo "$known") <(layers))" ] || break; sleep 0.05; done
