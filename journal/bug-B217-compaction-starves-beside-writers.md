@@ -23,3 +23,10 @@ That run had ten of the bugs' scripts and several builds beside the suite.
 **Test.** Those two, under contention and with their old limit. These timeouts are their expected failure (`until_starved`). After one, the test stops the writers and still makes all its other checks, but has had fewer failovers or compactions.
 `target/long-waits.tsv` shows when it happened. An independent check found the first form too wide: it took any activity's timeout, on an idle machine too, and a compaction could hang unseen.
 It now needs a load above the cores and one of three waits, and a compaction must end afterwards. It can still hide a stall that ends with the writers, and leave no failover under load.
+
+## An expected failure of its own
+
+`tests/bugs/storage/compaction_starves_beside_writers.sh` makes its own starvation: it puts the nodes on one core, beside 48 writers that each have a backend. A compaction that takes 6 s there alone has not ended after 40 s.
+So the bug shows in each run of the known issues, whatever the machine's load. The script has only the share of the core for a cause, and not the cost of a fetch.
+
+`until_starved` is still in the two tests. Both reached their 120 s in the last run at a load of 370, and one has at loads of 80 to 190, which the suite itself makes. Without it they would fail the suite by chance, and skip their checks of the data.
