@@ -96,6 +96,6 @@ Twelve of the cases from before 2422e60 did not pass. None showed a wrong answer
 | Seven cases that use `sql/compare.sh` | They got PostgreSQL's answer from the row store, and took its notice for a difference | That answer with its notice counts wherever 0A000 did, and nowhere else |
 | `pooled_answers_against_an_invalidated_stock.sh` | Stock's session sometimes read the queue of invalidations as fast as it filled, and so was not invalidated | It is stopped meanwhile |
 | `bucket_is_exchanged_under_a_request.sh` | Writes now stop while the bucket is another history's, so its second round could not write | Each round waits for a write and a checkpoint first |
-| `term_history_is_bounded.sh` | It forges terms in `control`, which a safekeeper now checks against `progress` and against the log's own records | |
+| `term_history_is_bounded.sh` | It forges terms in `control`, which a safekeeper now checks against `progress` and against the log's own records | The made-up terms lie in trimmed log, before the real ones. Forging `progress` too, or moving the terms before the log's start, still left the log's records naming other terms |
 | `catalog_writes_hold_up_latest.sh` | 2.9 s against a limit of 2.6, at a load of 120 | None: it is U6's open rest |
 | `prepared_clients_collapse.sh` | U13's, which is open, and cannot be set up beside others | None |
