@@ -6,9 +6,10 @@
 
 **Cause.** B157's fix compares the index's verifier with the configuration only for a copy (`make_cluster` in `restore/copy.rs`).
 
-**Fix.** `restore`, and an `up` that restores, make the same comparison when the bucket is a backup, and leave the note by which `up` replaces the password.
-The index stays in the bucket for good, so its presence alone would not do: every later restore would undo an `ALTER ROLE`.
+**An attempt that was undone.** `restore` made the same comparison, and had `up` give the superuser the file's password. The script passed.
+But the file may be the older of the two, and then that brought back a password which was withdrawn before the backup ([S37](bug-S37-a-kept-file-brought-a-password-back.md)).
 
-`restore --config` starts no node, so it says to run `reset-password`. Until then the withdrawn password works in a deployment. That notice has no test.
+**Open.** The index's verifier shows only that the two differ. A file's time does not outlast a copy, and operators edit the password by hand, so nothing counts its changes.
+The database stays as it was backed up, and `restore` says that they differ, and what to do in either case.
 
-**Test.** `tests/bugs/upkeep/backup_in_the_buckets_place_brings_a_withdrawn_password_back.sh`, which fails on 0d2f2c1.
+**Test.** `tests/bugs/upkeep/backup_in_the_buckets_place_brings_a_withdrawn_password_back.sh`, expected to fail.

@@ -31,7 +31,7 @@ use quorum::Roster;
 use safekeeper::Memory;
 use tokio::time::timeout;
 
-use crate::cluster_dir::{ClusterDir, write_private};
+use crate::cluster_dir::ClusterDir;
 use crate::nodes::{self, Started};
 use crate::{backup, output, progress, start_logging, status};
 use checks::Losses;
@@ -144,12 +144,7 @@ async fn restore_elsewhere(
     if manner.dry_run {
         return Ok(reach);
     }
-    if has_an_earlier_password(&survey).await? {
-        progress(
-            "The backup has the superuser's earlier password. Once the nodes run, replace it with \
-             \"tidemark reset-password\".",
-        );
-    }
+    mention_other_password(&survey).await?;
     fence::close(&survey.cluster).await?;
     fence::let_primaries_notice(&survey.cluster).await?;
     let census = voters::census(&survey.cluster, roster.clone()).await?;
@@ -250,7 +245,7 @@ async fn restore_here(
     if manner.dry_run {
         return Ok(reach);
     }
-    note_new_password(dir, &survey).await?;
+    mention_other_password(&survey).await?;
     fence::close(&survey.cluster).await?;
     if !silent.is_home {
         fence::let_primaries_notice(&survey.cluster).await?;
@@ -348,21 +343,21 @@ pub async fn restore_if_lost(
         checks::all(&survey, stopped_at, &Roster::default(), losses).await?;
     }
     members::complete(dir, cluster, survey.cluster.shards, &census.roster)?;
-    note_new_password(dir, &survey).await?;
+    mention_other_password(&survey).await?;
     begin_epoch(dir, cluster, survey).await.map(drop)
 }
 
-/// Has `up` replace a password that a backup brings back. It comes first, since the bucket is soon no backup any more.
-async fn note_new_password(dir: &ClusterDir, survey: &Survey) -> Result<()> {
-    match has_an_earlier_password(survey).await? {
-        true => write_private(&dir.new_password_file(), b""),
-        false => Ok(()),
-    }
-}
-
-async fn has_an_earlier_password(survey: &Survey) -> Result<bool> {
+/// Either may be the one that was withdrawn, since the file may be a copy that was kept.
+async fn mention_other_password(survey: &Survey) -> Result<()> {
     let password = &survey.cluster.postgres.password;
-    Ok(survey.is_backup() && backup::had_another_password(survey.store(), password).await?)
+    if survey.is_backup() && backup::had_another_password(survey.store(), password).await? {
+        progress(
+            "The superuser has the backup's password, and the configuration has another. If that \
+             is the later one, run \"tidemark reset-password\" once the cluster is up. Otherwise \
+             correct the configuration.",
+        );
+    }
+    Ok(())
 }
 
 pub async fn start_store(
