@@ -5,7 +5,7 @@
 **Cause.** K14's fix sleeps in the backend (`gate_admits_message`). At 2422ca2 a hot row fell from 2,335 to 146 updates a second.
 
 **Fix.** The backend sends the finished line, with the position that it needs, down a socket, and a thread of the supervisor writes it once that is on a majority (`lines.rs`).
-Other sessions' lines queue behind one that is held, so the log keeps its order. On a busy machine and a debug build the hot row took 5,481 updates a second, and 3,843 with a line each.
+At first all sessions' lines queued behind one that was held, to keep the log's order, which was [B247](bug-B247-a-statement-missing-from-the-log.md). On a busy machine and a debug build the hot row took 5,481 updates a second, and 3,843 with a line each.
 
 | Not taken | Why not |
 |---|---|

@@ -20,7 +20,7 @@ A node that the leader's file lacks is granted zero. A refusal would not do, sin
 
 **The protocol's version.** The first fix had added a field and a header to version 2. They are now version 3, whose grant is a structure. Both sides still speak version 2 to an older peer.
 
-**With all primaries' disks lost,** the new leader knew only its file. So the safekeepers save the list too, once a second, and a primary that no leader has answered since its start asks them.
+**With all primaries' disks lost,** the new leader knew only its file. So the safekeepers save the list too, once a second, and a new leader asks them ([S36](bug-S36-a-paused-primary-misses-a-removed-node.md)).
 Where their lists disagree on an address, no process may confirm that lease.
 
 | Not taken | Why not |

@@ -20,6 +20,6 @@ So a request waits only for a backend that has been held up for a round trip to 
 That was found by reading, and has no script: two processes must be frozen within microseconds of each other's step.
 
 And nothing waited for a `COMMIT PREPARED`, since that had caused [C68](bug-C68-a-failed-commit-prepared.md). Its note is now cleared by a handler around the statement, before any error is sent, and does not count while it waits for a lock.
-A request then waits for the whole statement, since the transaction's state is another process's.
+A request then waits until the statement ends or begins to remove files ([B248](bug-B248-commit-prepared-stalls-everybody.md)), since the transaction's state is another process's.
 
 **Tests.** In `tests/bugs/history`: `primary_lacks_what_an_analyst_has_seen.sh`, which fails at 1669b5b, and `primary_lacks_a_prepared_commit_that_an_analyst_has_seen.sh`, which failed at 0d2f2c1 in its 164th try.

@@ -31,22 +31,15 @@ const SAVED_PATH: &str = "/roles-lease/3/saved-holders";
 
 /// As the last leader said, which may have been this primary.
 pub struct Holders {
-    known: Arc<Mutex<Known>>,
+    known: Arc<Mutex<Vec<Holder>>>,
     _asking: JoinSet<()>,
-}
-
-#[derive(Clone)]
-struct Known {
-    list: Vec<Holder>,
-    /// No leader has answered this process, so the list may be old or lost.
-    is_from_disk: bool,
 }
 
 impl Holders {
     pub fn follow(config: &NodeConfig) -> Holders {
         let saved = fs::read(config.dir.join(FILE_NAME)).unwrap_or_default();
-        let list = serde_json::from_slice(&saved).unwrap_or_default();
-        let known = Arc::new(Mutex::new(Known { list, is_from_disk: true }));
+        let saved: Vec<Holder> = serde_json::from_slice(&saved).unwrap_or_default();
+        let known = Arc::new(Mutex::new(saved));
         let interval = match config.me().map(|it| it.role) {
             Ok(Role::Primary) => ASK_INTERVAL,
             _ => SAFEKEEPERS_ASK_INTERVAL,
@@ -56,12 +49,11 @@ impl Holders {
             let (config, known, primary) = (config.clone(), known.clone(), primary.clone());
             asking.spawn(async move {
                 loop {
-                    if let Ok(holders) = roles_lease::holders(&config.cluster, &primary).await {
-                        let new = Known { list: holders.clone(), is_from_disk: false };
-                        if std::mem::replace(&mut *known.lock(), new).list != holders {
-                            let path = config.dir.join(FILE_NAME);
-                            spawn_blocking(move || save(path, &holders));
-                        }
+                    if let Ok(holders) = roles_lease::holders(&config.cluster, &primary).await
+                        && std::mem::replace(&mut *known.lock(), holders.clone()) != holders
+                    {
+                        let path = config.dir.join(FILE_NAME);
+                        spawn_blocking(move || save(path, &holders));
                     }
                     sleep(interval).await;
                 }
@@ -73,17 +65,15 @@ impl Holders {
     /// For a safekeeper.
     pub fn routes(&self) -> Router {
         let known = self.known.clone();
-        Router::new().route(SAVED_PATH, get(async move || Json(known.lock().list.clone())))
+        Router::new().route(SAVED_PATH, get(async move || Json(known.lock().clone())))
     }
 
-    /// For a new leader. A name may come more than once.
+    /// For a new leader, whose own list may be old or lost. A name may come more than once.
     pub fn list(&self, cluster: ClusterConfig) -> impl Future<Output = Vec<Holder>> + use<> {
-        let Known { mut list, is_from_disk } = self.known.lock().clone();
+        let mut list = self.known.lock().clone();
         async move {
-            if is_from_disk {
-                let asked = cluster.with_role(Role::Safekeeper).map(|it| saved_by(&cluster, it));
-                list.extend(join_all(asked).await.into_iter().flatten().flatten());
-            }
+            let asked = cluster.with_role(Role::Safekeeper).map(|it| saved_by(&cluster, it));
+            list.extend(join_all(asked).await.into_iter().flatten().flatten());
             list
         }
     }

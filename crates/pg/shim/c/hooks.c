@@ -81,8 +81,8 @@ static bool may_run_on_a_fork(Node *statement)
 {
     switch (nodeTag(statement)) {
     case T_TransactionStmt:
-        return ((TransactionStmt *) statement)->kind != TRANS_STMT_COMMIT_PREPARED &&
-               ((TransactionStmt *) statement)->kind != TRANS_STMT_ROLLBACK_PREPARED;
+        /* Only a rollback frees a prepared transaction's locks for a dump. */
+        return ((TransactionStmt *) statement)->kind != TRANS_STMT_COMMIT_PREPARED;
     case T_CallStmt:
     case T_CheckPointStmt:
     case T_ClosePortalStmt:

@@ -11,6 +11,8 @@ static emit_log_hook_type next_log_hook;
 /* Whether the last message is a session's, and the log that it can reflect. For the collector it is written in pieces. */
 static bool is_of_session;
 static XLogRecPtr line_needs;
+/* The number of the last line that this process has handed over. */
+static uint64 last_held;
 /* What is logged in its place if the incarnation ends first. */
 static char notice[NOTICE_BYTES_MAX];
 
@@ -75,7 +77,7 @@ static bool hand_over(const char *bytes, size_t length)
     if (length > LINE_BYTES_MAX || channel->fenced)
         return false;
     memcpy(CMSG_DATA(&log.header), &(int) {STDERR_FILENO}, sizeof(int));
-    channel->lines_held++;
+    last_held = ++channel->lines_held;
     while ((sent = REAL(sendmsg)(LINES_FD, &datagram, MSG_DONTWAIT | MSG_NOSIGNAL)) < 0 && errno == EAGAIN) {
         exit_if_fenced();
         poll(&(struct pollfd) {LINES_FD, POLLOUT, 0}, 1, FENCE_LOOK_MS);
@@ -87,8 +89,8 @@ static bool hand_over(const char *bytes, size_t length)
 
 ssize_t messages_write(const char *bytes, size_t length)
 {
-    /* Behind others that are held, so that the log keeps its order. */
-    const bool is_held = is_of_session && (channel->safe_log < line_needs || channel->lines_written < channel->lines_held);
+    /* Behind this process's own, to keep their order. What is held is lost if the supervisor is killed, so nothing else waits. */
+    const bool is_held = is_of_session && (channel->safe_log < line_needs || channel->lines_written < last_held);
 
     if (is_held && hand_over(bytes, length))
         return length;
@@ -107,9 +109,9 @@ static void on_message(ErrorData *message)
     if (message->elevel >= PANIC || !message->output_to_server)
         return;
     message->output_to_server = disk_admits_message();
-    if (!message->output_to_server || !OidIsValid(MyDatabaseId) || channel->read_only)
+    if (!message->output_to_server || !OidIsValid(MyDatabaseId) || channel->read_only || is_clients_own(message))
         return;
-    line_needs = is_clients_own(message) ? InvalidXLogRecPtr : gate_mark_line();
+    line_needs = gate_mark_line();
     snprintf(notice, sizeof(notice), "tidemark: process %d has a message (%s, from %.64s) that is left out, as it may show a commit that no majority has\n",
              MyProcPid, unpack_sql_state(message->sqlerrcode), message->funcname ?: "?");
     if (!(Log_destination & LOG_DESTINATION_SYSLOG)) {
