@@ -17,10 +17,10 @@
 A function whose body is a string has its names looked up at each call. So in the past it called the overload of then, and not a masking one that was made since.
 
 **Fix.** At a named position such a body is refused inside a view that lends, a policy or a definer's function, if a function or a type has since taken a name that is in its text.
-Any new operator or changed cast counts too, since a query uses those without naming them (`tables/rivals.rs`). The row store already refused these uses.
+A new operator or changed cast that it may use counts too ([B252](bug-B252-a-new-extension-closes-the-past.md)) (`tables/rivals.rs`). The row store already refused these uses.
 
 Closing the old overload was weighed. It would have missed a new rival of one of PostgreSQL's own functions, and refused direct calls, which hide nothing.
 
-**Cost.** After a `CREATE EXTENSION` with operators, the earlier past of such a view takes the reader's own grant on its table.
+**Cost.** After such a change, the earlier past of such a view takes the reader's own grant on its table.
 
 **Test.** `tests/bugs/analysts/past_calls_an_unmasked_overload.sh`, which fails at 0d2f2c1.

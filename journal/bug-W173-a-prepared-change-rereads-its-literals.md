@@ -10,6 +10,6 @@
 
 Not sending this one refusal to the row store would have mended the report's cases. It would have missed a statement that goes there for another reason, such as a function in PL/pgSQL.
 
-**Cost.** Of a statement that only the row store can run, only the first reading is known. So it stays refused after a `TRUNCATE`, as it already did with a typed literal.
+**Cost.** Of a statement that only the row store can run, only the first reading is known. At first it stayed refused after a `TRUNCATE` ([B249](bug-B249-a-staged-change-is-refused-for-good.md)).
 
 **Test.** `tests/bugs/drivers/prepared_change_rereads_its_literals.sh`, which fails at 0d2f2c1.

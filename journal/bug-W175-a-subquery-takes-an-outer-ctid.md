@@ -8,6 +8,6 @@
 
 **Fix.** A query that takes a temporary table along is refused if it has a system column's bare name. With its table's name it means the right one, or fails.
 
-**Cost.** The text is searched, so an alias or a string with such a word is refused too.
+**Cost.** So is one that means a lasting table's ([B250](bug-B250-an-alias-xmin-is-refused.md)).
 
 **Test.** `tests/bugs/drivers/subquery_takes_the_outer_tables_ctid.sh`, which fails at 0d2f2c1.

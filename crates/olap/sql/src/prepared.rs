@@ -22,7 +22,14 @@ fn path_of(session: &Session) -> Path {
 
 /// All copies of a statement share it.
 #[derive(Clone, Debug, Default)]
-pub struct LastAnalysis(Arc<Mutex<Option<Analysis>>>, Arc<OnceLock<Zone>>);
+pub struct LastAnalysis(
+    Arc<Mutex<Option<Analysis>>>,
+    Arc<OnceLock<Zone>>,
+    Arc<Mutex<Option<Staging>>>,
+);
+
+/// What is known of the reading of a change that only the row store can run: its zone, its path and its table.
+type Staging = (Zone, Path, Definition);
 
 #[derive(Debug)]
 struct Analysis {
@@ -51,6 +58,23 @@ impl LastAnalysis {
     pub fn known_zone(&self, session: &Session) -> Zone {
         let last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         last.as_ref().map_or_else(|| self.first_zone(session), |it| it.zone.clone())
+    }
+
+    /// The same for rows that the row store has given for this table. Without an analysis, only its changes and the path's are seen.
+    pub fn zone_to_store(&self, table: Definition, session: &Session) -> Zone {
+        if self.0.lock().unwrap_or_else(PoisonError::into_inner).is_some() {
+            return self.known_zone(session);
+        }
+        let mut last = self.2.lock().unwrap_or_else(PoisonError::into_inner);
+        let zone = match last.take() {
+            Some((zone, path, then)) if path == path_of(session) && Arc::ptr_eq(&then, &table) => {
+                zone
+            }
+            Some(_) => session.zone.clone(),
+            None => self.first_zone(session),
+        };
+        *last = Some((zone.clone(), path_of(session), table));
+        zone
     }
 
     pub fn has_lost_labels(&self) -> bool {

@@ -264,8 +264,8 @@ impl Query {
         if let Some(refusal) = self.0.refusal.get() {
             return Err(refusal.clone());
         }
-        if let Some(lender) = &self.0.lender {
-            binder.read_literals_in(&lender.known_zone(binder.session));
+        if let (Some(lender), Purpose::Stored(to)) = (&self.0.lender, &self.1) {
+            binder.read_literals_in(&lender.zone_to_store(to.target.clone(), binder.session));
             let bound = self.bind_once(binder)?;
             return if binder.has_read_otherwise { Err(changed_meaning()) } else { Ok(bound) };
         }
@@ -353,9 +353,30 @@ impl Query {
             && self.2.as_ref().is_none_or(|last| !last.has_lost_labels())
     }
 
-    /// The one that its literals are known to have been read in last, if the session has another by now.
+    /// One that its literals may still be read in, if the session has another by now. PostgreSQL may have missed the last analysis.
     pub fn zone_at_prepare(&self, session: &Session) -> Option<types::Zone> {
-        Some(self.2.as_ref()?.known_zone(session)).filter(|it| *it != session.zone)
+        let last = self.2.as_ref()?;
+        [last.first_zone(session), last.known_zone(session)]
+            .into_iter()
+            .find(|it| *it != session.zone)
+    }
+
+    /// The names that it writes as columns, without a table's.
+    pub fn bare_columns(&self) -> Vec<String> {
+        fn search(part: &Json, found: &mut Vec<String>) {
+            if let Some([only]) = part["ColumnRef"]["fields"].as_array().map(Vec::as_slice) {
+                let name = only.get("node").unwrap_or(only)["String"]["sval"].as_str();
+                found.extend(name.map(str::to_owned));
+            }
+            match part {
+                Json::Object(all) => all.values().for_each(|it| search(it, found)),
+                Json::Array(all) => all.iter().for_each(|it| search(it, found)),
+                _ => {}
+            }
+        }
+        let mut found = vec![];
+        search(&serde_json::to_value(self.tree()).unwrap_or_default(), &mut found);
+        found
     }
 }
 

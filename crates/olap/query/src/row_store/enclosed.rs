@@ -38,9 +38,7 @@ impl Request {
 
     /// A table that is enclosed has none, so in a subquery a bare name would mean the outer table's.
     fn check_system_columns_are_qualified(&self) -> Result<()> {
-        let text = self.query.text().unwrap_or_default().to_lowercase();
-        let is_qualified = |at: usize| text[..at].trim_end_matches('"').ends_with('.');
-        match SYSTEM_COLUMNS.iter().find(|name| !places_of(name, &text).all(is_qualified)) {
+        match self.query.bare_columns().iter().find(|it| SYSTEM_COLUMNS.contains(&it.as_str())) {
             None => Ok(()),
             Some(name) => Err(Error::unsupported(format!(
                 "{name} without its table's name, in a query on a temporary table,"

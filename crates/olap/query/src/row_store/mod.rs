@@ -359,7 +359,7 @@ impl Request {
 pub fn bears_on_rows(name: &str) -> bool {
     let is_passed =
         is_made_up(name) || PASSED_SETTINGS.contains(&name) || SET_AFTER_LOGIN.contains(&name);
-    is_passed && !["client_min_messages", "statement_timeout"].contains(&name)
+    is_passed && !["application_name", "client_min_messages", "statement_timeout"].contains(&name)
 }
 
 /// Whether an error says that a query breaks SQL's rules, or names what does not exist.

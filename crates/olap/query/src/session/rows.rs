@@ -35,8 +35,8 @@ pub struct Rows {
     pub computed_in: Option<Zone>,
     /// The same for its role, and the settings that it may read by name.
     pub asked_in: Option<Arc<sql::Session>>,
-    /// It has outlasted its transaction, so later settings change only how it is printed.
-    is_held: bool,
+    /// It has outlasted its transaction, so later settings change only how it is printed. Or one had changed by then.
+    held: Option<Result<()>>,
     /// Those that have changed, and that it may yet turn out to read.
     changed: Vec<String>,
     /// By temporary table, the users' functions that read it.
@@ -68,7 +68,7 @@ impl Rows {
             command: None,
             computed_in: None,
             asked_in: None,
-            is_held: false,
+            held: None,
             changed: vec![],
             watchers: BTreeMap::new(),
             may_fail_needlessly: false,
@@ -123,7 +123,7 @@ impl Rows {
     /// that is printed. But the row store prints too.
     pub fn hold(&mut self, settings: &Settings) {
         let zone = settings.zone();
-        self.is_held = self.check_read_settings(settings).is_ok();
+        self.held = Some(self.check_read_settings(settings));
         if !self.is_refused {
             self.computed_in.take_if(|then| computes_alike(then, zone));
         }
@@ -150,8 +150,8 @@ impl Rows {
         {
             return Err(changed(SEARCH_PATH));
         }
-        if self.is_held {
-            return Ok(());
+        if let Some(outcome) = &self.held {
+            return outcome.clone();
         }
         let names = then.settings.keys().chain(now.all().keys());
         self.changed =

@@ -12,6 +12,10 @@ use super::Tables;
 /// A name with fewer was not cut short.
 const NAME_BYTES_WHOLE: usize = 60;
 
+/// Those that `IN`, `BETWEEN`, `LIKE`, `SIMILAR TO` and `!=` stand for.
+const UNNAMED_OPERATORS: [&str; 12] =
+    ["=", "<>", "<", "<=", ">", ">=", "~~", "~~*", "!~~", "!~~*", "~", "!~"];
+
 impl Tables {
     /// For a call of the function from here.
     pub(super) fn check_no_new_rival(&self, function: &Routine, body: &SqlBody) -> Result<()> {
@@ -24,11 +28,22 @@ impl Tables {
         // An escape can spell any name.
         let is_in_body = |name: &str| text.contains("u&") || has_word(&text, &name.to_lowercase());
         let is_same = |a: &Routine, b: &Routine| (&a.schema, a.defaults) == (&b.schema, b.defaults);
-        // A query uses operators and casts that it does not name.
-        let has_rival = has_newcomer(&then.functions, &now.functions, is_same, is_in_body)
-            || has_newcomer(&then.types, &now.types, |_, _| true, is_in_body)
-            || has_newcomer(&then.operators, &now.operators, is_same, |_| true)
-            || then.casts != now.casts;
+        let is_new = |ty: u32| now.types.get(&ty).is_some() && then.types.get(&ty).is_none();
+        let is_gone = |ty: u32| now.types.get(&ty).is_none() && then.types.get(&ty).is_some();
+        let is_used = |it: &Routine| {
+            (text.contains(&it.name) || UNNAMED_OPERATORS.contains(&it.name.as_str()))
+                && !it.parameters.iter().flatten().any(|ty| is_new(ty.oid()))
+        };
+        // A value of then comes to a new type only by an implicit cast.
+        let casts = [now.casts.since(&then.casts), then.casts.since(&now.casts)];
+        let has_other_cast = casts.iter().flat_map(|it| &it.0).flat_map(|it| &it.1).any(|it| {
+            !(is_new(it.source) || is_gone(it.source) || is_gone(it.target))
+                && (it.is_implicit || !is_new(it.target))
+        });
+        let has_rival = has_other_cast
+            || has_newcomer(&then.functions, &now.functions, is_same, |it| is_in_body(&it.name))
+            || has_newcomer(&then.types, &now.types, |_, _| true, |it| is_in_body(&it.name))
+            || has_newcomer(&then.operators, &now.operators, is_same, is_used);
         match has_rival {
             false => Ok(()),
             true => Err(Error::unsupported(format!(
@@ -44,12 +59,11 @@ fn has_newcomer<T: Object>(
     then: &Objects<T>,
     now: &Objects<T>,
     is_same: impl Fn(&T, &T) -> bool,
-    matters: impl Fn(&str) -> bool,
+    matters: impl Fn(&T) -> bool,
 ) -> bool {
     now.since(then).0.into_iter().filter_map(|(_, new)| new).any(|new| {
         let old = then.get(&new.oid());
-        !old.is_some_and(|old| old.name() == new.name() && is_same(old, &new))
-            && matters(new.name().1)
+        !old.is_some_and(|old| old.name() == new.name() && is_same(old, &new)) && matters(&new)
     })
 }
 
