@@ -105,7 +105,7 @@ async fn follow(cuts: Weak<ServedCuts>) {
 
 impl State {
     /// After the clock was set back, later cuts would all count from a time that has not come. So it begins again,
-    /// as a new process does, and a transaction that is open gets an error.
+    /// as a new process does.
     fn forget_the_future(&mut self) {
         let now = Stamp::ago(Duration::ZERO);
         // Each cut counts from at least 1 ms after the one before.
