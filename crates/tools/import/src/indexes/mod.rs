@@ -140,7 +140,10 @@ pub async fn compare(
     // Its words can depend on other settings too.
     let of_words = with(Some(true)).filter(|it| it.words.is_some());
     let of_words = of_words.map(|it| Index { has_right_words: true, ..it.clone() });
-    let unproven = Vec::from_iter(with(None).cloned().chain(of_words));
+    // No lookup seeks the rows that only the source's index has, so a predicate is tried by itself.
+    let partial = with(Some(true)).filter(|it| it.words.is_some() && it.predicate.is_some());
+    let predicates = partial.map(|it| Index { expressions: None, ..it.clone() });
+    let unproven = Vec::from_iter(with(None).cloned().chain(of_words).chain(predicates));
     Ok(Unproven(Some((unproven, surroundings))))
 }
 
@@ -204,7 +207,10 @@ impl Index {
             decide_as(Some(&self.owner), copy, &enter, &settings, &query).await
         };
         let built = digest("").await?;
-        for other in stored.iter().chain(&of_clients) {
+        // A search can be false without words and without stems alike, and true under another language's.
+        let searches = self.reading.takes_configuration && !self.has_right_words;
+        let stemmed = searches.then(|| surroundings::set_configuration("pg_catalog.german"));
+        for other in stored.iter().chain(&of_clients).chain(&stemmed) {
             if digest(other).await? != built {
                 return Ok(false);
             }

@@ -11,6 +11,7 @@ impl Index {
     /// Whether the source's index has just the `words` that the `settings` give. Fails if that cannot be told.
     ///
     /// Another configuration makes other words of a text, or keeps some that this one drops. So those are looked up too.
+    /// A user's configuration can make several of any word.
     pub(super) async fn has_same_words(
         &self,
         words: &str,
@@ -29,8 +30,9 @@ impl Index {
             decide(settings, "SELECT get_current_ts_config()::oid::text").await?.parse::<u32>()?;
         let dropped = format!(
             "SELECT array(SELECT DISTINCT unnest(tsvector_to_array(to_tsvector(other.oid, word)))
-                          FROM (SELECT word FROM (SELECT DISTINCT word FROM {entries} OFFSET 0) seen
-                                WHERE length(to_tsvector({own}::oid, word)) = 0 OFFSET 0) dropped, pg_ts_config other)::text"
+                          FROM (SELECT word, length(to_tsvector({own}::oid, word)) = 0 AS is_dropped
+                                FROM (SELECT DISTINCT word FROM {entries} OFFSET 0) seen OFFSET 0) judged, pg_ts_config other
+                          WHERE is_dropped OR other.oid >= 16384)::text"
         );
         let unstemmed = format!("{settings}; {}", set_configuration(SIMPLE));
         let dropped = literal(&decide(&unstemmed, &dropped).await?);
@@ -50,7 +52,9 @@ impl Index {
         );
         decide(settings, &file_pending).await?;
         // A bitmap that has run out of room holds only pages, whose rows' words are then computed anew.
-        let by_bitmap = format!("{settings}; SET enable_bitmapscan = on; SET work_mem = '256MB';");
+        let by_bitmap = format!(
+            "{settings}; SET enable_bitmapscan = on; SET gin_fuzzy_search_limit = 0; SET work_mem = '256MB';"
+        );
         Ok(decide(&by_bitmap, &comparison).await?.parse()?)
     }
 }
