@@ -70,5 +70,8 @@ pub async fn sweep(replica: &Replica) -> Result<Option<String>, Refusal> {
     let (swept, (), mended) =
         tokio::join!(sweep, repair::look_for_losses(shard), replica.transcoder.mend_metadata());
     swept.map_err(|error| Refusal::Unavailable(format!("{error:#}"))).and(mended)?;
-    Ok(repair::vital_loss(shard).await)
+    let loss = repair::vital_loss(shard).await;
+    // That goes by this replica's layers. The manifest may not name a lost image's successor yet.
+    replica.remote.checkpoint(shard.layers().position(), false).await?;
+    Ok(loss)
 }
