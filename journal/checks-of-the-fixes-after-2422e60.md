@@ -99,3 +99,21 @@ Twelve of the cases from before 2422e60 did not pass. None showed a wrong answer
 | `term_history_is_bounded.sh` | It forges terms in `control`, which a safekeeper now checks against `progress` and against the log's own records | The made-up terms lie in trimmed log, before the real ones. Forging `progress` too, or moving the terms before the log's start, still left the log's records naming other terms |
 | `catalog_writes_hold_up_latest.sh` | 2.9 s against a limit of 2.6, at a load of 120 | None: it is U6's open rest |
 | `prepared_clients_collapse.sh` | U13's, which is open, and cannot be set up beside others | None |
+
+## Tests changed from 44735fb4 to 30926192
+
+Checked independently, by reading. The commit 44735fb4 itself is included. New scripts were compared with their first committed forms, and not with their finders'.
+
+| Test | Verdict |
+|---|---|
+| `restores_record_reaches_an_exchanged_bucket.sh` | **Weaker in one point.** It forbade any write of the record in the other bucket, and now forbids only one that names a restore. That is the cost of L23's fix. It is stricter in requiring that the request got there, and that the restore can be run again. It had been an expected failure |
+| `handover_from_an_early_release_drops_late_rows.sh` | As strict for an acknowledged row, and stricter in requiring the handover to succeed. But the insert is now repeated for 30 s, so the new leader may be the one that takes it, and no row need fall into the gap. As before, a last count that gets no answer passes. It had been an expected failure |
+| `sql/compare.sh`, `view_differs_from_its_query.sh` | **Slightly weaker.** PostgreSQL's answer after a notice now counts wherever 0A000 did, and that is any one notice, not only the row store's. Rows, order and errors are compared as before, and `MUST_ANSWER` is unchanged |
+| `a_backup_is_not_misled…` in `bucket/backups` | As strict in what it asserts. Its two histories of one epoch now come from a copy without the index, since W179's fix keeps a backup from making them |
+| `a_restore_goes_on_when_a_backup_from_after_a_split…` | As strict. Its set-up also waits until the position has expired. A restore that keeps to its first position is not tested there |
+| `list_of_sizes_lacks_an_unlogged_table.sh`, `import_refuses_sound_indexes.sh` | As strict. Each was an expected failure, and is split. The sum and the sound indexes must now pass, and the plain list and the reader are expected to fail. No case is gone |
+| `term_history_is_bounded.sh` | As strict. The same 100,000 terms, bound and count of rows, and it now requires that the file is large |
+| `pooled_answers_against_an_invalidated_stock.sh`, `bucket_is_exchanged_under_a_request.sh`, `deployment_cannot_go_on_from_a_backup_before_a_split.sh`, the two `moved_pageservers_old_process…` scripts | As strict. Only their set-up has changed |
+| `bucket/manifests` and `bucket/old_manifests`, `differential/engine.rs`, `half_dropped_database_stays_open_until_ddl.sh`, `deletion_reaches_an_exchanged_bucket_with_versions.sh`, those with only a new comment | As strict. The split of `manifests` keeps every line |
+| The unit test of large manifests, `a_restore_can_be_killed_at_each_step`, `login_that_is_behind_keeps_old_settings.sh`, `nan_loses_its_sign_without_the_row_store.sh`, `past_calls_an_unmasked_overload.sh`, `prepared_creation_rereads_its_literals.sh`, `temporary_table_keeps_a_replaced_field.sh`, `logged_lines_hold_the_pools_backends.sh`, `unlogged_rows_after_prepare_cannot_be_saved.sh`, `removed_node_is_unknown_to_new_primaries.sh`, `contrib_extensions_come_over.sh` | Stricter, by more cases or checks |
+| `tests/bugs/open` | No script that had to pass at 44735fb4 has moved there, and none was deleted |
