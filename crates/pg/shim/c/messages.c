@@ -4,7 +4,11 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "postmaster/syslogger.h"
+
 #define FENCE_LOOK_MS 100
+/* No process's id has this bit. */
+#define MAY_BE_HELD (1 << 30)
 
 static emit_log_hook_type next_log_hook;
 
@@ -91,7 +95,13 @@ ssize_t messages_write(const char *bytes, size_t length)
 {
     /* Behind this process's own, to keep their order. What is held is lost if the supervisor is killed, so nothing else waits. */
     const bool is_held = is_of_session && (channel->safe_log < line_needs || channel->lines_written < last_held);
+    PipeProtoChunk piece;
 
+    /* The collector joins pieces by their process. A held line must not join one that the process is writing itself. */
+    if (is_of_session && length > PIPE_HEADER_SIZE && length <= sizeof(piece) && bytes[0] == '\0' && bytes[1] == '\0') {
+        bytes = memcpy(&piece, bytes, length);
+        piece.proto.pid |= MAY_BE_HELD;
+    }
     if (is_held && hand_over(bytes, length))
         return length;
     if (!is_held || gate_admits_line(line_needs))

@@ -32,7 +32,7 @@ pub const LISTING: &str = "
            lower(coalesce((SELECT proname::text FROM pg_proc WHERE oid = oprcode), object_names[cardinality(object_names)])) AS word,
            class IN ('pg_amop'::regclass, 'pg_amproc'::regclass) AS is_entry, coalesce(p.oid, oprcode, 0) IN (TABLE compiled) AS is_compiled,
            concat(CASE WHEN relrowsecurity AND part = 0 THEN concat('row security ', relforcerowsecurity) END,
-                  proconfig, CASE WHEN prosecdef THEN (SELECT concat('as ', CASE WHEN NOT rolsuper THEN rolname END)
+                  CASE WHEN relkind = 'v' THEN reloptions END, proconfig, CASE WHEN prosecdef THEN (SELECT concat('as ', CASE WHEN NOT rolsuper THEN rolname END)
                                                      FROM pg_roles WHERE oid = proowner) END) AS surroundings,
            md5(concat(CASE WHEN p.oid NOT IN (SELECT aggfnoid FROM pg_aggregate) THEN pg_get_functiondef(p.oid) END,
                       CASE WHEN relkind = 'v' THEN pg_get_viewdef(c.oid) END,
@@ -55,7 +55,7 @@ pub struct Member {
     is_entry: bool,
     /// A function in C, or its operator. Updates also change those by writing to the catalogs.
     is_compiled: bool,
-    /// The settings and the rights that a function runs with, if they are not its caller's, or a table's row security.
+    /// The settings and the rights that a function runs with, if they are not its caller's, a table's row security, or a view's options.
     surroundings: String,
     definition: String,
 }

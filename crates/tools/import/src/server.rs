@@ -180,12 +180,16 @@ impl Server {
 
     /// The script goes through a pipe, and so may hold secrets.
     pub async fn execute(&self, script: &str) -> Result<Vec<u8>> {
+        self.feed(script).await.with_context(|| format!("{} failed", self.title))
+    }
+
+    /// As [`Server::execute`], but an error is only psql's complaint.
+    pub async fn feed(&self, script: &str) -> Result<Vec<u8>> {
         let mut psql = self.psql(&[])?;
         let mut input = psql.stdin.take().expect("it is a pipe");
         // If psql ends early, its own complaint says more than the broken pipe.
         let write = async move { input.write_all(script.as_bytes()).await };
-        let (_, output) = tokio::join!(write, finish(psql));
-        output.with_context(|| format!("{} failed", self.title))
+        tokio::join!(write, finish(psql)).1
     }
 
     /// The column `name` of the query's one row.

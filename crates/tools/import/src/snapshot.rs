@@ -190,8 +190,9 @@ pub async fn decide_as(
     settings: &str,
     query: &str,
 ) -> Result<String> {
-    let session = match owner {
-        None => server.psql(&[BEGIN, enter, settings, query])?,
+    // A query can have a table's words, which are too many for an argument.
+    let script = match owner {
+        None => [BEGIN, enter, settings, query].join(";\n"),
         Some(owner) => {
             let define = format!(
                 "SET check_function_bodies = off;
@@ -201,10 +202,10 @@ pub async fn decide_as(
             );
             let (begin, ask) =
                 (BEGIN.replace("READ ONLY", "READ WRITE"), "SELECT pg_temp.verdict()");
-            server.psql(&[&begin, enter, PASS_EVENT_TRIGGERS, &define, settings, ask])?
+            [&begin, enter, PASS_EVENT_TRIGGERS, &define, settings, ask].join(";\n")
         }
     };
-    Ok(String::from_utf8_lossy(finish(session).await?.trim_ascii()).into_owned())
+    Ok(String::from_utf8_lossy(server.feed(&script).await?.trim_ascii()).into_owned())
 }
 
 #[derive(Deserialize)]

@@ -30,9 +30,14 @@ impl Tables {
         let is_same = |a: &Routine, b: &Routine| (&a.schema, a.defaults) == (&b.schema, b.defaults);
         let is_new = |ty: u32| now.types.get(&ty).is_some() && then.types.get(&ty).is_none();
         let is_gone = |ty: u32| now.types.get(&ty).is_none() && then.types.get(&ty).is_some();
+        let is_quote = |rest: &str| !rest.starts_with(|it: char| it.is_ascii_digit());
+        let has_untyped =
+            text.contains('\'') || has_word(&text, "null") || text.split('$').skip(1).any(is_quote);
         let is_used = |it: &Routine| {
+            let mut fit = it.parameters.iter().flatten().map(|ty| !is_new(ty.oid()));
+            // An untyped literal fits a new type, and the other operand may be a value of then.
             (text.contains(&it.name) || UNNAMED_OPERATORS.contains(&it.name.as_str()))
-                && !it.parameters.iter().flatten().any(|ty| is_new(ty.oid()))
+                && (fit.clone().all(|fits| fits) || has_untyped && fit.any(|fits| fits))
         };
         // A value of then comes to a new type only by an implicit cast.
         let casts = [now.casts.since(&then.casts), then.casts.since(&now.casts)];
