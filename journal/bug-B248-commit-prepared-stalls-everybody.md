@@ -6,6 +6,6 @@
 
 **Cause.** W164's fix counts a `COMMIT PREPARED` as straggling until the command ends (`straggles`). PostgreSQL makes it visible first, and removes its files afterwards.
 
-**Fix.** The note goes when the first file is removed.
+**Tried, and undone.** The note went when the first file was removed. That gave [W189](bug-W189-an-old-function-during-commit-prepared.md), so this is open, as the price of W164's fix.
 
-**Test.** `tests/bugs/forks/commit_prepared_stalls_everybody.sh`.
+**Test.** `tests/bugs/forks/commit_prepared_stalls_everybody.sh`, which is expected to fail.

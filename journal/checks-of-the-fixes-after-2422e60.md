@@ -117,3 +117,14 @@ Checked independently, by reading. The commit 44735fb4 itself is included. New s
 | `bucket/manifests` and `bucket/old_manifests`, `differential/engine.rs`, `half_dropped_database_stays_open_until_ddl.sh`, `deletion_reaches_an_exchanged_bucket_with_versions.sh`, those with only a new comment | As strict. The split of `manifests` keeps every line |
 | The unit test of large manifests, `a_restore_can_be_killed_at_each_step`, `login_that_is_behind_keeps_old_settings.sh`, `nan_loses_its_sign_without_the_row_store.sh`, `past_calls_an_unmasked_overload.sh`, `prepared_creation_rereads_its_literals.sh`, `temporary_table_keeps_a_replaced_field.sh`, `logged_lines_hold_the_pools_backends.sh`, `unlogged_rows_after_prepare_cannot_be_saved.sh`, `removed_node_is_unknown_to_new_primaries.sh`, `contrib_extensions_come_over.sh` | Stricter, by more cases or checks |
 | `tests/bugs/open` | No script that had to pass at 44735fb4 has moved there, and none was deleted |
+
+## What the fixes cost the main job
+
+`tidemark bench --rate 10000 --connections 200 --analysts 100 --bookings 500000 --time 120s` after `up --store-latency 2s..5s`, on 32 cores that ran nothing else. Old and new took turns, three times each.
+Every run held the rate and its limits, with no wrong answer and no error. The host took 0.4 of a core during the last.
+
+| ms | 2422e60 | 3092619 |
+|---|---|---|
+| Writes, median | 3.1, 2.9, 2.9 | 3.4, 3.5, 3.8 |
+| Writes, p99 | 11.4, 10.3, 11.4 | 13.0, 13.6, 16.6 |
+| From a commit to its answer, median | 23.6, 22.5, 23.0 | 23.8, 24.2, 24.7 |

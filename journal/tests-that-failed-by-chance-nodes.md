@@ -101,3 +101,6 @@ The scenario had also cut the primaries off from the gateway, so the election ne
 Its timeout came during a pause, which left three of five down or stopped for the final checks.
 
 **Change.** The condition that a copy must meet afterwards is now also checked before the pause. The same copies are accepted, and no limit, seed or load is changed.
+
+**It failed once more**, at a load of 700 while 7 GB were being copied on the same disk: "no commit without the pageservers". The logs have the primary giving up its majority in two tries, after 5 s without it.
+That fits the same pause, though the copies were not timed. Three tries used up the 120 s. Nothing more was changed: a copy that needs no pause would remove this.

@@ -2,6 +2,7 @@
 # Promised: beside a large job, a bystander has each commit within 5 s (P42). Every request now waits for the whole of any COMMIT PREPARED,
 # also while that removes files, long after its commit has become visible. Here one transaction has left many.
 # To be quick this has 60,000 files and allows 1 s. With ROUNDS=40 the wait is 10 s. Control: END=COMMIT, which removes as many.
+# Race: a fast disk removes them within that second.
 . "$(dirname "$0")/../lib.sh"
 up --query-nodes 0; role
 q "$OLTP" -c "CREATE TABLE other (n int)" -c "CREATE SCHEMA u AUTHORIZATION u" -c "ALTER ROLE u SET tidemark.prepare_transactions = on" || exit 2

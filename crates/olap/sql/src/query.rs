@@ -353,12 +353,12 @@ impl Query {
             && self.2.as_ref().is_none_or(|last| !last.has_lost_labels())
     }
 
-    /// One that its literals may still be read in, if the session has another by now. PostgreSQL may have missed the last analysis.
-    pub fn zone_at_prepare(&self, session: &Session) -> Option<types::Zone> {
-        let last = self.2.as_ref()?;
-        [last.first_zone(session), last.known_zone(session)]
-            .into_iter()
-            .find(|it| *it != session.zone)
+    /// Those that its literals may still be read in, besides the session's. PostgreSQL may have missed the last analysis.
+    pub fn earlier_zones(&self, session: &Session) -> Vec<types::Zone> {
+        let zones = self.2.iter().flat_map(|it| [it.first_zone(session), it.known_zone(session)]);
+        let mut zones = Vec::from_iter(zones.filter(|it| *it != session.zone));
+        zones.dedup();
+        zones
     }
 
     /// The names that it writes as columns, without a table's.

@@ -387,7 +387,6 @@ int truncate(const char *path, off_t size)
 {
     int fd = open(path, O_WRONLY), result = fd < 0 ? -1 : ftruncate(fd, size);
 
-    stragglers_note_truncation();
     if (result == 0 && size == 0 && file_of_kind(fd, PLACEHOLDER) && open_files[fd].first_page.block == 0)
         empty_later_segments(path, open_files[fd].first_page);
     note_removal(path);

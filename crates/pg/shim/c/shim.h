@@ -298,7 +298,6 @@ void messages_end_reading_log(void);
 void stragglers_init(void);
 void stragglers_begin_commit(bool is_of_prepared);
 void stragglers_end_commit(void);
-void stragglers_note_truncation(void);
 void stragglers_await(void);
 
 /* reloads.c */

@@ -46,13 +46,6 @@ void stragglers_end_commit(void)
     is_committing = false;
 }
 
-/* A COMMIT PREPARED removes files only once it is visible, and that can take long. */
-void stragglers_note_truncation(void)
-{
-    if (is_committing && shared->commits[MyProc - ProcGlobal->allProcs].is_of_prepared)
-        stragglers_end_commit();
-}
-
 /* Until it begins on its record it may wait for a lock of the caller's. From then on it takes none. */
 static bool straggles(int number, uint64 announced)
 {

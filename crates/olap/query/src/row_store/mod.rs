@@ -247,8 +247,13 @@ impl Request {
         let mut connection = self.connect(&server, turn).await?;
         connection.command(&beginning).await??;
         let known = sql::Catalog::definitions(&self.tables);
-        if let Some(then) = self.query.zone_at_prepare(&self.session).filter(|_| will_run) {
+        let zones = self.query.earlier_zones(&self.session);
+        for (index, then) in zones.iter().filter(|_| will_run).enumerate() {
             // The shim refuses the second reading unless it has the literals of the first.
+            if index > 0 {
+                connection.prepare(&sql, declared, known).await?;
+                connection.command("DEALLOCATE ALL").await??;
+            }
             let values = [
                 then.name().to_owned(),
                 then.style.dates.to_string(),
