@@ -128,3 +128,11 @@ Every run held the rate and its limits, with no wrong answer and no error. The h
 | Writes, median | 3.1, 2.9, 2.9 | 3.4, 3.5, 3.8 |
 | Writes, p99 | 11.4, 10.3, 11.4 | 13.0, 13.6, 16.6 |
 | From a commit to its answer, median | 23.6, 22.5, 23.0 | 23.8, 24.2, 24.7 |
+
+## The record and the upgrades at 3092619
+
+Checked independently, under default settings, on new seeds. Six runs had 602,569 acknowledged commits, none lost, and no wrong answer: seeds 933101, 933103 and 933203 on 15, and 933102, 933104 and 933201 on 18.
+In 933102 a `verify` after an abandoned split did not end within 90 s, at a load of 725, which breaks P103. It was not traced. The next agreed in 12 s, and that fault alone passed on the same seed.
+Losses of power, unlogged rows, jumping clocks and followed imports were not exercised.
+
+Clusters of 47bbd8f, a6a0212, 7f11d97, 2422e60 and 0d2f2c1 opened whole on 15, with their past positions: stopped, killed, by `restart`, from the bucket alone, and from a backup.
