@@ -104,3 +104,13 @@ Its timeout came during a pause, which left three of five down or stopped for th
 
 **It failed once more**, at a load of 700 while 7 GB were being copied on the same disk: "no commit without the pageservers". The logs have the primary giving up its majority in two tries, after 5 s without it.
 That fits the same pause, though the copies were not timed. Three tries used up the 120 s. Nothing more was changed: a copy that needs no pause would remove this.
+
+## `chaos with_probes::a_rollback_with_one_witness`
+
+It failed once, at a load of 200: five tries of `LoneWitness` in a row got no commit, under one primary.
+
+**Likely cause.** The history has each direct writer commit a few times in each try, and then wait 20 s, with no page out of reach for that long. The failover just before had recovered two prepared transactions.
+Only a client of the gateway finishes those, and the scenario cuts the gateway off. Between tries it was back for only a few commits. The locks themselves were not seen.
+
+**Change.** Before another try, what was left prepared is committed. The first try, the limits and the state that is judged are the same.
+Checked independently, by reading: it is as strict. A writer in flight can still prepare afterwards.

@@ -376,7 +376,7 @@ async fn keep_house(mut session: Session) {
     }
 }
 
-async fn commit_prepared(session: &mut Session, age_min: Duration) -> Result<()> {
+pub(crate) async fn commit_prepared(session: &mut Session, age_min: Duration) -> Result<()> {
     // After a jump of the clock, one may have been prepared in the future.
     let abandoned = format!(
         "SELECT gid FROM pg_prepared_xacts

@@ -13,7 +13,8 @@ use tokio::time::{sleep, timeout};
 use super::Strike;
 use super::network::{Link, Trouble};
 use super::scenarios::SETTLE;
-use crate::clients::persist;
+use crate::clients::session::Session;
+use crate::clients::{commit_prepared, persist};
 use crate::history::{Source, Time};
 
 /// How the query nodes come to be behind.
@@ -75,6 +76,11 @@ impl Strike<'_> {
             ensure!(began.elapsed() < testkit::PATIENCE, "no commit without the pageservers");
             self.await_commit().await?;
             persist(async || self.machines.ensure_whole(None).await).await?;
+            // They may have waited for a prepared transaction, which nobody finishes without the gateway.
+            self.clients.hush_writers(&[Source::Gateway, Source::Primary]);
+            let url = machines.endpoints().oltp;
+            let mut session = Session::new(self.clients.clone(), &url, Source::Gateway);
+            persist(async || commit_prepared(&mut session, Duration::ZERO).await).await?;
         }
         Ok(())
     }
