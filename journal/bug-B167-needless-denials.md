@@ -8,3 +8,5 @@
 | A stored `role` that the login could not take kept it out | It was checked like one that the client asks for | It is passed over, as in PostgreSQL |
 
 **Test.** `tests/bugs/record/available_is_denied_after_a_migration.sh`, `tests/bugs/guards/stored_role_keeps_analysts_out.sh`, which fail at d792f16.
+
+**Seen again**, once, at 55f78d7 on a busy machine: with `CHANGE=column`, one statement of 1,532 got 42501. The script had passed twice before. It was not traced.
