@@ -8,6 +8,6 @@
 
 **Fix.** A node that finds its last request or cut in the future forgets the cuts that it has served, as a restart does. Lowering the time alone could give one transaction two cuts.
 
-**Cost.** A transaction of DuckDB's that is open when the clock is set back can mix cuts ([W187](bug-W187-duckdb-mixes-cuts-after-a-clock-is-set-back.md)). While the node's clock is still ahead, DuckDB's is behind it, and by reading can get a cut that is older by as much.
+**Cost.** A transaction of DuckDB's that is open when the clock is set back could mix cuts, until [W187](bug-W187-duckdb-mixes-cuts-after-a-clock-is-set-back.md) was mended. While the node's clock is still ahead, DuckDB's is behind it, and by reading can get a cut that is older by as much.
 
 **Test.** `tests/bugs/tally/duckdb_stays_behind_after_a_clock_was_ahead.sh`, which fails at 0d2f2c1.

@@ -4,8 +4,12 @@ use std::ops::Range;
 
 use serde_json::{Value, json};
 
-use super::snapshot::{PAST_ID, PAST_SINCE_MS};
+use super::snapshot::{PAST_ID, PAST_LIST, PAST_SINCE_MS};
 use crate::cut::Stamp;
+
+/// Like the snapshot that stands for the past, for the times that the clock may show twice.
+const SPENT_ID: u64 = 2;
+const SPENT_LIST: &str = "the-query-nodes-clock-was-set-back-and-has-shown-this-time-before";
 
 /// Made from the newest snapshot backwards. A reader that asks for any other time gets an error.
 pub struct History {
@@ -43,14 +47,36 @@ impl History {
         true
     }
 
-    pub fn finish(mut self) -> Value {
+    /// No snapshot can be read at the `spent` times.
+    pub fn finish(mut self, spent: &[Range<Stamp>]) -> Value {
         self.log.push(entry(self.oldest()["snapshot-id"].clone(), self.since.0));
         self.log.push(entry(PAST_ID, PAST_SINCE_MS));
-        self.snapshots.push(self.metadata["snapshots"][1].take());
+        let past = self.metadata["snapshots"][1].take();
+        // Those that were over before the oldest snapshot was served are in its past.
+        let spent = Vec::from_iter(spent.iter().filter(|span| span.end > self.since));
+        if !spent.is_empty() {
+            let mut failing = past.clone();
+            let list = past["manifest-list"].as_str().unwrap_or_default();
+            failing["manifest-list"] = list.replace(PAST_LIST, SPENT_LIST).into();
+            failing["snapshot-id"] = SPENT_ID.into();
+            self.snapshots.push(failing);
+        }
+        spent.into_iter().for_each(|span| self.close(span));
+        self.snapshots.push(past);
         self.metadata["last-updated-ms"] = self.log[0]["timestamp-ms"].clone();
         self.metadata["snapshot-log"] = self.log.into_iter().rev().collect();
         self.metadata["snapshots"] = self.snapshots.into();
         self.metadata
+    }
+
+    /// The log must be complete.
+    fn close(&mut self, span: &Range<Stamp>) {
+        let place = |time: Stamp| {
+            self.log.partition_point(|it| it["timestamp-ms"].as_i64() > Some(time.0 as i64))
+        };
+        let (at_end, before) = (place(span.end), place(Stamp(span.start.0.saturating_sub(1))));
+        let resumed = entry(self.log[at_end]["snapshot-id"].clone(), span.end.0);
+        self.log.splice(at_end..before, [resumed, entry(SPENT_ID, span.start.0)]);
     }
 
     fn oldest(&self) -> &Value {

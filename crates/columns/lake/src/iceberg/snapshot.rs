@@ -13,7 +13,7 @@ use crate::cut::{DataFile, Group, Stamp};
 /// DuckDB takes a table to be empty before its first snapshot. So one more stands for all earlier
 /// times. Its manifest list does not exist, and the error names it.
 pub(super) const PAST_ID: u64 = 1;
-const PAST_LIST: &str =
+pub(super) const PAST_LIST: &str =
     "no-time-travel-here-begin-again-or-set-tidemark.read_at-on-the-analytic-endpoint";
 /// Since when the log of snapshots has it: DuckDB's `-infinity`, in milliseconds.
 pub(super) const PAST_SINCE_MS: i64 = i64::MIN / 1000;

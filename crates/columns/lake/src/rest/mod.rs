@@ -3,6 +3,7 @@
 //! A warehouse is a database and a namespace is a schema. The catalog hands out no credentials for
 //! the bucket: whoever holds its token has only names and locations.
 
+mod clock;
 mod decimals;
 mod served;
 mod table;
@@ -167,7 +168,7 @@ async fn tables(State(catalog): Shared, Path((prefix, schema)): Path<(String, St
 
 impl Catalog {
     async fn served_cut(&self) -> Result<Arc<Cut>, Refusal> {
-        Ok(self.served.for_request().await.map_err(unavailable)?[0].cut.clone())
+        Ok(self.served.for_request().await.map_err(unavailable)?.0[0].cut.clone())
     }
 }
 

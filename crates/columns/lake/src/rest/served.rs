@@ -6,8 +6,12 @@
 //! A cut's stamp will not do as its time, since its predecessor is served until it is published. So a cut
 //! counts from after the last request that got an earlier one. That request came before the cut was
 //! published, so a transaction that begins after a checkpoint still gets the checkpoint's cut.
+//!
+//! After the clock was set back, a time that it has already shown may be an open transaction's, which has
+//! an old cut, or a new one's, which must not get that. So such a time has no cut at all.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -16,12 +20,16 @@ use anyhow::Result;
 use futures::future::BoxFuture;
 use tokio::sync::Mutex;
 
+use super::clock::Clock;
 use crate::cut::{Cut, Stamp};
 use crate::reader::Lake;
 
 /// A transaction can begin to read a table for so long after its cut was replaced, and for so many cuts.
 const KEPT_FOR: Duration = Duration::from_secs(600);
 const KEPT_MAX: usize = 64;
+
+/// An undated cut counts from so long before it was found, for the transaction whose request found it.
+const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(5);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -50,6 +58,7 @@ struct State {
     cuts: VecDeque<Served>,
     /// When the last request came. An earlier process may have answered until this one started.
     asked: Stamp,
+    clock: Clock,
 }
 
 impl Served {
@@ -64,28 +73,30 @@ impl Served {
 
 impl ServedCuts {
     pub fn start(lake: Arc<Lake>, vouch: Vouch) -> Arc<ServedCuts> {
-        let state = Mutex::new(State { cuts: VecDeque::new(), asked: Stamp::ago(Duration::ZERO) });
+        let (clock, asked) = (Clock::new(), Stamp::ago(Duration::ZERO));
+        let state = Mutex::new(State { cuts: VecDeque::new(), asked, clock });
         let cuts = Arc::new(ServedCuts { lake, vouch, state });
         tokio::spawn(follow(Arc::downgrade(&cuts)));
         cuts
     }
 
     /// Newest first, and never empty. Asks the store, so that whoever has waited for a checkpoint
-    /// finds its cut here.
-    pub async fn for_request(&self) -> Result<Vec<Served>> {
+    /// finds its cut here. With them come the times that have no cut, since they may come twice.
+    pub async fn for_request(&self) -> Result<(Vec<Served>, Vec<Range<Stamp>>)> {
         let came = Stamp::ago(Duration::ZERO);
         self.lake.refresh().await?;
         let mut state = self.state.lock().await;
         state.advance(self).await?;
         state.asked = state.asked.max(came);
         let mut cuts = Vec::from_iter(state.cuts.iter().cloned());
+        let spent = state.clock.spent.clone();
         drop(state);
         if !cuts[0].is_vouched.load(Ordering::Relaxed) {
             (self.vouch)(cuts[0].newest.clone()).await?;
             cuts[0].is_vouched.store(true, Ordering::Relaxed);
         }
         cuts.retain(|served| served.is_vouched.load(Ordering::Relaxed));
-        Ok(cuts)
+        Ok((cuts, spent))
     }
 }
 
@@ -95,6 +106,7 @@ async fn follow(cuts: Weak<ServedCuts>) {
         tokio::time::sleep(POLL_INTERVAL).await;
         let Some(cuts) = cuts.upgrade() else { return };
         let mut state = cuts.state.lock().await;
+        state.forget_the_future();
         let is_in_use = !state.cuts.is_empty() && state.asked >= Stamp::ago(KEPT_FOR);
         // After an error the next request tries again, and reports it.
         if !is_in_use || state.advance(&cuts).await.is_err() {
@@ -107,11 +119,13 @@ impl State {
     /// After the clock was set back, later cuts would all count from a time that has not come. So it begins again,
     /// as a new process does.
     fn forget_the_future(&mut self) {
+        let is_set_back = self.clock.was_set_back();
         let now = Stamp::ago(Duration::ZERO);
         // Each cut counts from at least 1 ms after the one before.
         let is_ahead = |last: &Served| last.since.0 > now.0 + KEPT_MAX as u64;
-        if self.asked > now || self.cuts.front().is_some_and(is_ahead) {
-            *self = State { cuts: VecDeque::new(), asked: now };
+        if is_set_back || self.asked > now || self.cuts.front().is_some_and(is_ahead) {
+            self.cuts.clear();
+            self.asked = now;
         }
     }
 
@@ -129,8 +143,9 @@ impl State {
         };
         let taken = self.cuts.front().map_or(self.asked, |last| last.since.max(self.asked));
         let free = Stamp(taken.0 + 1);
-        // The stamp is of the publisher's clock.
-        let since = stamp.min(Stamp::ago(Duration::ZERO)).max(free);
+        // The stamp is of the publisher's clock. If that is ahead, we cannot tell when the cut came.
+        let is_dated = stamp <= Stamp::ago(Duration::ZERO);
+        let since = if is_dated { stamp } else { Stamp::ago(FIRST_REQUEST_WITHIN) }.max(free);
         let served = Served::new(lake, newest, since).await?;
         // A transaction may begin at this cut, and send its first request at the next.
         let (vouching, is_vouched) = (vouch(served.newest.clone()), served.is_vouched.clone());
@@ -138,7 +153,7 @@ impl State {
         if let Some(last) = self.cuts.front_mut() {
             let before = lake.find(|entry| entry.stamp < stamp).await.ok().flatten();
             let is_next = before.is_some_and(|before| before.stamp == last.newest.stamp);
-            last.until = Some(if is_next { since } else { free });
+            last.until = Some(if is_next && is_dated { since } else { free });
         }
         self.cuts.retain(|earlier| earlier.until >= Some(Stamp::ago(KEPT_FOR)));
         self.cuts.push_front(served);

@@ -73,7 +73,7 @@ pub(super) async fn table(
     Path((prefix, schema, name)): Path<(String, String, String)>,
     headers: HeaderMap,
 ) -> Answer {
-    let cuts = catalog.served.for_request().await.map_err(unavailable)?;
+    let (cuts, spent) = catalog.served.for_request().await.map_err(unavailable)?;
     let (now, client) = (&cuts[0], Client::of(&headers));
     let (database, found) = find(&now.cut, &prefix, &schema, &name)?;
     if let Some(twin) = twin(database, found).filter(|_| client != Client::PyIceberg) {
@@ -100,7 +100,7 @@ pub(super) async fn table(
             break;
         }
     }
-    let mut metadata = history.finish();
+    let mut metadata = history.finish(if client == Client::DuckDb { &spent } else { &[] });
     if client == Client::PyIceberg {
         metadata["snapshot-log"][0]["timestamp-ms"] = YEAR_ONE_MS.into();
     }
