@@ -6,6 +6,8 @@ After `CONSTRAINT k UNIQUE (a)` or a primary key, `CREATE UNIQUE INDEX IF NOT EX
 
 **Cause.** `Shape::indexes` (`crates/olap/sql/src/temporary/shape.rs`) is filled only by `CREATE INDEX`.
 
-**Open,** and not tried.
+**Fix.** A table keeps the names of all its indexes and sequences. Those that were not written are chosen as PostgreSQL chooses them (`temporary/naming.rs`): shortened to 63 bytes, numbered if taken,
+with the primary key first and keys that are alike merged. A system column's name gets 42701.
 
 **Test.** `tests/bugs/prepared/temporary_table_forgets_a_keys_name.sh`. 0d2f2c1 has the bug too. On 2422e60 the script's control already fails.
+`prepared/temporary_table_names_its_parts.sh` tries each name that PostgreSQL has given, and fails at 2fa8cb02.

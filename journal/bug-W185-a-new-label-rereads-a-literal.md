@@ -8,6 +8,6 @@ Prepared under UTC with `at >= '2024-01-01'`. After `SET TIME ZONE 'Asia/Tokyo'`
 
 **Fix,** for the row store. It compares with the first zone again, and with the last analysis's only if the first is the present one (`prepared/new_label_rereads_a_literal_in_the_row_store`).
 
-**Open** in the engine, and not tried. It would have to tell a table that has changed from one whose column's type has.
+**Fix,** for both. [W182](bug-W182-the-row-store-misses-a-second-analysis.md)'s rule replaces that. A table that has only become another object may or may not have been analysed, so both zones count, and the statement is refused.
 
 **Test.** `tests/bugs/prepared/new_label_rereads_a_prepared_literal.sh`. ROWS=1 passes on 0d2f2c1. 2422e60 shows only ROWS=0.

@@ -100,9 +100,9 @@ impl Temporaries {
         self.tables.get(name).map(|it| &**it)
     }
 
-    /// Whether a table or an index has the name.
+    /// Whether a table, an index or a sequence has the name.
     pub fn has_relation(&self, name: &str) -> bool {
-        self.tables.iter().any(|(own, table)| own == name || table.shape.indexes.contains(name))
+        self.tables.iter().any(|(own, table)| own == name || table.shape.taken_names.contains(name))
     }
 
     pub fn names(&self) -> impl Iterator<Item = &String> {

@@ -12,10 +12,7 @@ use serde::{Deserialize, Serialize};
 use types::definitions::Routine;
 use types::{Collation, Definitions, PgType, Result};
 
-use crate::{Recipe, Session, Share, Sieve};
-
-/// A relation's definition. It is the same object for as long as nothing in it has changed.
-pub type Definition = Arc<dyn Send + Sync + std::fmt::Debug>;
+use crate::{Recipe, Revision, Session, Share, Sieve};
 
 /// Those that it may have: schemas can each have one of the same name and rules. A predefined one of ICU has none.
 pub fn collation_oids(collation: &Collation, known: &Definitions) -> Vec<u32> {
@@ -47,14 +44,28 @@ pub trait Catalog: Send + Sync {
 
     fn definitions(&self) -> &Definitions;
 
-    /// The relations that it has given so far, in a fixed order.
-    fn looked_up(&self) -> Vec<Definition> {
-        vec![]
+    /// The schemas and names of the relations that it has given so far, and whether to anything but a function's body.
+    fn looked_up(&self) -> BTreeMap<(String, String), bool> {
+        BTreeMap::new()
+    }
+
+    fn revision(&self, _schema: &str, _name: &str) -> Option<Revision> {
+        None
+    }
+
+    /// No change of it is a sure one.
+    fn revision_of_all(&self) -> Revision {
+        Revision::default()
     }
 
     /// The oid, schema and name of each relation, in the order of the oids.
     fn relation_names(&self) -> Vec<(u32, &str, &str)> {
         vec![]
+    }
+
+    /// Whether it is the type of some relation's rows, or of arrays of them.
+    fn is_row_type(&self, _oid: u32) -> bool {
+        false
     }
 
     /// The oids of a relation's row type, and of arrays of it.

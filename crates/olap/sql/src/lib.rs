@@ -27,8 +27,8 @@ mod totals;
 
 pub use bind::read_only;
 pub use catalog::{
-    Blocks, Catalog, Definition, Estimates, KeptTotals, Part, Policy, Relation, Replicated,
-    Storage, TableColumn, VirtualColumn, collation_oids,
+    Blocks, Catalog, Estimates, KeptTotals, Part, Policy, Relation, Replicated, Storage,
+    TableColumn, VirtualColumn, collation_oids,
 };
 pub use copy::CopyFormat;
 pub use encode::{Format, decode, encode};
@@ -37,13 +37,14 @@ pub use functions::signature::{Signature, signatures};
 pub use introspection::Introspection;
 pub use parser::constants;
 pub use physical::{EXACT_CONSUMER, Sieve, explained, passing, planner, with_nulls};
+pub use prepared::Revision;
 pub use query::{Description, Field, Plan, Query, Resolved};
 pub use scatter::{Errand, Helpers, Scatter, Share};
 pub use session::{Backends, Session};
 pub use statement::{CopiedTable, Statement, parse, parse_as};
 pub use temporary::{
-    Action, Change, Creation, EDITED, Edit, Insertion, OnCommit, ROW_NUMBER, STAGED, Shape,
-    TEMPORARY_SCHEMA,
+    Action, Change, Creation, EDITED, Edit, Insertion, OnCommit, ROW_NUMBER, STAGED,
+    SYSTEM_COLUMNS, Shape, TEMPORARY_SCHEMA, choose_name, duplicate_relation,
 };
 pub use totals::{Recipe, Subtotals, Totals};
 

@@ -1,125 +1,160 @@
 //! Which time zone and `DateStyle` a prepared statement's literals are read under, and what its enums' labels mean.
 //!
-//! PostgreSQL reads them when it analyses the statement: at first, and again after a change of the
-//! search path or of one of its tables. An `ANALYZE` is such a change too, but one that we do not see.
+//! PostgreSQL reads them when it analyses the statement: at first, and at the next run after some changes.
+//! We cannot always tell which changes those are. So a statement keeps each zone that it *may* have been
+//! analysed in, and is answered only if they all read it alike. A change that surely has it analysed
+//! leaves only the present zone. Any other change that might do so adds the present zone.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use types::{Error, Result, Zone};
 
-use crate::{Definition, Session};
+use crate::{Catalog, Session};
 
 /// What each literal with an enum's labels was read as, by its type and its text.
 pub type Labels = BTreeMap<(u32, String), String>;
 
-/// The schemas that are named, and whether the session has one for temporary tables.
-type Path = (Vec<String>, bool);
-
-fn path_of(session: &Session) -> Path {
-    (session.search_path.clone(), session.has_temporary_schema)
+/// Tells whether a relation has changed.
+#[derive(Clone, Debug, Default)]
+pub struct Revision {
+    /// It changes only with what surely makes PostgreSQL analyse the relation's statements anew.
+    pub sure: u64,
+    /// It changes with all that might.
+    pub possible: u64,
+    /// If that is made of an address, this keeps it from being used again.
+    pub pinned: Option<Weak<dyn Send + Sync>>,
 }
+
+/// The schemas that are searched, and whether the session has one for temporary tables.
+type Path = (Vec<String>, bool);
 
 /// All copies of a statement share it.
 #[derive(Clone, Debug, Default)]
-pub struct LastAnalysis(
-    Arc<Mutex<Option<Analysis>>>,
-    Arc<OnceLock<Zone>>,
-    Arc<Mutex<Option<Staging>>>,
-);
+pub struct LastAnalysis(Arc<Mutex<Analysis>>);
 
-/// What is known of the reading of a change that only the row store can run: its zone, its path and its table.
-type Staging = (Zone, Path, Definition);
-
-#[derive(Debug)]
-struct Analysis {
-    zone: Zone,
-    search_path: Path,
-    relations: Vec<Definition>,
+#[derive(Clone, Debug, Default)]
+pub struct Analysis {
+    /// Empty until the statement is first described or run.
+    zones: Vec<Zone>,
+    path: Path,
+    schemas_after_temporary: Option<usize>,
+    /// By schema and name. `None` if it is gone.
+    relations: BTreeMap<(String, String), Option<Revision>>,
+    /// Of the temporary table that it changes.
+    target: Option<Revision>,
+    /// Of all relations, unless the binder has found all of the statement's.
+    others: Option<Revision>,
+    has_tables: bool,
     labels: Labels,
     /// At the last reading, some of those meant other values.
     has_lost_labels: bool,
 }
 
 impl LastAnalysis {
-    /// That of the first session that it was given.
-    pub fn first_zone(&self, session: &Session) -> Zone {
-        self.1.get_or_init(|| session.zone.clone()).clone()
+    fn lock(&self) -> MutexGuard<'_, Analysis> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// To read the literals under, unless the relations turn out to have changed.
-    pub fn zone(&self, session: &Session) -> Zone {
-        let last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let last = last.as_ref().filter(|it| it.search_path == path_of(session));
-        last.map_or(&session.zone, |it| &it.zone).clone()
-    }
-
-    /// That of the last analysis that is known, or else the first.
-    pub fn known_zone(&self, session: &Session) -> Zone {
-        let last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        last.as_ref().map_or_else(|| self.first_zone(session), |it| it.zone.clone())
-    }
-
-    /// The same for rows that the row store has given for this table. Without an analysis, only its changes and the path's are seen.
-    pub fn zone_to_store(&self, table: Definition, session: &Session) -> Zone {
-        if self.0.lock().unwrap_or_else(PoisonError::into_inner).is_some() {
-            return self.known_zone(session);
-        }
-        let mut last = self.2.lock().unwrap_or_else(PoisonError::into_inner);
-        let zone = match last.take() {
-            Some((zone, path, then)) if path == path_of(session) && Arc::ptr_eq(&then, &table) => {
-                zone
-            }
-            Some(_) => session.zone.clone(),
-            None => self.first_zone(session),
-        };
-        *last = Some((zone.clone(), path_of(session), table));
-        zone
+    /// Those that its literals may be of, besides the session's.
+    pub fn earlier_zones(&self, session: &Session) -> Vec<Zone> {
+        self.lock().earlier_zones(session)
     }
 
     pub fn has_lost_labels(&self) -> bool {
-        self.0
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner)
-            .as_ref()
-            .is_some_and(|it| it.has_lost_labels)
+        self.lock().has_lost_labels
     }
 
-    /// After the statement has been bound so, with some literal `read_otherwise` than it would be
-    /// now. Gives whether that stands. If not, it must be bound again.
-    pub fn confirm(
+    /// What is known if the statement is run now. It counts once it is [kept](LastAnalysis::keep).
+    pub fn next(
         &self,
-        relations: Vec<Definition>,
+        catalog: &dyn Catalog,
+        session: &Session,
+        target: Option<&Revision>,
+    ) -> Analysis {
+        let mut it = self.lock().clone();
+        let (mut schemas, mut seen) = (session.search_path.clone(), BTreeSet::new());
+        schemas.retain(|schema| seen.insert(schema.clone()));
+        let path = (schemas, session.has_temporary_schema);
+        if it.path != path {
+            it = Analysis { path, ..Analysis::default() };
+        }
+        let mut is_sure = false;
+        let mut is_possible = it.schemas_after_temporary != session.schemas_after_temporary;
+        it.schemas_after_temporary = session.schemas_after_temporary;
+        let mut renew = |known: &mut Option<Revision>, now: Option<Revision>| {
+            let [then, later] = [&*known, &now].map(Option::as_ref);
+            is_sure |= then.map(|it| it.sure) != later.map(|it| it.sure);
+            is_possible |= then.map(|it| it.possible) != later.map(|it| it.possible);
+            *known = now;
+        };
+        for ((schema, name), known) in &mut it.relations {
+            renew(known, catalog.revision(schema, name));
+        }
+        if target.is_some() {
+            renew(&mut it.target, target.cloned());
+        }
+        if it.others.is_some() {
+            renew(&mut it.others, Some(catalog.revision_of_all()));
+        }
+        if is_sure {
+            it.zones.clear();
+        }
+        if it.zones.is_empty() || is_possible && !it.zones.contains(&session.zone) {
+            it.zones.push(session.zone.clone());
+        }
+        it
+    }
+
+    pub fn keep(&self, analysis: Analysis) {
+        *self.lock() = analysis;
+    }
+}
+
+impl Analysis {
+    pub fn earlier_zones(&self, session: &Session) -> Vec<Zone> {
+        self.zones.iter().filter(|it| **it != session.zone).cloned().collect()
+    }
+
+    /// After the statement has been bound, to its end or not.
+    pub fn note_relations(&mut self, catalog: &dyn Catalog, are_all: bool) {
+        if are_all {
+            self.relations.clear();
+        }
+        let found = catalog.looked_up();
+        self.has_tables = !found.is_empty() || self.target.is_some();
+        // PostgreSQL analyses a function's body apart from the statement that calls it.
+        for ((schema, name), _) in found.into_iter().filter(|(_, is_own)| *is_own) {
+            let revision = catalog.revision(&schema, &name);
+            self.relations.insert((schema, name), revision);
+        }
+        self.others = (!are_all).then(|| catalog.revision_of_all());
+    }
+
+    /// After it has been bound in each earlier zone, with some literal `read_otherwise` than it would be now.
+    pub fn confirm(
+        &mut self,
         session: &Session,
         read_otherwise: bool,
         labels: &Labels,
-    ) -> Result<bool> {
-        let search_path = path_of(session);
-        let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let holds = last.as_ref().is_some_and(|it| {
-            let mut pairs = it.relations.iter().zip(&relations);
-            (&it.search_path, it.relations.len()) == (&search_path, relations.len())
-                && pairs.all(|(then, now)| Arc::ptr_eq(then, now))
-        });
-        // A table looks changed with its enum, though PostgreSQL does not analyse anew for that.
-        if let Some(last) = last.as_mut().filter(|it| it.search_path == search_path) {
-            last.has_lost_labels =
-                labels.iter().any(|(it, now)| last.labels.get(it).is_some_and(|then| then != now));
-            if last.has_lost_labels {
-                // Only once, since a driver never prepares it again. PostgreSQL too goes on with the new ones after an `ANALYZE`.
-                last.labels = labels.clone();
-                return Err(Error::unsupported(
-                    "an enum's label that has passed to another value since its statement was prepared (run it again),",
-                ));
-            }
+    ) -> Result<()> {
+        self.has_lost_labels =
+            labels.iter().any(|(it, now)| self.labels.get(it).is_some_and(|then| then != now));
+        // It is refused only once, since a driver never prepares it again. PostgreSQL too goes on with the new ones after an `ANALYZE`.
+        self.labels.clone_from(labels);
+        if self.has_lost_labels {
+            return Err(Error::unsupported(
+                "an enum's label that has passed to another value since its statement was prepared (run it again),",
+            ));
         }
-        if !holds {
-            let (zone, labels) = (session.zone.clone(), labels.clone());
-            *last = Some(Analysis { zone, search_path, relations, labels, has_lost_labels: false });
-        } else if read_otherwise && !relations.is_empty() {
-            return Err(changed_meaning());
+        // An `ANALYZE` on the primary is a change too, but one that we do not see.
+        match read_otherwise {
+            true if self.has_tables || self.zones.len() > 1 => return Err(changed_meaning()),
+            true => {}
+            // They all read it alike, so one can stand for them.
+            false => self.zones = vec![session.zone.clone()],
         }
-        Ok(holds || !read_otherwise)
+        Ok(())
     }
 }
 

@@ -216,7 +216,6 @@ impl Query {
         session: &Arc<Session>,
         declared: &[u32],
     ) -> Result<Description> {
-        self.2.iter().for_each(|last| drop(last.first_zone(session)));
         let types = declared.iter().map(|oid| match oid {
             0 => Ok(PgType::Unknown),
             _ => PgType::builtin(*oid, -1)
@@ -261,27 +260,42 @@ impl Query {
     }
 
     fn bind(&self, binder: &mut Binder) -> Result<Bound> {
+        let (catalog, session) = (binder.catalog, binder.session);
+        if let (Some(lender), Purpose::Stored(_)) = (&self.0.lender, &self.1) {
+            let bound = self.bind_in(&lender.earlier_zones(session), binder)?;
+            return if binder.has_read_otherwise { Err(changed_meaning()) } else { Ok(bound) };
+        }
+        let Some(last) = &self.2 else { return self.bind_in(&[], binder) };
+        let target = if let Purpose::Stored(to) = &self.1 { Some(&to.target) } else { None };
+        let mut analysis = last.next(catalog, session, target);
+        let bound = self.bind_in(&analysis.earlier_zones(session), binder);
+        // PostgreSQL does not keep an analysis that has failed for a bad value.
+        if bound.as_ref().is_err_and(|error| error.code.as_str().starts_with("22")) {
+            return bound;
+        }
+        analysis.note_relations(catalog, bound.is_ok());
+        let bound = bound.and_then(|bound| {
+            analysis.confirm(session, binder.has_read_otherwise, &binder.labels).map(|()| bound)
+        });
+        last.keep(analysis);
+        bound
+    }
+
+    /// Reads its literals in each of these zones, until one reads some otherwise than the session's does.
+    fn bind_in(&self, zones: &[types::Zone], binder: &mut Binder) -> Result<Bound> {
         if let Some(refusal) = self.0.refusal.get() {
             return Err(refusal.clone());
         }
-        if let (Some(lender), Purpose::Stored(to)) = (&self.0.lender, &self.1) {
-            binder.read_literals_in(&lender.zone_to_store(to.target.clone(), binder.session));
-            let bound = self.bind_once(binder)?;
-            return if binder.has_read_otherwise { Err(changed_meaning()) } else { Ok(bound) };
-        }
-        let Some(last) = &self.2 else { return self.bind_once(binder) };
-        let (catalog, session, fresh) = (binder.catalog, binder.session, binder.restarted());
-        binder.read_literals_in(&last.zone(session));
+        let [zone, rest @ ..] = zones else { return self.bind_once(binder) };
+        let fresh = binder.restarted();
+        binder.read_literals_in(zone);
         let bound = self.bind_once(binder)?;
-        let mut relations = catalog.looked_up();
-        if let Purpose::Stored(to) = &self.1 {
-            relations.push(to.target.clone());
-        }
-        if last.confirm(relations, session, binder.has_read_otherwise, &binder.labels)? {
+        if binder.has_read_otherwise || rest.is_empty() {
             return Ok(bound);
         }
+        drop(bound);
         *binder = fresh;
-        self.bind_once(binder)
+        self.bind_in(rest, binder)
     }
 
     fn bind_once(&self, binder: &mut Binder) -> Result<Bound> {
@@ -353,29 +367,38 @@ impl Query {
             && self.2.as_ref().is_none_or(|last| !last.has_lost_labels())
     }
 
-    /// Those that its literals may still be read in, besides the session's. PostgreSQL may have missed the last analysis.
+    /// Those that its literals may still be read in, besides the session's.
     pub fn earlier_zones(&self, session: &Session) -> Vec<types::Zone> {
-        let zones = self.2.iter().flat_map(|it| [it.first_zone(session), it.known_zone(session)]);
-        let mut zones = Vec::from_iter(zones.filter(|it| *it != session.zone));
-        zones.dedup();
-        zones
+        self.2.iter().flat_map(|it| it.earlier_zones(session)).collect()
     }
 
     /// The names that it writes as columns, without a table's.
     pub fn bare_columns(&self) -> Vec<String> {
-        fn search(part: &Json, found: &mut Vec<String>) {
-            if let Some([only]) = part["ColumnRef"]["fields"].as_array().map(Vec::as_slice) {
-                let name = only.get("node").unwrap_or(only)["String"]["sval"].as_str();
-                found.extend(name.map(str::to_owned));
-            }
+        self.strings(|part| {
+            let [only] = &part["ColumnRef"]["fields"].as_array()?[..] else { return None };
+            only.get("node").unwrap_or(only)["String"]["sval"].as_str()
+        })
+    }
+
+    /// To search for a name in, in lower case: its text, and its names and strings without their escapes.
+    pub fn words(&self) -> String {
+        let mut all = self.strings(|part| part["sval"].as_str().or(part["relname"].as_str()));
+        all.extend(self.text());
+        all.join("\n").to_lowercase()
+    }
+
+    /// What `pick` takes from the parts of its tree.
+    fn strings(&self, pick: fn(&Json) -> Option<&str>) -> Vec<String> {
+        let tree = serde_json::to_value(self.tree()).unwrap_or_default();
+        let (mut parts, mut found) = (vec![&tree], vec![]);
+        while let Some(part) = parts.pop() {
+            found.extend(pick(part).map(str::to_owned));
             match part {
-                Json::Object(all) => all.values().for_each(|it| search(it, found)),
-                Json::Array(all) => all.iter().for_each(|it| search(it, found)),
+                Json::Object(all) => parts.extend(all.values().rev()),
+                Json::Array(all) => parts.extend(all.iter().rev()),
                 _ => {}
             }
         }
-        let mut found = vec![];
-        search(&serde_json::to_value(self.tree()).unwrap_or_default(), &mut found);
         found
     }
 }

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
-use sql::TableColumn;
+use sql::{SYSTEM_COLUMNS, TableColumn};
 use types::named::Kind;
 use types::{Array, Definitions, Error, PgType, Result, Value, Zone, text};
 
@@ -11,8 +11,6 @@ use crate::temporary::Temporary;
 
 /// Of one table in memory. PostgreSQL keeps several copies of its text.
 const BYTES_MAX: usize = 8 << 20;
-
-const SYSTEM_COLUMNS: [&str; 5] = ["ctid", "xmin", "xmax", "cmin", "cmax"];
 
 impl Request {
     /// One for each that the query names.
@@ -48,14 +46,15 @@ impl Request {
 
     /// As a type or a `regclass`, the name of a temporary table would mean a lasting one there.
     pub(super) fn check_nothing_hidden(&self) -> Result<()> {
+        if self.tables.temporaries.count() == 0 {
+            return Ok(());
+        }
+        let text = self.query.words();
         // One that is enclosed has none, so in a subquery the name would mean the outer table's.
-        if self.tables.temporaries.count() > 0
-            && self.query.text().unwrap_or_default().to_lowercase().contains("tableoid")
-        {
+        if text.contains("tableoid") {
             return Err(Error::unsupported("tableoid in this query, beside temporary tables,"));
         }
         for table in self.tables.hidden_by_temporaries() {
-            let text = self.query.text().unwrap_or_default().to_lowercase();
             let is_on_path = self.session.search_path.contains(&table.schema);
             if is_on_path && places_of(&table.name.to_lowercase(), &text).next().is_some() {
                 let name = &table.name;

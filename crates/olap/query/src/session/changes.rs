@@ -17,7 +17,6 @@ use crate::rights::denied;
 use crate::row_store::blames_query;
 use crate::temporary::Temporary;
 
-const DUPLICATE_TABLE: SqlState = SqlState(*b"42P07");
 const SEQUENCE_LIMIT: SqlState = SqlState(*b"2200H");
 const UNIQUE_VIOLATION: SqlState = SqlState(*b"23505");
 
@@ -87,8 +86,7 @@ impl Session {
         }
         for (name, mut table) in targets {
             if is_definition || matches!(action, Action::Analyze) {
-                std::sync::Arc::make_mut(&mut table.shape).version = Default::default();
-                self.temporaries.set(&name, Some(table.clone()));
+                std::sync::Arc::make_mut(&mut table.shape).revise(false);
             }
             match action {
                 Action::Insert(it) => {
@@ -101,19 +99,28 @@ impl Session {
                     return self.begin_copy(name, table, it, format).map(|()| None);
                 }
                 Action::Truncate { restarts } => {
+                    let shape = std::sync::Arc::make_mut(&mut table.shape);
+                    shape.give_file(self.context_to_describe().await?.session.transaction_start);
                     if *restarts {
-                        std::sync::Arc::make_mut(&mut table.shape).restart_counters();
+                        shape.restart_counters();
                     }
                     self.temporaries.set(&name, Some(table.emptied()))
                 }
                 Action::Drop { .. } => self.temporaries.set(&name, None),
-                Action::Index { name: own, if_not_exists, columns, is_unique } => {
+                Action::Index { name: own, if_not_exists, columns, included, is_unique } => {
                     table.shape.places(columns)?;
                     if !self.is_free(own, *if_not_exists)? {
                         continue;
                     }
                     let shape = std::sync::Arc::make_mut(&mut table.shape);
-                    shape.indexes.extend(Some(own.clone()).filter(|it| !it.is_empty()));
+                    shape.revise(true);
+                    let all = [&columns[..], included].concat();
+                    shape.taken_names.insert(match own.is_empty() {
+                        true => sql::choose_name(&name, &all, "idx", |it| {
+                            self.temporaries.has_relation(it)
+                        }),
+                        false => own.clone(),
+                    });
                     if *is_unique {
                         shape.keys.push(columns.clone());
                         self.keep(&name, table).await?;
@@ -165,7 +172,7 @@ impl Session {
         if !self.temporaries.has_relation(name) {
             return Ok(true);
         }
-        let error = DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists"));
+        let error = sql::duplicate_relation(name);
         if_not_exists
             .then(|| self.notify(format!("{error}, skipping")))
             .ok_or(error)
@@ -210,7 +217,8 @@ impl Session {
             )
             .await?;
         }
-        let mut shape = creation.shape(columns)?;
+        let mut shape = creation.shape(columns, |it| self.temporaries.has_relation(it))?;
+        shape.give_file(context.session.transaction_start);
         shape.look_up_callees(
             sql::Catalog::definitions(&context.tables),
             &context.session.search_path,

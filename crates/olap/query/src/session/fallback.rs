@@ -209,8 +209,8 @@ impl Context {
     /// The engine lets a query name a table only if it may count its rows.
     fn may_use_system_grant(&self, query: &Query) -> bool {
         let Rights { role, catalog, database, .. } = self.tables.readers_rights();
-        let text = query.text().unwrap_or_default().to_lowercase();
-        ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"].iter().any(|it| text.contains(it))
+        let text = query.words();
+        sql::SYSTEM_COLUMNS.iter().any(|it| text.contains(it))
             && database
                 .tables
                 .values()

@@ -22,6 +22,9 @@ use crate::protocol::backend::{Output, Signal};
 use crate::protocol::frontend::Formats;
 use crate::row_store::{Form, Reach, Relayed, Request, bears_on_rows};
 
+/// Programs show their progress in it, so it counts only for a query that names it.
+const APPLICATION: &str = "application_name";
+
 const HELD_BYTES_MAX: usize = 16 << 20;
 /// For a client that has asked only for the first rows.
 const HELD_TIME_MAX: Duration = Duration::from_millis(500);
@@ -56,6 +59,8 @@ pub struct Rows {
     rest: Option<RecordBatch>,
     /// Whom to ask next, if the stream is refused before it has given a row.
     instead: VecDeque<(Request, Parameters)>,
+    /// The one that the row store was to be asked.
+    query: Option<sql::Query>,
     is_refused: bool,
     /// Once the row store has been asked, how it sends the values.
     relayed_as: Option<Form>,
@@ -79,6 +84,7 @@ impl Rows {
             batches: batches.map_ok(Relayed::Rows).fuse().boxed(),
             rest: None,
             instead: VecDeque::new(),
+            query: None,
             is_refused: false,
             relayed_as: None,
         }
@@ -95,6 +101,7 @@ impl Rows {
 
     /// The row store is asked only when the first row is wanted, and so the form of its values is known.
     pub fn or_else(mut self, requests: Vec<Request>, parameters: &[(PgType, Value)]) -> Rows {
+        self.query = requests.first().map(|it| it.query.clone());
         self.instead.extend(requests.into_iter().map(|it| (it, parameters.to_vec())));
         self
     }
@@ -157,7 +164,10 @@ impl Rows {
         self.changed =
             names.filter(|it| !it.starts_with("tidemark.") && has_changed(it)).cloned().collect();
         // What the row store reads is not known.
-        if let Some(name) = self.changed.iter().find(|it| *it == ROLE || bears_on_rows(it)) {
+        let is_named = || self.query.as_ref().is_some_and(|it| it.words().contains(APPLICATION));
+        let bears =
+            |it: &&String| *it == ROLE || bears_on_rows(it) || *it == APPLICATION && is_named();
+        if let Some(name) = self.changed.iter().find(bears) {
             self.instead.clear();
             if self.is_refused {
                 return Err(changed(name));

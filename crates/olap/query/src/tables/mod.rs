@@ -4,6 +4,7 @@
 mod identity;
 mod loans;
 mod policies;
+mod revisions;
 mod rivals;
 mod temporaries;
 
@@ -65,7 +66,7 @@ pub struct Tables {
     callers: Vec<u32>,
     missing: Arc<Mutex<Vec<Arc<Source>>>>,
     keeping_statement: Option<u64>,
-    looked_up: Arc<Mutex<BTreeMap<TableId, Arc<Table>>>>,
+    looked_up: Arc<Mutex<BTreeMap<(String, String), bool>>>,
 }
 
 impl Tables {
@@ -364,6 +365,7 @@ impl sql::Catalog for Tables {
         }
         if schema == TEMPORARY_SCHEMA {
             let Some(table) = self.temporaries.get(name) else { return Ok(None) };
+            self.note_looked_up(schema, name);
             self.read_temporaries.lock().entry(name.to_owned()).or_default().extend(&self.callers);
             return self.open_temporary(name, table)?.relation().map(Some);
         }
@@ -375,7 +377,7 @@ impl sql::Catalog for Tables {
                 self.check_usage(schema).map(|()| None)
             };
         };
-        self.looked_up.lock().insert(table.id, table.clone());
+        self.note_looked_up(schema, name);
         self.check_read_by_policy(table)?;
         let rights = self.rights_on(table)?;
         rights.check(table, &[])?;
@@ -415,12 +417,19 @@ impl sql::Catalog for Tables {
         }))
     }
 
-    fn looked_up(&self) -> Vec<sql::Definition> {
-        let read = self.read_temporaries.lock();
-        let temporary = read.keys().filter_map(|name| {
-            Some(self.temporaries.get(name)?.shape.version.clone() as sql::Definition)
-        });
-        temporary.chain(self.looked_up.lock().values().map(|table| table.clone() as _)).collect()
+    fn looked_up(&self) -> BTreeMap<(String, String), bool> {
+        self.looked_up.lock().clone()
+    }
+
+    fn revision(&self, schema: &str, name: &str) -> Option<sql::Revision> {
+        match schema {
+            TEMPORARY_SCHEMA => self.temporaries.get(name).map(|it| it.shape.revision()),
+            _ => self.database.table(schema, name).map(revisions::of_table),
+        }
+    }
+
+    fn revision_of_all(&self) -> sql::Revision {
+        revisions::of_all(&self.database, &self.temporaries)
     }
 
     fn denies_table_oid(&self, schema: &str, name: &str) -> bool {
@@ -459,6 +468,10 @@ impl sql::Catalog for Tables {
 
     fn row_type(&self, schema: &str, name: &str) -> Option<[u32; 2]> {
         self.database.table(schema, name).map(|table| table.row_type)
+    }
+
+    fn is_row_type(&self, oid: u32) -> bool {
+        self.database.tables.values().any(|table| table.row_type.contains(&oid))
     }
 
     fn relation_names(&self) -> Vec<(u32, &str, &str)> {

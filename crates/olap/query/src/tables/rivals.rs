@@ -4,8 +4,9 @@
 //! the one of then shows, so a view, a policy or a definer must not hand its values to such a body in the past.
 
 use types::definitions::{Routine, SqlBody};
+use types::named::Kind;
 use types::objects::{Object, Objects};
-use types::{Error, Result};
+use types::{Error, PgType, Result};
 
 use super::Tables;
 
@@ -34,7 +35,11 @@ impl Tables {
         let has_untyped =
             text.contains('\'') || has_word(&text, "null") || text.split('$').skip(1).any(is_quote);
         let is_used = |it: &Routine| {
-            let mut fit = it.parameters.iter().flatten().map(|ty| !is_new(ty.oid()));
+            // A record fits any composite, with no cast.
+            let fits = |ty: &PgType| {
+                !is_new(ty.oid()) || ty.has_part(&|it| matches!(it.kind(), Kind::Composite { .. }))
+            };
+            let mut fit = it.parameters.iter().flatten().map(fits);
             // An untyped literal fits a new type, and the other operand may be a value of then.
             (text.contains(&it.name) || UNNAMED_OPERATORS.contains(&it.name.as_str()))
                 && (fit.clone().all(|fits| fits) || has_untyped && fit.any(|fits| fits))

@@ -14,7 +14,7 @@ pub struct Assignment {
     /// Otherwise the query may have fewer.
     pub are_all_given: bool,
     pub defaults: Vec<AstNode>,
-    pub target: crate::Definition,
+    pub target: crate::Revision,
     /// A serial column numbers the rows as they come.
     pub is_numbered: bool,
 }

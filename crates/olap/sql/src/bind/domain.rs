@@ -18,7 +18,7 @@ pub const UNKNOWN_DOMAIN: u32 = 0;
 /// Stands for the domain of a literal in a record, which PostgreSQL leaves of the type `unknown`.
 pub const LITERAL: u32 = 705;
 
-const FIRST_USER_OID: u32 = 16384;
+pub(super) const FIRST_USER_OID: u32 = 16384;
 
 /// Values have a domain together only if each has that one.
 pub fn common_domain(domains: impl IntoIterator<Item = Option<u32>>) -> Option<u32> {

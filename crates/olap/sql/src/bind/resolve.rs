@@ -5,7 +5,7 @@ use types::{Error, PgType, Result, SqlState, Value};
 
 use super::Binder;
 use super::coerce::{Category, category, common_type, is_preferred};
-use super::domain::{UNKNOWN_DOMAIN, common_domain};
+use super::domain::{FIRST_USER_OID, UNKNOWN_DOMAIN, common_domain};
 use super::user_defined::is_of_citext;
 use crate::functions::aggregate::is_row;
 use crate::functions::collator::Collator;
@@ -104,9 +104,13 @@ impl Binder<'_> {
         let (builtin, candidates) = table.named(name).unwrap_or_default();
         let rivals = self.rivals(name, syntax);
         let chosen = choose(rivals.iter().map(|(it, _)| it).chain(candidates), &types, syntax);
+        let refusal = || Error::unsupported(format!("{}, which may be a user's,", describe()));
+        if may_pass_over(rivals.iter().map(|(it, _)| it), &chosen, &types) {
+            return Err(refusal());
+        }
         let is_chosen = |function: &Function| chosen.iter().any(|it| std::ptr::eq(*it, function));
         if let Some((function, routine)) = rivals.iter().find(|(it, _)| is_chosen(it)) {
-            let refusal = Error::unsupported(format!("{}, which may be a user's,", describe()));
+            let refusal = refusal();
             let is_known = is_of_citext(routine) && chosen.len() == 1;
             let known = is_known.then(|| self.of_citext(name, function, given)).transpose()?;
             return known.flatten().ok_or(refusal);
@@ -355,7 +359,6 @@ fn takes_range(function: &Function) -> bool {
 }
 
 fn accepts(function: &Function, types: &[&PgType]) -> bool {
-    let count = function.parameters.len();
     let takes_range = takes_range(function);
     let fits = |(declared, ty): (&Declared, &&PgType)| match declared {
         Declared::Record => is_row(ty),
@@ -370,10 +373,43 @@ fn accepts(function: &Function, types: &[&PgType]) -> bool {
         Declared::Exact(wanted) => cast::is_implicit(ty, wanted),
         Declared::ArrayOf(wanted) => ty.element().is_some_and(|own| cast::is_implicit(own, wanted)),
     };
-    (types.len() == count || function.variadic && types.len() > count)
+    takes_so_many(function, types.len())
         && parameters(function).zip(types).all(fits)
         && (takes_range || element_type(function, types).is_some())
         && (!takes_range || types.iter().any(|ty| category(ty) == Category::Range))
+}
+
+/// Whether PostgreSQL may prefer a user's routine that `choose` has left out, by a conversion that we lack.
+pub fn may_pass_over<'a>(
+    mut rivals: impl Iterator<Item = &'a Function>,
+    chosen: &[&Function],
+    types: &[&PgType],
+) -> bool {
+    let all = |function: &Function, test: fn(&PgType, Option<PgType>) -> bool| {
+        takes_so_many(function, types.len())
+            && parameters(function).zip(types).all(|(declared, ty)| test(ty, exact(declared)))
+    };
+    let is_exact = |it: &&Function| all(it, |ty, to| to.is_some_and(|to| cast::same_type(ty, &to)));
+    rivals.any(|it| all(it, |ty, to| to.is_none_or(|to| may_fit(ty, &to))) && !accepts(it, types))
+        && !chosen.iter().any(is_exact)
+}
+
+/// We know all implicit casts only among the types that are computed on. A record may be a table's row,
+/// which fits its parents' types too, and a `ROW()` fits any composite.
+fn may_fit(ty: &PgType, wanted: &PgType) -> bool {
+    let is_builtin = |ty: &PgType| ty.oid() < FIRST_USER_OID && !is_row(ty);
+    let is_foreign =
+        |ty: &PgType| matches!(ty, PgType::Printed(_) | PgType::Opaque(_) | PgType::Enum(_));
+    match (ty.element(), wanted.element()) {
+        _ if cast::is_implicit(ty, wanted) => true,
+        (Some(ty), Some(wanted)) => may_fit(ty, wanted),
+        _ if ty.has_part(&is_row) => is_row(wanted) || matches!(wanted, PgType::Opaque(_)),
+        _ => is_builtin(ty) && is_builtin(wanted) && (is_foreign(ty) || is_foreign(wanted)),
+    }
+}
+
+fn takes_so_many(function: &Function, given: usize) -> bool {
+    given == function.parameters.len() || function.variadic && given > function.parameters.len()
 }
 
 /// Keeps the candidates with the highest score.

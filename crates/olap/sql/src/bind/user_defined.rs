@@ -8,6 +8,7 @@ use super::resolve::Syntax;
 use super::scope::{Field, Source};
 use super::*;
 use crate::Query;
+use crate::functions::aggregate::is_row;
 use crate::functions::text::quote_identifier;
 use crate::functions::{Call, Declared, Function, system};
 use crate::plan::{Collated, Comparison, Rel};
@@ -70,17 +71,25 @@ impl<'a> Binder<'a> {
             self.catalog.check_cast(from.oid(), to.oid())?;
         }
         let mut casts = self.definitions.casts.values();
-        match casts.any(|cast| (cast.source, cast.target) == (from.oid(), to.oid())) {
+        match casts.any(|cast| cast.target == to.oid() && self.may_be_of(from, cast.source)) {
             true => Err(Error::unsupported(format!("a user's cast from {from} to {to}"))),
             false => Ok(()),
         }
+    }
+
+    /// Whether PostgreSQL may take a value to be of that type. Here a whole row is a plain record.
+    fn may_be_of(&self, ty: &PgType, oid: u32) -> bool {
+        let is_composite = || self.definitions.types.get(&oid).is_some_and(|it| is_row(&it.ty));
+        ty.oid() == oid
+            || matches!(ty.element().unwrap_or(ty), PgType::Record(_))
+                && (is_composite() || self.catalog.is_row_type(oid))
     }
 
     /// Refuses an argument that is not of its parameter's type, if a user's cast could make
     /// PostgreSQL choose another function, or could be used inside this one.
     pub(super) fn check_no_casts(&self, function: &str, ty: &PgType) -> Result<()> {
         let mut casts = self.definitions.casts.values();
-        let is_source = |source| ty.has_part(&|part| part.oid() == source);
+        let is_source = |source| ty.has_part(&|part| self.may_be_of(part, source));
         let converts =
             function == "||" || function.contains("json") || function.starts_with("quote_");
         let matters = |cast: &UserCast| {
@@ -179,6 +188,8 @@ impl<'a> Binder<'a> {
         name: &str,
         is_taken: impl Fn(&str) -> bool,
     ) -> String {
+        // PostgreSQL goes by the path under which each row is computed.
+        self.session.read_settings().insert("search_path".to_owned());
         match self.schemas("").into_iter().find(|schema| is_taken(schema)) {
             Some(first) if first == schema => quote_identifier(self.session.into(), name),
             _ => format!(

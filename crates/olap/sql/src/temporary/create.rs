@@ -1,5 +1,7 @@
 //! `CREATE TEMPORARY TABLE`, with columns or with a query, and `SELECT INTO TEMPORARY`.
 
+use std::collections::BTreeSet;
+
 use pb::{ConstrType, OnCommitAction, Token};
 use types::{PgType, SqlState};
 
@@ -25,6 +27,18 @@ pub struct Creation {
     column_names: Vec<String>,
     /// But for its columns.
     shape: Shape,
+    /// In the order in which PostgreSQL makes them.
+    indexes: Vec<KeyIndex>,
+}
+
+/// That of a `UNIQUE` or `PRIMARY KEY` constraint.
+#[derive(Clone, Debug)]
+struct KeyIndex {
+    /// Empty unless it was written.
+    name: String,
+    /// The key's, and the included ones.
+    columns: [Vec<String>; 2],
+    is_primary: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -63,14 +77,22 @@ impl Creation {
         Some(Change { command, tables: vec![], action: creation.map(Action::Create) })
     }
 
-    /// Given its query's columns.
-    pub fn shape(&self, mut columns: Vec<TableColumn>) -> Result<Shape> {
+    /// Given its query's columns, and which names other relations have.
+    pub fn shape(
+        &self,
+        mut columns: Vec<TableColumn>,
+        is_taken: impl Fn(&str) -> bool,
+    ) -> Result<Shape> {
         refuse_if(columns.is_empty(), "having no columns")?;
         if self.column_names.len() > columns.len() {
             return Err(SqlState::SYNTAX_ERROR.error("too many column names were specified"));
         }
         columns.iter_mut().zip(&self.column_names).for_each(|(it, name)| it.name.clone_from(name));
         for TableColumn { name, ty, .. } in &columns {
+            if SYSTEM_COLUMNS.contains(&name.as_str()) {
+                let message = format!("column name \"{name}\" conflicts with a system column name");
+                return Err(SqlState::DUPLICATE_COLUMN.error(message));
+            }
             let is_unknown = |ty: &PgType| match ty {
                 PgType::Enum(own) => own.oid == types::EnumType::REGCLASS,
                 PgType::Printed(own) => own.array_oid == 0,
@@ -97,10 +119,28 @@ impl Creation {
                 return Err(error);
             }
         }
-        let shape = Shape { columns, ..self.shape.clone() };
+        let mut shape = Shape { columns, touched: Default::default(), ..self.shape.clone() };
         shape.places(&Vec::from_iter(shape.columns.iter().map(|it| it.name.clone())))?;
         shape.keys.iter().try_for_each(|key| shape.places(key).map(drop))?;
+        shape.taken_names = self.names_of_parts(is_taken)?;
         Ok(shape)
+    }
+
+    /// Those of its sequences and indexes.
+    fn names_of_parts(&self, is_others: impl Fn(&str) -> bool) -> Result<BTreeSet<String>> {
+        let sequence =
+            |column| choose_name(&self.name, std::slice::from_ref(column), "seq", &is_others);
+        let mut names = BTreeSet::from_iter(self.shape.counters.keys().map(sequence));
+        for KeyIndex { name, columns, is_primary } in &self.indexes {
+            let is_taken = |it: &str| it == self.name || names.contains(it) || is_others(it);
+            names.insert(match name.is_empty() {
+                true if *is_primary => choose_name(&self.name, &[], "pkey", is_taken),
+                true => choose_name(&self.name, &columns.concat(), "key", is_taken),
+                false if is_taken(name) => return Err(duplicate_relation(name)),
+                false => name.clone(),
+            });
+        }
+        Ok(names)
     }
 }
 
@@ -133,7 +173,8 @@ fn with_query(
     refuse_if(!into.access_method.is_empty() || !into.table_space_name.is_empty(), "such storage")?;
     let query = query.prepared();
     let (column_names, shape) = (owned_names(&into.col_names), empty_shape(into.on_commit()));
-    Ok(Creation { name, query, has_data: !into.skip_data, if_not_exists, column_names, shape })
+    let has_data = !into.skip_data;
+    Ok(Creation { name, query, has_data, if_not_exists, column_names, shape, indexes: vec![] })
 }
 
 fn with_columns(name: String, table: &pb::CreateStmt) -> Result<Creation> {
@@ -142,9 +183,10 @@ fn with_columns(name: String, table: &pb::CreateStmt) -> Result<Creation> {
     refuse_if(is_related, "INHERITS, OF or PARTITION")?;
     refuse_if(!table.access_method.is_empty() || !table.tablespacename.is_empty(), "such storage")?;
     let (mut shape, mut target_list) = (empty_shape(table.oncommit()), vec![]);
+    let mut indexes = vec![];
     for element in &table.table_elts {
         let Ast::ColumnDef(column) = ast(element)? else {
-            constrain(&mut shape, element, None)?;
+            indexes.extend(constrain(&mut shape, element, None)?);
             continue;
         };
         let mut type_name = column.type_name.clone();
@@ -164,10 +206,9 @@ fn with_columns(name: String, table: &pb::CreateStmt) -> Result<Creation> {
         let (name, val) = (column.colname.clone(), Some(value.into()));
         target_list
             .push(node(Ast::ResTarget(pb::ResTarget { name, val, ..Default::default() }.into())));
-        column
-            .constraints
-            .iter()
-            .try_for_each(|it| constrain(&mut shape, it, Some(&column.colname)))?;
+        for constraint in &column.constraints {
+            indexes.extend(constrain(&mut shape, constraint, Some(&column.colname))?);
+        }
     }
     let query = query_of(pb::SelectStmt { target_list, ..Default::default() });
     Ok(Creation {
@@ -177,12 +218,40 @@ fn with_columns(name: String, table: &pb::CreateStmt) -> Result<Creation> {
         if_not_exists: table.if_not_exists,
         column_names: vec![],
         shape,
+        indexes: merged(indexes),
     })
 }
 
-fn constrain(shape: &mut Shape, node: &AstNode, column: Option<&String>) -> Result<()> {
-    let Ast::Constraint(constraint) = ast(node)? else { return refuse_if(true, "LIKE") };
+/// The primary key's comes first. Those that are alike become one, with the first name that any was given.
+fn merged(mut all: Vec<KeyIndex>) -> Vec<KeyIndex> {
+    all.sort_by_key(|it| !it.is_primary);
+    let mut kept: Vec<KeyIndex> = vec![];
+    for index in all {
+        match kept.iter_mut().find(|it| it.columns == index.columns) {
+            Some(first) if first.name.is_empty() => first.name = index.name,
+            Some(_) => {}
+            None => kept.push(index),
+        }
+    }
+    kept
+}
+
+fn constrain(
+    shape: &mut Shape,
+    node: &AstNode,
+    column: Option<&String>,
+) -> Result<Option<KeyIndex>> {
+    let Ast::Constraint(constraint) = ast(node)? else {
+        return refuse_if(true, "LIKE").map(|()| None);
+    };
     let columns = column.map_or_else(|| owned_names(&constraint.keys), |only| vec![only.clone()]);
+    let is_primary = constraint.contype() == ConstrType::ConstrPrimary;
+    let index =
+        (is_primary || constraint.contype() == ConstrType::ConstrUnique).then(|| KeyIndex {
+            name: constraint.conname.clone(),
+            columns: [columns.clone(), owned_names(&constraint.including)],
+            is_primary,
+        });
     let is_plain =
         !(constraint.deferrable || constraint.nulls_not_distinct || constraint.without_overlaps);
     match (constraint.contype(), constraint.raw_expr.as_deref()) {
@@ -204,9 +273,7 @@ fn constrain(shape: &mut Shape, node: &AstNode, column: Option<&String>) -> Resu
             refuse_if(!is_simple, "such a default")?;
             shape.defaults.extend(column.map(|name| (name.clone(), value.clone())));
         }
-        _ => {
-            return refuse_if(true, "a constraint other than NOT NULL, UNIQUE and one PRIMARY KEY");
-        }
+        _ => refuse_if(true, "a constraint other than NOT NULL, UNIQUE and one PRIMARY KEY")?,
     }
-    Ok(())
+    Ok(index)
 }

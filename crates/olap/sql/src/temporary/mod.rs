@@ -2,6 +2,7 @@
 //! caller's business: each change is a query that gives the new rows.
 
 mod create;
+mod naming;
 mod shape;
 
 use pg_query::NodeEnum as Ast;
@@ -12,7 +13,10 @@ use crate::bind::{ast, incomplete, names};
 use crate::statement::options;
 use crate::{CopyFormat, Query};
 pub use create::{Creation, OnCommit};
+pub use naming::{choose_name, duplicate_relation};
 pub use shape::{Edit, Insertion, Shape};
+
+pub const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
 
 pub const TEMPORARY_SCHEMA: &str = "pg_temp";
 /// While a statement runs, the table that it takes rows from. No SQL can spell this name, or the next.
@@ -52,6 +56,7 @@ pub enum Action {
         name: String,
         if_not_exists: bool,
         columns: Vec<String>,
+        included: Vec<String>,
         is_unique: bool,
     },
     Analyze,
@@ -133,8 +138,9 @@ fn index(index: &pb::IndexStmt) -> Result<Action> {
         Ok(key.name.clone())
     };
     let columns = index.index_params.iter().map(column).collect::<Result<_>>()?;
+    let included = index.index_including_params.iter().map(column).collect::<Result<_>>()?;
     let (name, if_not_exists) = (index.idxname.clone(), index.if_not_exists);
-    Ok(Action::Index { name, if_not_exists, columns, is_unique: index.unique })
+    Ok(Action::Index { name, if_not_exists, columns, included, is_unique: index.unique })
 }
 
 fn query_of(select: pb::SelectStmt) -> Query {

@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
 use types::{PgType, SqlState, Zone, text};
 
 use super::*;
-use crate::TableColumn;
 use crate::bind::{Assignment, child, is_bare_values, select_statement};
 use crate::statement::{node, target};
+use crate::{Revision, TableColumn};
 
 #[derive(Clone, Debug, Default)]
 pub struct Shape {
@@ -18,11 +18,15 @@ pub struct Shape {
     /// The unique ones, the primary key too.
     pub keys: Vec<Vec<String>>,
     pub primary_key: Vec<String>,
-    /// The names that its indexes were given.
-    pub indexes: BTreeSet<String>,
+    /// Those of its indexes and sequences.
+    pub taken_names: BTreeSet<String>,
     pub on_commit: OnCommit,
-    /// It is another after whatever makes PostgreSQL analyse the table's prepared statements anew.
-    pub version: Arc<()>,
+    /// See [`Revision::sure`].
+    pub(super) version: u64,
+    /// See [`Revision::possible`]. No rollback takes it back.
+    pub(super) touched: Arc<AtomicU64>,
+    /// The start of the transaction that gave it its file.
+    pub(super) filed_at: i64,
     pub(super) defaults: BTreeMap<String, AstNode>,
     /// By column, the users' functions that its default's call might have meant at first, and might now.
     pub(super) callees: BTreeMap<String, [Vec<u32>; 2]>,
@@ -58,6 +62,27 @@ pub struct Edit {
 }
 
 impl Shape {
+    pub fn revision(&self) -> Revision {
+        let possible = self.touched.load(Ordering::Relaxed);
+        Revision { sure: self.version, possible, pinned: None }
+    }
+
+    /// After what may have PostgreSQL analyse its prepared statements anew, or surely does.
+    pub fn revise(&mut self, is_sure: bool) {
+        static NEXT: AtomicU64 = AtomicU64::new(1);
+        let fresh = NEXT.fetch_add(1, Ordering::Relaxed);
+        self.touched.store(fresh, Ordering::Relaxed);
+        if is_sure {
+            self.version = fresh;
+        }
+    }
+
+    /// After it is made or truncated. PostgreSQL may empty a file of the same transaction in place, and tell nobody.
+    pub fn give_file(&mut self, transaction_start: i64) {
+        let before = std::mem::replace(&mut self.filed_at, transaction_start);
+        self.revise(before != transaction_start);
+    }
+
     pub fn places(&self, names: &[String]) -> Result<Vec<usize>> {
         let mut places = vec![];
         for name in names {
@@ -275,7 +300,7 @@ impl Insertion {
             places,
             are_all_given,
             defaults,
-            target: shape.version.clone(),
+            target: shape.revision(),
             is_numbered: !self.counted(shape)?.is_empty(),
         }))
     }
@@ -408,7 +433,7 @@ impl Edit {
             places,
             are_all_given: true,
             defaults: vec![],
-            target: shape.version.clone(),
+            target: shape.revision(),
             is_numbered: false,
         })
     }
