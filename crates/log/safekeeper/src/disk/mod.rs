@@ -26,8 +26,10 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use backon::{BlockingRetryable, ConstantBuilder};
 use base::{ClusterId, Epoch, LogEnd, Lsn, Term};
 use node::NodeConfig;
 use pgformat::wal::{LOG_PAGE_BYTES, ScanError, page_header, segment_start};
@@ -422,7 +424,11 @@ fn lock_directory(config: &NodeConfig) -> Result<DirectoryLock> {
     let open = |()| File::options().write(true).create(true).truncate(false).open(dir.join("lock"));
     let opened = fs::create_dir_all(&dir).and_then(open);
     let lock = opened.with_context(|| format!("cannot write in {}", dir.display()))?;
-    lock.try_lock().with_context(|| format!("another safekeeper is using {}", dir.display()))?;
+    // One that is just ending can be found by no other means, and has the lock until its last thread has gone.
+    let for_ten_seconds =
+        ConstantBuilder::new().with_delay(Duration::from_millis(20)).with_max_times(500);
+    let locked = (|| lock.try_lock()).retry(for_ten_seconds).sleep(std::thread::sleep).call();
+    locked.with_context(|| format!("another safekeeper is using {}", dir.display()))?;
     files::sync_directory(dir.parent().unwrap_or(&dir))?;
     Ok(DirectoryLock(lock))
 }
