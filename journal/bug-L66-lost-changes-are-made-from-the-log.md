@@ -35,3 +35,4 @@ The second half of `merges::a_merged_layer_that_is_lost_everywhere_is_made_again
 
 Such a layer is then the only copy, as an image is. Keeping its log would be keeping all log since, for as long as a slight change to a large table stays unimaged, which may be years, and would undo the erasure of deleted rows.
 `storage/changes_are_lost_after_their_log_has_expired` is the expected failure.
+On a busy machine it passed in 2 runs of about 20. In the one that was kept, the pageserver had imaged the changed stripe 12 s after the update, just before the log expired, so nothing needed the lost layer. The script is marked as a race.

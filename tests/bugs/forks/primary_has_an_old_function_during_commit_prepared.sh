@@ -4,7 +4,7 @@
 # The backend is paused for 4 s once it has emptied the first file, which stands for a slow disk. Control: END=COMMIT, the same transaction without PREPARE.
 . "$(dirname "$0")/../lib.sh"
 up --set max_prepared_transactions=2
-"$PY" - "$OLTP" "$OLAP" "${END:-PREPARED}" <<'PYTHON'
+try_in() { q "$OLTP" -c "CREATE DATABASE $1" || exit 2; "$PY" - "${OLTP%/*}/$1" "${OLAP%/*}/$1" "${END:-PREPARED}" <<'PYTHON'
 import os, signal, sys, threading, psycopg
 sys.excepthook = lambda *it: (sys.__excepthook__(*it), os._exit(2))
 oltp, olap, is_prepared = sys.argv[1], sys.argv[2], sys.argv[3] == "PREPARED"
@@ -24,11 +24,14 @@ assert (ask(reader), ask(analyst), emptied()) == (1, 1, 0)
 job.pgconn.send_query(b"COMMIT PREPARED 'p'" if is_prepared else b"COMMIT")
 while not emptied(): pass
 os.kill(pid, signal.SIGSTOP); threading.Timer(4, os.kill, [pid, signal.SIGCONT]).start()
-assert emptied() == 1
+if emptied() > 1: os.kill(pid, signal.SIGCONT); job.pgconn.get_result(); os._exit(11)
 other.execute("INSERT INTO ticks VALUES (1)")
 answers = ask(analyst), ask(reader)
 print("the analyst gets %d, and then the primary gives %d" % answers)
 sys.exit(10 if answers == (2, 1) else 0)
 PYTHON
-case $? in 0) ;; 10) bad "the primary calls the old function after an analyst has called the new one" ;; *) exit 2 ;; esac
+}
+# A pause that comes after the last file tests nothing. Nobody has been asked by then.
+for n in {1..10}; do try_in "try_$n"; ended=$?; [ $ended = 11 ] || break; done
+case $ended in 0) ;; 10) bad "the primary calls the old function after an analyst has called the new one" ;; *) exit 2 ;; esac
 exit $FAILED

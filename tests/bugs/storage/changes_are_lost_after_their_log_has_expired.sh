@@ -1,6 +1,7 @@
 #!/bin/bash
 # "An acknowledged commit is never lost". A slight change to a large table stays a layer of changes after its log has expired. The store
 # loses that layer, and the pageserver its disk. Right: the change is read. CONTROL=1 loses only the disk. Needs cc.
+# Race: the log must expire before the pageserver images the changed part of the table, after which nothing needs that layer.
 . "$(dirname "$0")/../lib.sh"; . "$HERE/admitted/nodes.inc"
 BUCKET=$DIR/c/bucket
 cc -O1 -shared -fPIC -I"$(/usr/lib/postgresql/15/bin/pg_config --includedir-server)" "$HERE/admitted/sparse.c" -o "$DIR/sparse.so" || exit 2
