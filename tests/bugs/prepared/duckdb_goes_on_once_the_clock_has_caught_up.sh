@@ -2,7 +2,7 @@
 # W187. The clock that DuckDB and the query node share is set back. A transaction that waits until the clock has passed its start again still reads one cut,
 # or fails. A new one never reads an old cut, and is answered once the clock shows new times.
 # W192. Their clock is behind the publisher's all along, and a read just after a checkpoint must not get the cut before.
-BACK=3 BEHIND=120
+export BACK=3 BEHIND=120
 . "$(dirname "$0")/../lib.sh"; . "$HERE/admitted/nodes.inc"; . "$HERE/prepared/clock_goes_back.inc"
 up; crash query-1; LD_PRELOAD=$DIR/clock.so launch query-1; up
 q "$OLTP" -c "CREATE TABLE a (n int); CREATE TABLE b (n int)" && tm status --json >"$DIR/status.json" || exit 2

@@ -1,7 +1,7 @@
 #!/bin/bash
 # W115 rest. A transaction of DuckDB's is open while the clock is set back and the query node restarts. To the new process it is one of a client whose
 # clock is ahead, and its second table comes from a later cut. The control restarts the node, and leaves the clock alone.
-BACK=600
+export BACK=600
 . "$(dirname "$0")/../lib.sh"; . "$HERE/admitted/nodes.inc"; . "$HERE/prepared/clock_goes_back.inc"
 up
 q "$OLTP" -c "CREATE TABLE a (n int); CREATE TABLE b (n int)" && tm status --json >"$DIR/status.json" || exit 2
