@@ -18,7 +18,8 @@ Before each binding it compares the path, and a revision of each relation that i
 Only the first list must be exact, and leaving something out of it costs a refusal.
 
 **The same mistake elsewhere.** The engine took every change for a sure one. PostgreSQL keeps its reading after an `ANALYZE` that finds nothing new, a `CREATE INDEX IF NOT EXISTS` that is skipped,
-a second `TRUNCATE` in one transaction, and a path that only repeats a schema. It reads anew after a `TRUNCATE` that is rolled back. See also [W185](bug-W185-a-new-label-rereads-a-literal.md).
+and a second `TRUNCATE` in one transaction. It reads anew after a `TRUNCATE` that is rolled back, and when only `pg_temp` moves in the path.
+The first guess at that last lead was a path that repeats a schema, which was right already. Of 224 pairs of paths, 16 gave other rows than PostgreSQL before the fix, all for `pg_temp`, and none does now. See also [W185](bug-W185-a-new-label-rereads-a-literal.md).
 
 **Weighed, and not built.** Counting the zone of every run, with no revisions at all. One refused run in Tokyo would then close the statement in UTC too, where PostgreSQL's answer is known.
 

@@ -14,7 +14,7 @@ try() { local right got start="$UTC; CREATE TEMP TABLE work AS SELECT 1 AS n; CR
     [[ $right == [23][01] ]] || exit 2
     [[ $got == "$right" || $1 == may_refuse && $got == *0A000* ]] || bad "count($COUNTED), $2: PostgreSQL $right, analysts $got"; }
 for COUNTED in words "to_tsvector(words)"; do
-    try may_refuse "the same path" "$TOKYO; SET search_path = public, public"
+    try may_refuse "pg_temp in another place" "$TOKYO; SET search_path = public, pg_temp; EXECUTE p; $UTC"
     try may_refuse "an ANALYZE that finds nothing new" "$TOKYO; ANALYZE work"
     try may_refuse "an index that is skipped" "$TOKYO; CREATE INDEX IF NOT EXISTS own ON work (n)"
     try may_refuse "a second TRUNCATE in a transaction" "BEGIN; TRUNCATE bare; EXECUTE p; $TOKYO; TRUNCATE bare; INSERT INTO bare VALUES (1)"

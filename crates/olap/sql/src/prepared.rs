@@ -5,7 +5,7 @@
 //! analysed in, and is answered only if they all read it alike. A change that surely has it analysed
 //! leaves only the present zone. Any other change that might do so adds the present zone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use types::{Error, Result, Zone};
@@ -73,9 +73,7 @@ impl LastAnalysis {
         target: Option<&Revision>,
     ) -> Analysis {
         let mut it = self.lock().clone();
-        let (mut schemas, mut seen) = (session.search_path.clone(), BTreeSet::new());
-        schemas.retain(|schema| seen.insert(schema.clone()));
-        let path = (schemas, session.has_temporary_schema);
+        let path = (session.search_path.clone(), session.has_temporary_schema);
         if it.path != path {
             it = Analysis { path, ..Analysis::default() };
         }
