@@ -74,7 +74,7 @@ impl Creation {
             }
             _ => return None,
         };
-        Some(Change { command, tables: vec![], action: creation.map(Action::Create) })
+        Some(Change { command, tables: vec![], action: creation.map(Box::new).map(Action::Create) })
     }
 
     /// Given its query's columns, and which names other relations have.

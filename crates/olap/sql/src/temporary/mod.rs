@@ -39,7 +39,7 @@ pub struct Change {
 
 #[derive(Clone, Debug)]
 pub enum Action {
-    Create(Creation),
+    Create(Box<Creation>),
     Insert(Insertion),
     /// Its rows are to be [`STAGED`].
     Copy(Insertion, CopyFormat),
