@@ -11,6 +11,10 @@ use crate::{ArrayType, PgType};
 /// The ending of the names of the ICU collations that every database is given.
 pub const ICU_SUFFIX: &str = "-x-icu";
 
+/// What a user's default B-tree or hash class is listed under among the operators, with its type's oid
+/// and no operands. No operator can have this name.
+pub const DEFAULT_CLASS: &str = "default operator class";
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Definitions {
     pub default_collation: Collation,

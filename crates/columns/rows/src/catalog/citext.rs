@@ -12,8 +12,8 @@ pub const CITEXT: &str = "citext";
 /// An extension's objects get their oids one after another, and `citext` has about a hundred.
 pub const CITEXT_OIDS_MAX: Oid = 200;
 
-const BTREE: Oid = 403;
-const HASH: Oid = 405;
+pub const BTREE: Oid = 403;
+pub const HASH: Oid = 405;
 
 const BOOL: Oid = 16;
 const TEXT: Oid = 25;

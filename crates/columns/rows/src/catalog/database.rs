@@ -12,6 +12,7 @@ use pgformat::relation::Oid;
 use pgformat::state::ClusterState;
 
 use super::builder::Builder;
+use super::citext::{BTREE, HASH};
 use super::definitions::{collation, predefined_icu};
 use super::derived::Derived;
 use super::panics::{MET_A_BUG, contain};
@@ -62,7 +63,7 @@ pub struct Rows {
     pub casts: Kept<PgCast>,
     /// Users' and extensions', as are the next two.
     pub aggregates: Kept<PgAggregate>,
-    /// Under their types, as are their functions.
+    /// B-tree and hash classes, under their types, as are their functions.
     pub default_classes: Kept<PgOpClass>,
     pub class_functions: Kept<PgAmProc>,
 }
@@ -208,7 +209,8 @@ impl Rows {
         let of_user = |oid| (oid >= FIRST_USER_OID).then_some(oid);
         scanner.advance(&mut self.aggregates, touched, |it| of_user(it.function))?;
         scanner.advance(&mut self.default_classes, touched, |it| {
-            of_user(it.input_type).filter(|_| it.is_default)
+            let compares = it.is_default && [BTREE, HASH].contains(&it.method);
+            of_user(it.oid).and(compares.then_some(it.input_type))
         })?;
         scanner.advance(&mut self.class_functions, touched, |it| of_user(it.operand_types[0]))?;
 

@@ -7,7 +7,7 @@ use pgformat::catalog::{self, FIRST_USER_OID, Locales, PgCollation, PgConstraint
 use pgformat::relation::Oid;
 use pgformat::view;
 use types::definitions::{
-    Domain, ICU_SUFFIX, NamedCollation, Provider, Routine, UserCast, UserType,
+    DEFAULT_CLASS, Domain, ICU_SUFFIX, NamedCollation, Provider, Routine, UserCast, UserType,
 };
 use types::{Collation, Definitions};
 
@@ -80,17 +80,18 @@ impl Defined {
 impl Builder<'_, '_> {
     pub fn defined(&self, oid: Oid, is_in_a_table: bool) -> Defined {
         let collation = self.named_collation(oid).map(Arc::new);
+        let class = self.default_class(oid).map(Arc::new);
         if oid < FIRST_USER_OID {
             // A table that is made from `information_schema` has its domains.
             let is_domain = self.type_row(oid).is_some_and(|row| row.kind == b'd');
             let user_type = is_domain.then(|| self.user_type(oid, false)).flatten().map(Arc::new);
-            return Defined { collation, user_type, ..Defined::default() };
+            return Defined { collation, user_type, operator: class, ..Defined::default() };
         }
         Defined {
             collation,
             user_type: self.user_type(oid, is_in_a_table).map(Arc::new),
             function: self.user_function(oid).map(Arc::new),
-            operator: self.user_operator(oid).map(Arc::new),
+            operator: self.user_operator(oid).map(Arc::new).or(class),
             cast: self.user_cast(oid).map(Arc::new),
         }
     }
@@ -173,6 +174,13 @@ impl Builder<'_, '_> {
         self.owner.set(row.owner);
         let plain = self.routine(oid, row.namespace, &row.name, &row.operand_types)?;
         Some(Routine { is_of_citext: self.is_citext_operator(row), ..plain })
+    }
+
+    /// See [`DEFAULT_CLASS`]. Of extensions' base types only `citext` is compared, and it has its own check.
+    fn default_class(&self, ty: Oid) -> Option<Routine> {
+        self.under(|rows| &rows.default_classes, ty).next()?;
+        let is_base = self.type_row(ty)?.kind == b'b' && self.element(ty).is_none();
+        self.routine(ty, PG_CATALOG, DEFAULT_CLASS, &[]).filter(|_| ty < FIRST_USER_OID || !is_base)
     }
 
     fn routine(&self, oid: Oid, schema: Oid, name: &str, types: &[Oid]) -> Option<Routine> {

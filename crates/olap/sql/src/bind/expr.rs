@@ -15,7 +15,7 @@ const PARAMETERS_MAX: usize = 65_535;
 impl Binder<'_> {
     pub(super) fn expr(&mut self, node: &AstNode) -> Result<Scalar> {
         let value = self.deeper(|binder| binder.expr_of(ast(node)?))?;
-        self.check_money(&value.ty)?;
+        self.check_value(&value.ty)?;
         let declares_columns =
             |call: &Scalar| matches!(&call.op, Op::Call(callee) if callee.name != "unnest");
         Ok(match ast(node)? {

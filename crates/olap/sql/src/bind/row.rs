@@ -20,10 +20,10 @@ impl Binder<'_> {
         &self,
         values: impl IntoIterator<Item = &'v Scalar>,
     ) -> Result<()> {
-        match values.into_iter().any(|value| self.may_have_literal(&value.ty)) {
+        values.into_iter().try_for_each(|value| match self.may_have_literal(&value.ty) {
             true => Err(Error::unsupported("comparing rows that have a literal with no cast")),
-            false => Ok(()),
-        }
+            false => self.check_no_class(&value.ty),
+        })
     }
 
     pub(super) fn may_have_literal(&self, ty: &PgType) -> bool {

@@ -190,7 +190,7 @@ impl Binder<'_> {
             }
             _ => scope::visible_fields(&self.scope().sources).cloned().collect(),
         };
-        fields.iter().try_for_each(|field| self.check_money(&self.read(field)?.ty))?;
+        fields.iter().try_for_each(|field| self.check_value(&self.read(field)?.ty))?;
         Ok(Some(fields))
     }
 

@@ -243,6 +243,12 @@ impl<'a> Binder<'a> {
             }
         };
         let (query, arguments) = (Query::parse(&body.sql)?, self.completed(function, given)?);
+        // As any call's result, an only column has the arguments' collation. Several have their types'.
+        let is_passed_on = source.is_scalar && arguments.iter().any(Scalar::is_collatable);
+        let collated = |value: Scalar| match is_passed_on && value.is_collatable() {
+            true => value.collate(Collated::of(&arguments), false),
+            false => without_collation(value),
+        };
         let mut bound = self.in_body(function, &arguments, arguments.clone(), |inside| {
             let mut bound = inside.subquery(query.tree())?;
             inside.check_constants(function, &bound.rel)?;
@@ -253,10 +259,8 @@ impl<'a> Binder<'a> {
                 return Err(function.refusal("with such columns"));
             }
             for (field, (name, ty)) in bound.fields.iter_mut().zip(columns) {
-                *field = Field {
-                    name,
-                    value: without_collation(inside.assigned(field.value.clone(), &ty)?),
-                };
+                *field =
+                    Field { name, value: collated(inside.assigned(field.value.clone(), &ty)?) };
             }
             Ok(bound)
         })?;
@@ -279,7 +283,8 @@ impl<'a> Binder<'a> {
     /// With the defaults, and as the parameters' types.
     fn completed(&mut self, function: SqlFunction, mut given: Vec<Scalar>) -> Result<Vec<Scalar>> {
         let SqlFunction(routine, body) = function;
-        if let missing @ 1.. = routine.parameters.len() - given.len() {
+        let written = given.len();
+        if let missing @ 1.. = routine.parameters.len() - written {
             let list = Query::parse(&format!("SELECT {}", body.defaults))?;
             let all = &list.tree().target_list;
             for target in &all[all.len().checked_sub(missing).ok_or_else(incomplete)?..] {
@@ -294,7 +299,11 @@ impl<'a> Binder<'a> {
                 _ => return Err(function.refusal("as it is called here")),
             }
         }
-        Ok(arguments)
+        // PostgreSQL has chosen the call's collation before it adds the defaults.
+        match Collated::of(&arguments[written..]) {
+            Collated::Default => Ok(arguments),
+            _ => Err(function.refusal("whose default has a collation")),
+        }
     }
 
     /// Binds with the caller's own rights, and `values` standing for the arguments.

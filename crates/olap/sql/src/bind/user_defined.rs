@@ -1,7 +1,7 @@
 //! What users have defined: domains and collations, which are used, and routines and casts, which
 //! must not be mistaken for PostgreSQL's own.
 
-use types::definitions::{Domain, Routine, UserCast, UserType};
+use types::definitions::{DEFAULT_CLASS, Domain, Routine, UserCast, UserType};
 use types::named::Kind;
 
 use super::resolve::Syntax;
@@ -67,6 +67,11 @@ impl<'a> Binder<'a> {
         if let (Some(from), Some(to)) = (from.element(), to.element()) {
             self.check_cast(from, to)?;
         }
+        if let (PgType::Record(own), Kind::Composite { fields, .. }) = (from, to.kind()) {
+            own.iter()
+                .zip(fields.iter())
+                .try_for_each(|(from, to)| self.check_cast(&from.1, &to.1))?;
+        }
         if from.oid() != to.oid() || to.modifier() >= 0 && from != to {
             self.catalog.check_cast(from.oid(), to.oid())?;
         }
@@ -105,7 +110,29 @@ impl<'a> Binder<'a> {
         }
     }
 
-    pub(super) fn check_money(&self, ty: &PgType) -> Result<()> {
+    /// Refuses any value that may be printed or compared otherwise in this database.
+    pub(super) fn check_value(&self, ty: &PgType) -> Result<()> {
+        self.check_money(ty).and_then(|()| self.check_no_class(ty))
+    }
+
+    /// Sorting, grouping and the functions of arrays and rows name no operator, and go by a type's default class.
+    pub(super) fn check_no_class(&self, ty: &PgType) -> Result<()> {
+        let is_of = |part: &PgType, oid: u32| match part {
+            // It is never compared here.
+            PgType::Json => false,
+            _ if part.oid() == oid => true,
+            _ => matches!(part, PgType::Record(_)) && self.catalog.is_row_type(oid),
+        };
+        let mut classes = self.definitions.operators.named("", DEFAULT_CLASS);
+        match classes.any(|class| ty.has_part(&|part| is_of(part, class.oid))) {
+            true => {
+                Err(Error::unsupported(format!("{ty}, which may have a user's operator class,")))
+            }
+            false => Ok(()),
+        }
+    }
+
+    fn check_money(&self, ty: &PgType) -> Result<()> {
         let locale = self.session.settings.get("lc_monetary").map_or("C", String::as_str);
         let is_known = types::named::Money::is_as_in(locale);
         match !is_known && ty.has_part(&|part| *part.kind() == Kind::Money) {

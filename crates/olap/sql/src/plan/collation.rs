@@ -80,7 +80,7 @@ fn derive_one(operand: &Scalar) -> (Collated, bool) {
         Op::Window(call) => derive(&operand.args[..operand.args.len() - call.keys()]),
         _ => derive(&operand.args),
     };
-    match (found, operand.ty.element().unwrap_or(&operand.ty)) {
+    match (found, innermost(&operand.ty)) {
         ((Collated::Default, false), PgType::Name)
             if !operand.args.iter().any(Scalar::is_collatable) =>
         {
@@ -97,10 +97,15 @@ fn derive_one(operand: &Scalar) -> (Collated, bool) {
     }
 }
 
+/// An array may hold arrays: those of a domain, the rows of a set, or what an aggregate has gathered.
+fn innermost(ty: &PgType) -> &PgType {
+    ty.element().map_or(ty, innermost)
+}
+
 impl Scalar {
     pub fn is_collatable(&self) -> bool {
         use PgType::*;
-        let ty = self.ty.element().unwrap_or(&self.ty);
+        let ty = innermost(&self.ty);
         matches!(ty, Text | Varchar(_) | Bpchar(_) | Name | Unknown | Record(_))
             || *ty.kind() == Kind::CaseInsensitive
     }
@@ -112,7 +117,7 @@ impl Scalar {
 
     /// Gives it the collation that a function of these operands would have, explicit if one of theirs is.
     pub fn collated_as_call_of(self, operands: &[Scalar]) -> Scalar {
-        let is_row = matches!(self.ty.element().unwrap_or(&self.ty), PgType::Record(_));
+        let is_row = matches!(innermost(&self.ty), PgType::Record(_));
         match derive(operands) {
             wanted if !self.is_collatable() || is_row || wanted == derive_one(&self) => self,
             (collated, explicit) => self.collate(collated, explicit),

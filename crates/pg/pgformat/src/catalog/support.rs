@@ -30,6 +30,7 @@ impl CatalogRow for PgAggregate {
 
 #[derive(PartialEq)]
 pub struct PgOpClass {
+    pub oid: Oid,
     pub method: Oid,
     pub family: Oid,
     pub input_type: Oid,
@@ -42,6 +43,7 @@ impl CatalogRow for PgOpClass {
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
         Ok(PgOpClass {
+            oid: row.oid("oid")?,
             method: row.oid("opcmethod")?,
             family: row.oid("opcfamily")?,
             input_type: row.oid("opcintype")?,
