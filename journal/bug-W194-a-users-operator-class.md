@@ -14,6 +14,6 @@ Classes of other methods, such as those of `btree_gin` and `btree_gist`, do not 
 - A new field in `Definitions`. It needs a new format of the lake and a new protocol of the feed. The class is listed among the operators instead, under a name that no operator can have, which older programs read and pass over.
 
 **Cost.** Every query that reads a value of such a type goes to the row store. A whole row does not know its table, so a class for one table's type sends all whole and unnamed rows there.
-A cut that an older version published does not list the classes, so a query at such a past position is answered as that version answered it.
+The format stays 13, which no release has had yet, and an earlier format's catalog is read anew after an upgrade. A query at a position in an earlier release's cut was not tried.
 
 **Test.** `tests/bugs/clientele/users_operator_class_is_ignored.sh`, which fails at 2fa8cb02. It also checks that the engine answers before the classes are made and after they are dropped, with five extensions installed.

@@ -10,6 +10,7 @@ const BOOL: Oid = 16;
 const INT4: Oid = 23;
 const BPCHAR: Oid = 1042;
 const VARCHAR: Oid = 1043;
+const RECORD: Oid = 2249;
 
 // How a function was called.
 const EXPLICIT_CAST: u8 = 1;
@@ -161,6 +162,11 @@ impl Scope<'_> {
     /// It has an argument for each field that its type had when it was written, dropped ones too. Those added since are null.
     fn row(&self, node: &Node) -> Result {
         let (type_oid, given) = (node.number("row_typeid")?, node.list("args"));
+        // A join's whole row is stored so too, with its columns' names, which `ROW` cannot give.
+        let is_numbered = |(number, name): (usize, &Tree)| matches!(name, Tree::Word(name) if *name == format!("\"f{number}\""));
+        if type_oid == RECORD && !(1..).zip(node.list("colnames")).all(is_numbered) {
+            return Err(unsupported("a whole row"));
+        }
         let field = |number: i16| {
             given
                 .get((number as usize).wrapping_sub(1))
