@@ -9,4 +9,4 @@
 
 **Test.** `tests/bugs/record/available_is_denied_after_a_migration.sh`, `tests/bugs/guards/stored_role_keeps_analysts_out.sh`, which fail at d792f16.
 
-**Seen again**, once, at 55f78d7 on a busy machine: with `CHANGE=column`, one statement of 1,532 got 42501. The script had passed twice before. It was not traced.
+**Seen again**, once, at 55f78d7 on a busy machine: with `CHANGE=column`, one statement of 1,532 got 42501. The script had passed twice before. It was traced later, as [B265](bug-B265-available-is-denied-beside-a-migration-in-steps.md).
