@@ -49,7 +49,7 @@ pub struct Supervisor {
     config: NodeConfig,
     postgres: Postgres,
     pages: PageClient,
-    throttle: Throttle,
+    pub throttle: Throttle,
     pub succession: Succession,
     herald: Herald,
     leases: Leases,

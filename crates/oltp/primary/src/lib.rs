@@ -54,7 +54,14 @@ pub async fn run<F: Future<Output = Result<()>> + Send + 'static>(
     let (status, current) = watch::channel(Status { state: State::Waiting, ..Status::default() });
     let mut supervisor = Supervisor::new(config.clone(), commit_thread()?, status)?;
     let page_protocol = Some(pageclient::protocol::PROTOCOL.version.into());
-    let status = move || Status { page_protocol, ..current.borrow().clone() };
+    let throttle = supervisor.throttle.clone();
+    let status = move || {
+        let mut status = Status { page_protocol, ..current.borrow().clone() };
+        if status.state == State::Waiting {
+            status.problem = status.problem.or_else(|| throttle.waiters_complaint());
+        }
+        status
+    };
     node::admin::serve_with(&config, status, supervisor.routes()).await?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;

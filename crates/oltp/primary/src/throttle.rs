@@ -26,6 +26,8 @@ const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const BUSY_POLLS: u32 = 50;
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
+/// Longer than a start, or the move to another replica.
+const SILENCE_UNREPORTED: Duration = Duration::from_secs(10);
 
 /// The price of a byte of log rises in a straight line between these two lags.
 const LAG_BYTES_FREE: u64 = 128 << 20;
@@ -38,6 +40,7 @@ const DEBT_UNCOLLECTED: Duration = Duration::from_millis(2);
 #[derive(Clone)]
 pub struct Throttle {
     applied: watch::Receiver<Option<Lsn>>,
+    answered_at: watch::Receiver<Instant>,
     paid_at: Option<Instant>,
 }
 
@@ -46,10 +49,14 @@ impl Throttle {
         // An alert on its rate must see it at zero first.
         metrics::THROTTLED_SECONDS.inc_by(0.0);
         let (sender, applied) = watch::channel(None);
+        let (answers, answered_at) = watch::channel(Instant::now());
         tokio::spawn(async move {
             let mut busy_polls = 0;
             while !sender.is_closed() {
                 let now = timeout(ANSWER_WAIT_MAX, pages.applied()).await.ok().and_then(Result::ok);
+                if now.is_some() {
+                    answers.send_replace(Instant::now());
+                }
                 let moved = now
                     .zip(sender.send_replace(now))
                     .map_or(0, |(now, last)| now.bytes_since(last));
@@ -58,7 +65,7 @@ impl Throttle {
                 sleep(if busy_polls > 0 { BUSY_POLL_INTERVAL } else { POLL_INTERVAL }).await;
             }
         });
-        Throttle { applied, paid_at: None }
+        Throttle { applied, answered_at, paid_at: None }
     }
 
     /// Keeps the shim informed, for as long as this is polled.
@@ -113,6 +120,12 @@ impl Throttle {
         (lag_bytes > LAG_BYTES_FREE).then(|| {
             format!("writers are slowed because the pageservers are {} MB behind", lag_bytes >> 20)
         })
+    }
+
+    /// For a primary that waits, and would otherwise be found out only when it is needed.
+    pub fn waiters_complaint(&self) -> Option<String> {
+        let complaint = "no pageserver of a shard answers it, so it could not take over. If they have moved, restart it";
+        (self.answered_at.borrow().elapsed() > SILENCE_UNREPORTED).then(|| complaint.to_owned())
     }
 
     /// Gives how far the pageservers have come, once that is beyond `position`.

@@ -15,7 +15,7 @@ static emit_log_hook_type next_log_hook;
 /* Whether the last message is a session's, and the log that it can reflect. For the collector it is written in pieces. */
 static bool is_of_session;
 static XLogRecPtr line_needs;
-/* The number of the last line that this process has handed over. */
+/* Once this many lines are written, all that this process has handed over are. */
 static uint64 last_held;
 /* What is logged in its place if the incarnation ends first. */
 static char notice[NOTICE_BYTES_MAX];
@@ -81,11 +81,13 @@ static bool hand_over(const char *bytes, size_t length)
     if (length > LINE_BYTES_MAX || channel->fenced)
         return false;
     memcpy(CMSG_DATA(&log.header), &(int) {STDERR_FILENO}, sizeof(int));
-    last_held = ++channel->lines_held;
+    channel->lines_held++;
     while ((sent = REAL(sendmsg)(LINES_FD, &datagram, MSG_DONTWAIT | MSG_NOSIGNAL)) < 0 && errno == EAGAIN) {
         exit_if_fenced();
         poll(&(struct pollfd) {LINES_FD, POLLOUT, 0}, 1, FENCE_LOOK_MS);
     }
+    /* Others may have passed it while it waited for room, but only those that are counted by now. */
+    last_held = channel->lines_held;
     if (sent < 0)
         channel->lines_written++;
     return sent >= 0;
