@@ -6,7 +6,6 @@
 
 **Cause.** `Layout::apply` in `deploy/layout.rs` applies the line on every run, and not only when the epoch changes.
 
-**Open,** and not tried. C69's fix stays, since that bug left no table readable. Applying the line only when the epoch changes would ignore one that was forgotten at first and added later.
-The manual now says to take the line out once the files are installed.
+**Fix.** `prepare` remembers the pair of `epoch` and `shards` that it has applied, and applies none twice. Going by the epoch alone would ignore a line that was forgotten at first and added later.
 
-**Test.** `tests/bugs/upkeep/shards_line_outlives_a_split.sh`, expected to fail.
+**Test.** `tests/bugs/upkeep/shards_line_outlives_a_split.sh`, which failed before.

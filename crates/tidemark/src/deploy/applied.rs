@@ -1,11 +1,12 @@
 //! What `prepare` remembers: the options that it applied, so that one which is deleted from the layout goes
-//! back to its default, and the safekeepers that have left the layout.
+//! back to its default, the safekeepers that have left the layout, and the last restore's count of shards.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use base::Epoch;
 use clap::{Args, FromArgMatches};
 use node::{ClusterConfig, Member, Role};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,8 @@ pub struct Applied {
     /// The address of each, by its name.
     #[serde(default)]
     retired: BTreeMap<String, String>,
+    #[serde(default)]
+    pub restored: Option<(Epoch, u32)>,
 }
 
 fn file(dir: &ClusterDir) -> PathBuf {

@@ -69,6 +69,16 @@ impl Layout {
         Ok(options)
     }
 
+    /// What a restore has had put here, if that has a count of shards.
+    pub fn restored(&self) -> Option<(Epoch, u32)> {
+        Some((self.epoch, self.shards?))
+    }
+
+    /// A restore's count of shards is `taken` once, since a split may have followed.
+    pub fn pass_over(&mut self, taken: Option<(Epoch, u32)>) {
+        self.shards.take_if(|shards| Some((self.epoch, *shards)) == taken);
+    }
+
     pub fn hosts(&self) -> impl Iterator<Item = &str> {
         self.machines.keys().map(String::as_str)
     }

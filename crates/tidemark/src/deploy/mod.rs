@@ -49,7 +49,7 @@ pub async fn run(dir: &ClusterDir, step: Step) -> Result<()> {
 }
 
 fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
-    let layout = Layout::read(file)?;
+    let mut layout = Layout::read(file)?;
     let options = layout.options()?;
     node::postgres::require_beyond_reach(dir.root())?;
     ensure_dir(dir.root(), PASSABLE)?;
@@ -78,6 +78,8 @@ fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
             (options.new_cluster(dir, id, password)?, Vec::new())
         }
     };
+    let taken = std::mem::replace(&mut applied.restored, layout.restored());
+    layout.pass_over(taken);
     layout.apply(&mut cluster, &before, options.port_base())?;
     if !has_certificates {
         layout.certify(&mut cluster)?;
