@@ -6,6 +6,16 @@
 
 **Cause.** Any difference between the file and the backup was taken to mean that the file is the later one. That guess was wrong: the manual asks for just such a copy.
 
-**Fix.** That change is undone. `restore` only says that the two differ. By reading, `restore --from` still gives a copy the password of the file that it is pointed at, as the manual says.
+**Fix.** That change is undone. `restore` only says that the two differ.
 
 **Test.** `tests/bugs/upkeep/kept_file_brings_a_withdrawn_password_back.sh`.
+
+## `restore --from`
+
+It gave the copy the password of whatever file it was pointed at, so the same withdrawn password logged in there.
+
+**Fix.** A password that is not the backup's is taken only from the directory in which the cluster has run (`restore/home.rs`). With any other file the superuser gets a new one, as with none. Then neither of the two logs in, whichever was withdrawn.
+
+**Cost.** With `--config`, a password that was replaced since the backup is no longer carried over.
+
+**Test.** `tests/bugs/upkeep/copy_lets_in_what_the_backup_kept_out.sh`, which failed before.

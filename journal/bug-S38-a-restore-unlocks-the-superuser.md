@@ -6,6 +6,14 @@
 
 **Cause.** `up` replaces the password by `password::set`, which is `reset-password`'s way back in: it also sets `SUPERUSER`, `LOGIN` and `VALID UNTIL 'infinity'`.
 
-**Fix.** That change is undone, as for [S37](bug-S37-a-kept-file-brought-a-password-back.md). By reading, `restore --from` still resets the role whenever it replaces the password.
+**Fix.** That change is undone, as for [S37](bug-S37-a-kept-file-brought-a-password-back.md).
 
 **Test.** `tests/bugs/upkeep/restore_lets_a_locked_superuser_log_in.sh`.
+
+## `restore --from`
+
+It still reset the role whenever it replaced the password, as it does for a backup alone.
+
+**Fix.** `up` sets only the password, and makes no role. If that role cannot log in, it says so, and names `reset-password`.
+
+**Test.** `tests/bugs/upkeep/copy_lets_in_what_the_backup_kept_out.sh`, which failed before.

@@ -12,7 +12,7 @@ use unicode_normalization::is_nfkc;
 
 use crate::cluster_dir::ClusterDir;
 use crate::maintenance::ClusterOptions;
-use crate::{operator, output};
+use crate::{operator, output, progress};
 
 /// A library that is missing must not bar the way. And an open transaction may hold the role's row.
 const SESSION: &str = "-c session_preload_libraries= -c lock_timeout=10s";
@@ -25,14 +25,18 @@ pub async fn reset(dir: &ClusterDir, options: ClusterOptions) -> Result<()> {
         "the password in the configuration is empty, or has a character that a login may drop or \
          replace, such as a soft hyphen or a ligature; choose another there"
     );
-    set(&cluster).await?;
+    set(&cluster, true).await?;
     let superuser = &cluster.postgres.superuser;
     output(format_args!("{superuser} has the password that \"tidemark status --secrets\" shows."))
 }
 
-/// Gives the superuser the password in the configuration.
-pub async fn set(cluster: &ClusterConfig) -> Result<()> {
-    tokio::time::timeout(TIME_MAX, set_password(cluster))
+/// Gives the superuser the password in the configuration. One that was locked out stays so.
+pub async fn replace(cluster: &ClusterConfig) -> Result<()> {
+    set(cluster, false).await
+}
+
+async fn set(cluster: &ClusterConfig, lets_in: bool) -> Result<()> {
+    tokio::time::timeout(TIME_MAX, set_password(cluster, lets_in))
         .await
         .context("the primary has not confirmed the new password; see \"tidemark status\"")?
 }
@@ -49,14 +53,23 @@ fn is_hashed_as_it_is(password: &str) -> bool {
     !password.is_empty() && !password.contains(is_mapped) && is_nfkc(password)
 }
 
-async fn set_password(cluster: &ClusterConfig) -> Result<()> {
+async fn set_password(cluster: &ClusterConfig, lets_in: bool) -> Result<()> {
     let (mut config, postgres) = (operator::on_leader(cluster).await?, &cluster.postgres);
     config.options(format!("{} {SESSION}", config.get_options().unwrap_or_default()));
     let client = operator::connect(&config, &cluster.tls).await;
     let client = client.context("cannot log in to the primary")?;
 
-    let found = "SELECT rolpassword FROM pg_authid WHERE rolname = $1";
+    let found = "SELECT rolpassword, rolcanlogin AND (rolvaliduntil < now()) IS NOT TRUE FROM pg_authid WHERE rolname = $1";
     let found = client.query_opt(found, &[&postgres.superuser]).await?;
+    if !lets_in && !found.as_ref().is_some_and(|row| row.get(1)) {
+        progress(format_args!(
+            "{} cannot log in, as in the backup. \"tidemark reset-password\" lets it.",
+            postgres.superuser
+        ));
+        if found.is_none() {
+            return Ok(());
+        }
+    }
     let verb = if found.is_some() { "ALTER" } else { "CREATE" };
     let role = escape_identifier(&postgres.superuser);
     // A new salt would count as a new password, and so end the role's pooled sessions.
@@ -65,7 +78,7 @@ async fn set_password(cluster: &ClusterConfig) -> Result<()> {
     let kept = stored.filter(|stored| query::is_verifier_of(stored, password));
     // Not the password itself, since the server may log the statement.
     let verifier = escape_literal(&kept.unwrap_or_else(|| scram_sha_256(password)));
-    let reset =
-        format!("{verb} ROLE {role} SUPERUSER LOGIN PASSWORD {verifier} VALID UNTIL 'infinity'");
+    let rights = if lets_in { "SUPERUSER LOGIN VALID UNTIL 'infinity'" } else { "" };
+    let reset = format!("{verb} ROLE {role} {rights} PASSWORD {verifier}");
     client.batch_execute(&reset).await.context("cannot set the password")
 }

@@ -112,7 +112,7 @@ async fn bring_up(
     // A full disk must not stop the cluster. Without the note, a restore only asks more.
     drop(restore::home::note(dir, cluster.epoch));
     if dir.new_password_file().exists() {
-        match crate::password::set(&cluster).await {
+        match crate::password::replace(&cluster).await {
             // Ending that transaction takes a cluster that runs.
             Err(error) if crate::password::is_locked(&error) => progress(
                 "The superuser keeps its old password, since a prepared transaction holds its row. \

@@ -34,16 +34,21 @@ pub fn adopt(dir: &ClusterDir, cluster: &ClusterConfig) -> Result<()> {
     }
 }
 
+/// The epoch in which the cluster last ran in this very directory.
+pub fn last_epoch(dir: &ClusterDir) -> Result<Option<Epoch>> {
+    let noted = std::fs::read_to_string(dir.home_file()).unwrap_or_default();
+    let epoch = noted.strip_prefix(&format!("{} ", identity(dir)?));
+    Ok(epoch.and_then(|it| it.parse().ok()).map(Epoch))
+}
+
 /// A local store's bucket is in the directory, so that is its home.
 pub async fn is_here(dir: &ClusterDir, survey: &Survey) -> Result<bool> {
     if survey.cluster.store.local.is_some() {
         return Ok(true);
     }
-    let noted = std::fs::read_to_string(dir.home_file()).unwrap_or_default();
-    let epoch = noted.strip_prefix(&format!("{} ", identity(dir)?));
-    Ok(match epoch.and_then(|it| it.parse().ok()) {
+    Ok(match last_epoch(dir)? {
         // A later epoch may have been founded on another machine.
-        Some(epoch) => Epoch(epoch) >= survey.cluster.epoch || !survey.is_founded().await?,
+        Some(epoch) => epoch >= survey.cluster.epoch || !survey.is_founded().await?,
         None => false,
     })
 }
