@@ -11,6 +11,14 @@
 
 It does not go on by itself. Each history may have acknowledged commits, and a wrong bucket that was mounted looks just the same. Going on would then give up the right history.
 
-**Left.** With the safekeepers stopped there is nothing to compare, and the message is the old one. After `up` the status names the other history, and `restore` then does too.
-
 **Test.** `tests/bugs/tally/restore_refuses_beside_a_longer_fork.sh`, which fails on 0d2f2c1. As found, it required `restore` to go on. It now also takes that refusal, follows its advice, and requires the same rows and writes.
+
+## Stopped safekeepers
+
+With those there was nothing to compare, and the message was the old one.
+
+**Fix.** `restore` starts them for the comparison, and stops them again. The script's case `STOPPED=1` failed before.
+
+**Cost.** That refusal takes as long as they need to start.
+
+**Left, by reading.** After a clean stop they are not started, since that would withdraw its note. `down` has compared the two, so only a bucket that was exchanged since then gets the old message. After `up` the status names the other history, and `restore` then does too.

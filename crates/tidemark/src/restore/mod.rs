@@ -207,6 +207,10 @@ async fn restore_here(
                 !voters::can_commit(&census) || voters::lack(&census, seen)
             };
             if !may_be_lost {
+                // A clean stop has compared the two, and starting a safekeeper would withdraw its note.
+                if stopped_at.is_none() {
+                    start_helpers(dir, &cluster, started).await?;
+                }
                 require_one_history(&survey, disks.roster).await?;
                 bail!(refusal);
             }
@@ -217,16 +221,7 @@ async fn restore_here(
     if !manner.dry_run {
         processes::end(&dir.homes()).await?;
     }
-    let helpers = cluster.with_role(Role::Store).chain(with_disks(dir, &cluster));
-    nodes::start_missing(dir, &cluster, helpers, started).await?;
-    for node in started.iter_mut() {
-        match node.await_answer(&cluster).await {
-            Err(error) if node.member.role == Role::Safekeeper => {
-                progress(format_args!("{error:#}."))
-            }
-            outcome => outcome?,
-        }
-    }
+    start_helpers(dir, &cluster, started).await?;
     let survey = Survey::take_with_deleted(&cluster).await?;
     let silent = Silent::of(&survey, dir, destroyed).await?;
     let survivors = count_survivors(&survey, &silent.listed, disks.roster, seen).await?;
@@ -368,6 +363,25 @@ pub async fn start_store(
     nodes::start_missing(dir, cluster, cluster.with_role(Role::Store), started).await?;
     for store in started {
         store.await_answer(cluster).await?;
+    }
+    Ok(())
+}
+
+/// The store, and the safekeepers that have their disks.
+async fn start_helpers(
+    dir: &ClusterDir,
+    cluster: &ClusterConfig,
+    started: &mut Vec<Started>,
+) -> Result<()> {
+    let helpers = cluster.with_role(Role::Store).chain(with_disks(dir, cluster));
+    nodes::start_missing(dir, cluster, helpers, started).await?;
+    for node in started {
+        match node.await_answer(cluster).await {
+            Err(error) if node.member.role == Role::Safekeeper => {
+                progress(format_args!("{error:#}."))
+            }
+            outcome => outcome?,
+        }
     }
     Ok(())
 }
