@@ -11,8 +11,8 @@ NODES=$(st "' '.join(n)"); NEW=$DIR/c/config/store-1.toml
 tm down --now >/dev/null 2>&1; rm -r "$DIR"/c/nodes/{safekeeper,pageserver,primary,query}-*
 tm node start store-1 >/dev/null 2>&1 && grep -q safekeeper-4 "$NEW" || exit 2
 [ -z "${CONTROL:-}" ] || cp "$NEW" "$DIR/old.toml"
-tm restore --config "$DIR/old.toml" >/dev/null || { echo "refused, so once more with a newer file"; tm restore --config "$NEW" >/dev/null; } || { bad "no restore succeeds"; exit 1; }
-sed -i 's/^epoch = 0$/epoch = 1/' "$DIR/c/cluster.toml"; grep -q '^epoch = 1$' "$DIR/c/cluster.toml" || exit 2
+tm restore --config "$DIR/old.toml" >/dev/null 2>"$DIR/said" || { echo "refused, so once more with a newer file"; tm restore --config "$NEW" >/dev/null 2>"$DIR/said"; } || { bad "no restore succeeds"; exit 1; }
+epoch=$(grep -oE 'epoch = [0-9]+' "$DIR/said") && sed -i "s/^epoch = 0$/$epoch/" "$DIR/c/cluster.toml" && grep -qx "$epoch" "$DIR/c/cluster.toml" || exit 2
 tm node stop store-1 >/dev/null 2>&1
 for name in store-1 $NODES; do timeout 10 "$BIN" node start "$name" --dir "$DIR/c" >/dev/null 2>&1; done
 end=$((SECONDS + 60))

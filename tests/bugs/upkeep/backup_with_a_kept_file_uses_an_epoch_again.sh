@@ -3,6 +3,8 @@
 # A deployment is restored once. Later a backup from before that takes the bucket's place, and `restore --config` gets the file that was kept with it.
 # It named epoch 1 again, so a pageserver that returned with its disk passed for one of the new history. It reported no problem, and a past
 # position got the rows of the history that was given up. CONTROL=1 restores with the file of now.
+# PLAIN=1 leaves the backup's index out, which makes it an older copy of the bucket.
+# Cases: PLAIN=, PLAIN=1
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../operator/deployed.inc"
 ROWS="SELECT string_agg(v || ' ' || n, ', ' ORDER BY v) FROM (SELECT v, count(*) n FROM t GROUP BY v) it"
 soon() { local end=$((SECONDS + 40)); until "$@" 2>"$DIR/said"; do [ $SECONDS -lt $end ] || { cat "$DIR/said" >&2; exit 2; }; sleep 0.5; done; }
@@ -19,7 +21,9 @@ insert "given up" 5000; tm checkpoint >/dev/null 2>&1 || exit 2
 # The pageserver that keeps its disk has the layers there once it has heard of that checkpoint.
 has_stored() { [ "$(st "n['pageserver-1']['archived'] == n['pageserver-2']['archived']")" = True ]; }; soon has_stored
 
-also_stop; rm -rf "$DIR"/data/{safekeeper-*,pageserver-1}/* "$DIR/data/bucket"; cp -a "$DIR/backup" "$DIR/data/bucket"; start store-1
+also_stop; rm -rf "$DIR"/data/{safekeeper-*,pageserver-1}/* "$DIR/data/bucket"; cp -a "$DIR/backup" "$DIR/data/bucket"
+[ -z "${PLAIN:-}" ] || rm "$DIR/data/bucket/backup.json" || exit 2
+start store-1
 file=$DIR/kept.toml; [ -z "${CONTROL:-}" ] || file=$DIR/etc/gateway-1.toml
 restore "$file" --destroyed safekeeper-1,safekeeper-2,safekeeper-3; start ${NODES/pageserver-2/}
 insert new 2000; at=$(q "$OLTP" -c "SELECT pg_current_wal_lsn()"); expected=$(q "$OLTP" -c "$ROWS")

@@ -206,15 +206,19 @@ async fn a_backup_is_not_misled_by_an_old_file_a_lost_run_or_another_history() {
 
     // Two histories of the same epoch, from the same position. The second is the longer.
     copy_dir(&backup, &first).await;
-    // It must pass for a plain copy, since a restore from a backup uses no epoch again.
     fs::remove_file(first.join("backup.json")).unwrap();
+    let disks = [bucket(&cluster), cluster.dir().join("nodes")];
+    fs::remove_dir_all(&disks[1]).unwrap();
+    copy_dir(&first, &disks[0]).await;
+    cluster.tidemark(&["restore"]).await;
+    // A second restore would begin another epoch.
+    for disk in &disks {
+        copy_dir(disk, &disk.with_extension("snapshot")).await;
+    }
     for (rows, is_refused) in [(10, false), (10_000, true)] {
-        fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
-        copy_dir(&first, &bucket(&cluster)).await;
-        let config = fs::read_to_string(cluster.dir().join("cluster.toml")).unwrap();
-        fs::write(cluster.dir().join("cluster.toml"), config.replace("epoch = 1", "epoch = 0"))
-            .unwrap();
-        cluster.tidemark(&["restore"]).await;
+        for disk in &disks {
+            copy_dir(&disk.with_extension("snapshot"), disk).await;
+        }
         cluster.up(&[]).await;
         cluster.psql(&format!("INSERT INTO t SELECT generate_series(1, {rows})")).await;
         let outcome = cluster.try_tidemark(&["backup", to]).await;

@@ -111,6 +111,7 @@ async fn what_is_ahead_of_the_archived_log_is_given_up_and_old_disks_do_not_brin
     cluster.psql(&insert("new", 300_000)).await;
     assert!(cluster.position().await > given_up);
 
+    let refusal = format!("is of epoch {}", cluster.config().epoch);
     // Each comes back with its old disk: first with its old configuration too, then with the new.
     for name in ["safekeeper-1", "pageserver-1", "pageserver-3", "primary-1", "query-1"] {
         cluster.wipe(name).await;
@@ -118,7 +119,7 @@ async fn what_is_ahead_of_the_archived_log_is_given_up_and_old_disks_do_not_brin
         let mut old = Command::new(Cluster::binary());
         old.args([name.split_once('-').unwrap().0, "--config"]);
         old.arg(old_configs.join(format!("{name}.toml")));
-        assert_fails(patiently("an old node to stop", try_run(&mut old)).await, "is of epoch 1");
+        assert_fails(patiently("an old node to stop", try_run(&mut old)).await, &refusal);
         cluster.start_node(name).await;
         cluster.wait_until_whole().await;
     }
@@ -215,7 +216,7 @@ async fn safekeepers_found_a_restored_cluster_by_themselves_and_only_once() {
     assert_fails(cluster.try_tidemark(&elsewhere).await, "nothing is lost");
     wipe_safekeepers(&cluster).await;
     cluster.tidemark(&["store-faults", "--errors", "10%"]).await;
-    cluster.tidemark(&elsewhere).await;
+    let epoch = restore_by(&cluster, &config).await;
     let nodes: Vec<_> =
         cluster.config().members.into_iter().filter(|it| it.role != Role::Store).collect();
     let have_stopped = async || nodes.iter().all(|node| cluster.processes(&node.name).is_empty());
@@ -223,7 +224,8 @@ async fn safekeepers_found_a_restored_cluster_by_themselves_and_only_once() {
 
     cluster.tidemark(&["store-faults", "--clear"]).await;
     let cluster_file = cluster.dir().join("cluster.toml");
-    run(Command::new("sed").args(["-i", "s/^epoch = 0/epoch = 1/"]).arg(cluster_file)).await;
+    run(Command::new("sed").args(["-i", &format!("s/^epoch = 0/{epoch}/")]).arg(cluster_file))
+        .await;
     for node in &nodes {
         cluster.start_node(&node.name).await;
     }

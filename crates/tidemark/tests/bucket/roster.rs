@@ -77,15 +77,18 @@ async fn a_restore_by_an_older_file_is_founded_by_safekeepers_with_newer_ones() 
     fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
     cluster.start_node("store-1").await;
 
-    let restore = async |age| {
-        cluster.try_tidemark(&["restore", "--config", file(age).to_str().unwrap()]).await
-    };
+    let (oldest, mut epochs) = (file("oldest"), Vec::new());
     for age in ["newest", "older"] {
-        assert_fails(restore("oldest").await, "before most safekeepers were replaced");
-        restore(age).await.unwrap();
+        let refused =
+            cluster.try_tidemark(&["restore", "--config", oldest.to_str().unwrap()]).await;
+        assert_fails(refused, "before most safekeepers were replaced");
+        epochs.push(restore_by(&cluster, &file(age)).await);
     }
+    assert_ne!(epochs[0], epochs[1]);
     let cluster_file = cluster.dir().join("cluster.toml");
-    let edited = fs::read_to_string(&cluster_file).unwrap().replace("\nepoch = 0", "\nepoch = 2");
+    let edited = fs::read_to_string(&cluster_file)
+        .unwrap()
+        .replace("\nepoch = 0", &format!("\n{}", epochs[1]));
     fs::write(cluster_file, edited).unwrap();
     let others = [Role::Pageserver, Role::Primary, Role::Gateway, Role::Query];
     let others = others.into_iter().flat_map(|role| names(&cluster, role));
@@ -128,11 +131,13 @@ async fn a_file_from_before_a_restore_gives_up_nothing() {
     cluster.tidemark(&["restore"]).await;
     cluster.up(&[]).await;
     assert_eq!(cluster.psql(ROWS).await, "1");
+    let second = cluster.config().epoch;
+    assert!(second.0 >= 2);
 
     cluster.tidemark(&["down", "--now"]).await;
     fs::write(&file, &kept).unwrap();
     cluster.up(&[]).await;
-    assert_eq!((cluster.psql(ROWS).await.as_str(), cluster.config().epoch.0), ("1", 2));
+    assert_eq!((cluster.psql(ROWS).await.as_str(), cluster.config().epoch), ("1", second));
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use node::Role;
-use testkit::{Cluster, psql, run, wait_until};
+use testkit::{Cluster, patiently, psql, run, wait_until};
 use tokio::process::Command;
 
 const DATABASES: &str = "SELECT datname FROM pg_database WHERE datallowconn ORDER BY 1";
@@ -67,4 +67,13 @@ pub async fn copy_dir(from: &Path, to: &Path) {
 pub fn assert_fails<T: std::fmt::Debug>(outcome: Result<T, String>, expected: &str) {
     let complaint = outcome.expect_err(expected);
     assert!(complaint.contains(expected), "{complaint}");
+}
+
+/// Restores by a node's `file`, and gives the line that the files then need.
+pub async fn restore_by(cluster: &Cluster, file: &Path) -> String {
+    let mut restore = cluster.command(&["restore", "--config", file.to_str().unwrap()]);
+    let output = patiently("the restore", restore.kill_on_drop(true).output()).await.unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{said}");
+    said.split('"').find(|it| it.starts_with("epoch = ")).expect(&said).to_owned()
 }

@@ -4,10 +4,10 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result};
-use base::{Epoch, Lsn};
+use base::Lsn;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use node::ClusterConfig;
@@ -54,15 +54,6 @@ impl Index {
 /// The objects of a later backup that was interrupted.
 pub(super) async fn leftovers(store: &dyn ObjectStore) -> Result<HashSet<String>> {
     Ok(Index::read(store).await?.map(|(index, _)| index.loose).unwrap_or_default())
-}
-
-/// A backup knows of no later restore, and neither may the file that was kept with it. So the first restore
-/// from one takes its epoch from the clock, in seconds since 2025. No history restores faster than that.
-pub(super) async fn first_unused_epoch(store: &dyn ObjectStore, recorded: Epoch) -> Result<Epoch> {
-    const START: Duration = Duration::from_secs(1_735_689_600);
-    let is_first = Index::read(store).await?.is_some_and(|(it, _)| it.cluster.epoch >= recorded);
-    let seconds = (UNIX_EPOCH + START).elapsed().unwrap_or_default().as_secs();
-    Ok(Epoch(i32::try_from(seconds).ok().filter(|_| is_first).unwrap_or(0).unsigned_abs()))
 }
 
 #[derive(Clone)]

@@ -78,8 +78,6 @@ pub struct Survey {
     backup: Option<Backup>,
     /// The shards whose manifests are lost, and which `store` shows with their spares.
     vacancies: Vec<(u32, Stored)>,
-    /// Epochs below this may have been used by histories of which the bucket knows nothing.
-    first_unused: Epoch,
 }
 
 /// All that a restore writes.
@@ -125,7 +123,6 @@ impl Survey {
             undeleted: None,
             backup: None,
             vacancies: Vec::new(),
-            first_unused: Epoch::default(),
         })
     }
 
@@ -207,10 +204,7 @@ impl Survey {
     /// Fences the history so far, and begins a new one at the end of the archived log. That may be
     /// further than this survey found, if a pageserver is still uploading.
     pub async fn restore(self) -> Result<Restore> {
-        let (store, recorded) = (self.store.clone(), self.restores.epoch());
-        let (first_unused, survey) =
-            tokio::try_join!(backup::first_unused_epoch(&*store, recorded), self.carry_out())?;
-        let mut survey = Survey { first_unused, ..survey };
+        let mut survey = self.carry_out().await?;
         loop {
             match survey.try_to_restore().await {
                 Err(error) if error.is::<Deposed>() => survey = survey.again().await?,
@@ -246,7 +240,7 @@ impl Survey {
         let recorded = ClusterConfig { epoch: self.restores.epoch(), ..self.cluster.clone() };
         let mut survey = Survey::take(&recorded).await?;
         survey.cluster.epoch = survey.cluster.epoch.max(self.cluster.epoch);
-        Ok(Survey { first_unused: self.first_unused, ..survey })
+        Ok(survey)
     }
 
     /// Makes every check, so that a restore that is refused has changed nothing. It reads the log that
@@ -260,7 +254,7 @@ impl Survey {
 
     async fn draw_up(&self, archived: Lsn) -> Result<Plan> {
         // An attempt that was cut short, or another that is under way, may have written some.
-        let epoch = Epoch(self.newest_epoch().0 + 1).max(self.first_unused);
+        let epoch = Epoch(self.newest_epoch().0 + 1).max(record::first_unused_epoch());
         let rewound = |number| self.rewound(number, epoch, self.reach);
         let manifests: Vec<_> = (0..self.shards.len()).map(rewound).collect::<Result<_>>()?;
 

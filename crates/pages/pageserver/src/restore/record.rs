@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use base::{Epoch, LogEnd, Lsn};
@@ -25,6 +26,14 @@ use crate::shard::Shard;
 
 pub(super) const KEY: &str = "epochs/restores";
 const EXPIRED: &str = "epochs/expired";
+
+/// The bucket may be an older copy that knows of no later restore, and so may the file that was kept with it.
+/// So an epoch is at least the seconds since 2025. No history restores faster than that.
+pub(super) fn first_unused_epoch() -> Epoch {
+    const START: Duration = Duration::from_secs(1_735_689_600);
+    let seconds = (UNIX_EPOCH + START).elapsed().unwrap_or_default().as_secs();
+    Epoch(i32::try_from(seconds).unwrap_or(0).unsigned_abs())
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restore {
