@@ -50,3 +50,6 @@ Now the two trials also load the extensions' libraries, and put each user's sett
 A setting that is a text has no such values, and one under another prefix is not found. No function of `contrib` is known to give other results by one, so no script shows that.
 
 **Test.** `tests/bugs/import/index_goes_by_a_librarys_setting.sh`, which failed before.
+
+**Open.** No trial can find the text that matters, and the source has no record of what a writer's session had. What is left is to refuse each index that may call a function in C of a library with such a setting.
+That would refuse sound indexes for a setting that their function never reads, and no library here could show either case. It was not built. A value that a role or a file stores is tried, unless the library is preloaded.

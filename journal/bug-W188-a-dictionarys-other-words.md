@@ -8,6 +8,16 @@
 
 **Fix.** What each configuration of a user's makes of every word is sought too. The built-in ones make one word of each, so a difference there shows as a missing one.
 
-**Cost.** More lookups, if the source has configurations of its own. Words are tried one by one, so what a thesaurus adds for a phrase is not sought. That was not tested.
+**Cost.** More lookups, if the source has configurations of its own.
 
 **Test.** `tests/bugs/import/index_of_words_loses_a_dictionarys_other_words.sh`.
+
+## Phrases
+
+Words were tried one by one, so what a thesaurus adds for a phrase was not sought. PostgreSQL's own sample shows it, if the text has the phrase's words apart as well.
+
+**Fix.** The keys are also computed under each configuration that has a thesaurus or a parser of its own, and all their words are sought.
+
+**Cost.** One more reading of the table at the source for each such configuration.
+
+**Test.** `tests/bugs/import/index_of_words_loses_a_phrases_word.sh`, which failed before.

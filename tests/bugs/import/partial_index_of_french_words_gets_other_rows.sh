@@ -1,3 +1,3 @@
 #!/bin/bash
-# W186. What is left: no configuration that the import tries makes the predicate true.
+# W186. Only French makes the predicate true.
 WRITER=french SOUGHT=cheval WRITTEN=chevaux exec "$(dirname "$0")/partial_index_of_words_gets_other_rows.sh" "$@"

@@ -13,10 +13,11 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 
+use crate::Name;
 use crate::server::{Server, literal};
 use crate::snapshot::{Snapshot, Table, decide_as};
 use surroundings::Surroundings;
-use texts::{READING, Reading};
+use texts::{Reading, reading};
 
 /// The lookup has a branch for each way in which the keys can be null.
 const NULLABLE_KEYS_MAX: usize = 6;
@@ -64,12 +65,15 @@ pub fn listing() -> String {
             FROM generate_subscripts(indclass, 1) place JOIN pg_opclass class ON class.oid = indclass[place]
             JOIN pg_am method ON method.oid = opcmethod WHERE indkey[place] = 0 OR indnatts = 1
             HAVING bool_and(class.oid < 16384 AND (amname, opcname) = ('gin', 'tsvector_ops'))) AS words,
-           (SELECT to_jsonb(reading) FROM {READING}) AS reading
+           (SELECT to_jsonb(reading) FROM {}) AS reading,
+           (SELECT takes_configuration OR has_search FROM {}) AS predicate_may_search
     FROM pg_index JOIN pg_class c ON c.oid = indrelid
     WHERE indisvalid AND (indclass::oid[] && array(TABLE users_classes) OR EXISTS (
         SELECT FROM regexp_matches(concat(indexprs, indpred), ':(?:op)?funcid (\d+)', 'g') called
         WHERE called[1]::oid IN (TABLE users_functions)))
-    ORDER BY name"
+    ORDER BY name",
+        reading("indexprs, indpred"),
+        reading("indpred")
     )
 }
 
@@ -82,6 +86,12 @@ const BY_INDEX: &str = "SET enable_seqscan = off; SET enable_bitmapscan = off;
 const IN_ORDER: &str =
     "SET enable_indexscan = off; SET enable_indexonlyscan = off; SET enable_bitmapscan = off;
     SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0;";
+
+const CONFIGURATIONS: &str = "
+    SELECT format('%I.%I', nspname, cfgname) AS name FROM pg_ts_config JOIN pg_namespace n ON n.oid = cfgnamespace
+    WHERE nspname !~ '^pg_temp'";
+
+const USE_CONFIGURATION: &str = "SELECT pg_catalog.to_tsvector('word')::pg_catalog.text";
 
 #[derive(Clone, Deserialize)]
 pub struct Index {
@@ -100,6 +110,7 @@ pub struct Index {
     /// The computed keys of a GIN index, if each is a `tsvector`.
     words: Option<Vec<String>>,
     reading: Reading,
+    predicate_may_search: bool,
     /// It has the words that the copy's text search configuration gives.
     #[serde(skip)]
     has_right_words: bool,
@@ -202,20 +213,39 @@ impl Index {
         );
         let query = self.digest(form);
         let of_clients = surroundings.of_clients(&table, !self.has_right_words);
-        let digest = async |other: &str| {
+        let run = async |other: &str, query: &str| {
             let settings = format!("{of_restore} {IN_ORDER} {other}");
-            decide_as(Some(&self.owner), copy, &enter, &settings, &query).await
+            decide_as(Some(&self.owner), copy, &enter, &settings, query).await
         };
+        let digest = async |other: &str| run(other, &query).await;
         let built = digest("").await?;
-        // A search can be false without words and without stems alike, and true under another language's.
-        let searches = self.reading.takes_configuration && !self.has_right_words;
-        let stemmed = searches.then(|| surroundings::set_configuration("pg_catalog.german"));
-        for other in stored.iter().chain(&of_clients).chain(&stemmed) {
+        for other in stored.iter().chain(&of_clients) {
             if digest(other).await? != built {
                 return Ok(false);
             }
         }
+        if !self.may_search() {
+            return Ok(true);
+        }
+        // A search can be false without words and without stems alike, and true under just one language's.
+        for Name { name } in copy.query(CONFIGURATIONS).await? {
+            let other = surroundings::set_configuration(&name);
+            match digest(&other).await {
+                Ok(digest) if digest != built => return Ok(false),
+                // No writer had one that cannot be used at all, as for stop words that the encoding lacks.
+                Err(error) if run(&other, USE_CONFIGURATION).await.is_ok() => return Err(error),
+                _ => {}
+            }
+        }
         Ok(true)
+    }
+
+    fn may_search(&self) -> bool {
+        match self.expressions {
+            _ if self.has_right_words => false,
+            Some(_) => self.reading.takes_configuration || self.reading.has_search,
+            None => self.predicate_may_search,
+        }
     }
 
     /// A query for a digest of its entries, as they would be computed now.

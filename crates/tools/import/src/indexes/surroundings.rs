@@ -91,7 +91,7 @@ impl Surroundings {
 }
 
 pub fn set_configuration(name: &str) -> String {
-    format!("SET default_text_search_config = '{name}';")
+    format!("SET default_text_search_config = {};", literal(name))
 }
 
 /// A query for the schemas that have a function, operator or type of anyone but the `table`'s owner and superusers.
