@@ -6,6 +6,9 @@
 
 **Cause.** The comparison of such a function's owner came without its own advice.
 
-**Fix.** The error says that they need a superuser as their owner. The refusal stays, since in the copy they would run with a superuser's rights.
+**First fix.** The error said that they need a superuser as their owner. That still refused a source that 2422e60 took.
 
-**Test.** `tests/bugs/import/extension_of_a_former_superuser_is_refused.sh`.
+**Fix.** Members keep their owners ([L83](bug-L83-import-leaves-a-table-behind.md)), so those functions run with the same rights as at the source, and nothing is refused.
+`ALTER` gives a foreign-data wrapper or an event trigger only to a superuser, so those two are changed in the catalogs.
+
+**Tests.** `tests/bugs/import/extensions_members_lose_their_owners.sh`, and `extension_of_a_former_superuser_is_refused.sh`, which no longer takes a refusal.

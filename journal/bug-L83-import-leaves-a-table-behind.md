@@ -28,10 +28,28 @@ With other versions, a missing member is excused only if a statement of the exte
 
 **Cost.** An extension that differs between two builds of one version is refused, until the extra members are dropped from it at the source.
 
-**Open.** What was changed in place is not always seen: a new body of a function, if the copy has another version of its extension, a member's owner, and a change to one of PostgreSQL's own functions or views.
-Later versions rewrite bodies too, and the cluster has no older one to compare with. A row's `xmin` does not tell, since `GRANT ... ON ALL FUNCTIONS` renews it. An owner is compared only for a `SECURITY DEFINER` function, which would gain a superuser's rights.
-Comparing built-in objects was not built: a host that has changed one could never be imported.
-`tests/bugs/import/replaced_function_of_an_older_extension_is_reset.sh` is expected to fail.
-
 **Tests.** `tests/bugs/import/function_added_to_an_extension_is_left_behind.sh`, `tests/bugs/schemas/import_leaves_what_was_added_to_an_extension.sh` and `tests/bugs/import/contrib_extensions_come_over.sh` fail on 0d2f2c1.
 The last also imports every `contrib` extension that the cluster supports: the oldest version, the newest, and the oldest after its updates. It was run by hand with the versions between, and from 15 to 18 and 18 to 18.
+
+## What was changed in place
+
+That left three things behind: a change to one of PostgreSQL's own functions or views, a member's owner, and a new body of a function whose extension the copy has in another version.
+
+| What | Fix | Why not otherwise |
+|---|---|---|
+| Built-in objects (`builtins.rs`) | Those whose row was written after `initdb`'s last type are compared with the copy's, and named if they differ | Comparing all would refuse every other major version, and a source that was made by an earlier minor one. `xmin` alone would refuse a grant. Copying the change would make the two endpoints differ |
+| Owners (`owners.rs`) | They are copied, before any row is | Refusing them gave [B256](bug-B256-an-extension-of-a-former-superuser.md). Copied last, a `SECURITY DEFINER` member would be the superuser's while users' code builds indexes |
+| Bodies (`members.rs`) | One that differs from the copy's must be in the extension's scripts, if those can install the source's version | The `xmin` of its dependencies misses a migration in one transaction, and cannot tell an update's script from a user |
+
+**What failed.** A parsed body cannot be sought as text, so only a function of its name with `RETURN` is. The first version found that word in a comment of `pg_trgm`'s script, and let the test's function pass.
+
+**Tried against sound sources.** All of `contrib` in up to five versions, from 15 to 15, 15 to 18 and 18 to 18, also as a former superuser's. The same after `pg_upgrade` to 15 and to 18, as a role that may only read, with grants on built-in functions, and after 15.7's script for `pg_stats_ext`. No managed service was at hand.
+
+**Cost.** A host that has redefined a built-in function or view is refused, and only its superuser can undo that.
+
+**Open.** With another version of the extension or of PostgreSQL, a changed view, default or check of an extension passes, and so does a body if the cluster has no script for the source's version.
+Those are stored as trees, which each major version prints otherwise, so no script's text can vouch for them. Installing the source's version in a scratch database would, for the same major version. That was not built.
+From another major version, a built-in function that has grants can pass too: the grant has renewed its row, and releases rewrite bodies.
+
+**Tests.** `changed_builtin_is_left_behind.sh`, `extensions_members_lose_their_owners.sh` and `replaced_function_of_an_older_extension_is_reset.sh` in `tests/bugs/import` failed before. `replaced_view_of_an_older_extension_is_reset.sh` is expected to fail.
+`contrib_extensions_come_over.sh` required another owner of `dblink_connect_u` to be named. That is copied now, so it makes a function `SECURITY DEFINER` instead.

@@ -1,11 +1,11 @@
 #!/bin/bash
-# B256. The application's role was a superuser for as long as it took to install dblink. The import names two functions that nobody has changed,
-# and says nothing of their owner. It passes if the source comes over, or if the refusal speaks of the owner. Control: postgres installed it.
+# B256. The application's role was a superuser for as long as it took to install dblink. The import named two functions that nobody had changed.
+# The source must come over. Control: postgres installed it.
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up --query-nodes 0
 q "$SOURCE/postgres" -c "CREATE ROLE app" -c "CREATE DATABASE plain OWNER app" -c "CREATE DATABASE shop OWNER app" || exit 2
 q "$SOURCE/plain" -c "CREATE EXTENSION dblink" || exit 2
 q "$SOURCE/shop" -c "ALTER ROLE app SUPERUSER; SET ROLE app; CREATE EXTENSION dblink; RESET ROLE; ALTER ROLE app NOSUPERUSER" || exit 2
 tm import "$SOURCE/plain" || exit 2
-tm import "$SOURCE/shop" >"$DIR/told" 2>&1 || grep -qi owner "$DIR/told" || bad "it is refused: $(tail -n 1 "$DIR/told")"
+tm import "$SOURCE/shop" >"$DIR/told" 2>&1 || bad "it is refused: $(tail -n 1 "$DIR/told")"
 exit "$FAILED"

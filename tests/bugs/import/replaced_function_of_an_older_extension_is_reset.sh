@@ -1,5 +1,5 @@
 #!/bin/bash
-# What is left of L83. A function of an extension was replaced, and the copy gets a later version of that extension. A refusal that names it would pass.
+# L83. A function of an extension was replaced, and the copy gets a later version of that extension. A refusal that names it passes.
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/moving.sh"
 stock 15; up --query-nodes 0
 q "$SOURCE/postgres" -c "CREATE DATABASE shop" &&

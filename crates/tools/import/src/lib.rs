@@ -4,6 +4,7 @@
 //! `pg_dump` decides what a schema is. Only the rows pass through here: side by side, in pieces
 //! that are small transactions, and leaving a digest against which the copy is read back.
 
+mod builtins;
 mod definitions;
 mod draft;
 mod extensions;
@@ -14,6 +15,7 @@ mod labels;
 mod locks;
 mod members;
 mod omissions;
+mod owners;
 mod precautions;
 mod roles;
 mod rows;
@@ -231,6 +233,7 @@ impl Import<'_> {
         let heirs = std::mem::take(&mut source.heirs);
         let traits = std::mem::take(&mut source.traits);
         let members = std::mem::take(&mut source.members);
+        let builtins = std::mem::take(&mut source.builtins);
         // Dropping it lets the source vacuum, and change its tables, again.
         let source = Some(source).filter(|_| !late.is_empty());
         (self.tell)("Building indexes and constraints.");
@@ -241,7 +244,7 @@ impl Import<'_> {
         if let Some(source) = source {
             copies.push(rows::copy(&source, late, &target, None, self.jobs).await?);
         }
-        omissions::require_none(&traits, &members, &target).await?;
+        omissions::require_none(&traits, &members, &builtins, &target).await?;
         constants.require_in(&target).await?;
         heirs::require_same_columns(&heirs, &target).await?;
         unproven.require_steady(&target, self.jobs).await?;

@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
+use crate::builtins::{self, Builtin};
 use crate::members::{self, Member};
 use crate::server::Server;
 
 const NAMED_MAX: usize = 20;
 
-/// The members of extensions have [a list of their own](members::LISTING). The collations that PostgreSQL takes from the machine are no user's.
+/// The members of extensions have [a list of their own](members::listing). The collations that PostgreSQL takes from the machine are no user's.
 /// Names are not quoted, since a later PostgreSQL has more keywords.
 pub const LISTING: &str = r"
     WITH members AS (SELECT classid, objid FROM pg_depend WHERE deptype = 'e'),
@@ -55,16 +56,23 @@ pub struct Trait {
     value: String,
 }
 
-pub async fn require_none(source: &[Trait], members: &[Member], copy: &Server) -> Result<()> {
+pub async fn require_none(
+    source: &[Trait],
+    members: &[Member],
+    builtins: &[Builtin],
+    copy: &Server,
+) -> Result<()> {
     let kept = BTreeSet::from_iter(copy.query::<Trait>(LISTING).await?);
-    let mut omitted =
-        BTreeSet::from_iter(source.iter().filter(|it| !kept.contains(it)).map(|it| &*it.name));
+    let mut omitted = BTreeSet::from_iter(
+        source.iter().filter(|it| !kept.contains(it)).map(|it| it.name.clone()),
+    );
     omitted.extend(members::omitted(members, copy).await?);
+    omitted.extend(builtins::changed(builtins, copy).await?);
     ensure!(
         omitted.is_empty(),
         "no dump has these as the source has them: {}. Finish or undo what is half done there. Give what is built in, \
          or an extension's, its first definition again. Keep your own objects in a schema of your own, and take them out of \
-         an extension with ALTER EXTENSION ... DROP. An extension's SECURITY DEFINER function needs a superuser as its owner",
+         an extension with ALTER EXTENSION ... DROP",
         Vec::from_iter(omitted.into_iter().take(NAMED_MAX)).join(", ")
     );
     Ok(())

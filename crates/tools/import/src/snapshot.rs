@@ -7,6 +7,7 @@ use serde::Deserialize;
 use tokio::process::Child;
 
 use crate::Name;
+use crate::builtins::{self, Builtin};
 use crate::extensions::{self, ExtensionTable};
 use crate::heirs::{self, Heir, Mould};
 use crate::indexes::{self, Index};
@@ -227,6 +228,7 @@ pub struct Snapshot {
     pub heirs: Vec<Heir>,
     pub traits: Vec<Trait>,
     pub members: Vec<Member>,
+    pub builtins: Vec<Builtin>,
     pub with_row_security: Vec<Name>,
     pub scans_page_ranges: bool,
     /// Rows stay in it, since a conversion may merge characters.
@@ -268,8 +270,10 @@ impl Snapshot {
         let (holder, traits) = ask(holder, &as_json(omissions::LISTING)).await?;
         // Printing a definition locks the tables that it names, which extensions' jobs may need.
         let unlocking =
-            format!("SAVEPOINT it; {} ROLLBACK TO it; RELEASE it;\n", as_json(members::LISTING));
-        let (holder, members) = ask(holder, &unlocking).await?;
+            |query: &str| format!("SAVEPOINT it; {} ROLLBACK TO it; RELEASE it;\n", as_json(query));
+        let (holder, members) = ask(holder, &unlocking(&members::listing())).await?;
+        let renewed = builtins::listing(builtins::IS_RENEWED);
+        let (holder, builtins) = ask(holder, &unlocking(&renewed)).await?;
         let (holder, moulds) = ask(holder, &as_json(&heirs::moulds(version, cluster))).await?;
         let (holder, of_extensions) = ask(holder, &as_json(&extensions::listing())).await?;
         let (holder, not_dumped) = ask(holder, &as_json(NOT_DUMPED)).await?;
@@ -304,6 +308,7 @@ impl Snapshot {
             heirs,
             traits,
             members,
+            builtins,
             with_row_security,
             scans_page_ranges: version >= 140000,
             encoding,

@@ -104,7 +104,7 @@ impl Import<'_> {
         let followed = Vec::from_iter(source.tables.iter().filter(|it| !it.is_view).cloned());
         let tables = followed.len();
         heirs::require_same_columns(&source.heirs, copy).await?;
-        omissions::require_none(&source.traits, &source.members, copy).await?;
+        omissions::require_none(&source.traits, &source.members, &source.builtins, copy).await?;
         let rows = rows::read(&source, followed, rows::Key::random(), self.jobs)
             .await?
             .check(copy, self.jobs)
