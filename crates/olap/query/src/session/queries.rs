@@ -305,16 +305,18 @@ impl Session {
                 moved = self.waiting(positions.safe(choice, moved, deadline), wait).await?;
             }
             if !Arc::ptr_eq(&moved.view, &first.view) {
-                let (first, is_earlier) = (first.clone(), moved.position() < first.position());
+                let is_earlier = moved.position() < first.position();
+                let first = (context, draft);
                 context = self.begin_reading(moved, *wait)?;
                 draft = server.draft(query, parameters, &context).await;
                 // There a name may mean what has been dropped since, with its grants. That may show only in the plan.
                 if is_earlier {
-                    match self.finish_draft(draft, &context, began, wait).await? {
-                        Ok(planned) => return Ok((context, Ok(planned))),
-                        Err(_) => context = self.begin_reading(first, *wait)?,
+                    if let Ok(planned) = self.finish_draft(draft, &context, began, wait).await? {
+                        return Ok((context, Ok(planned)));
                     }
-                    draft = server.draft(query, parameters, &context).await;
+                    // It keeps the grants that it began with, since newer ones may lack that position's columns too.
+                    (context, draft) = first;
+                    self.begin_reading(context.tables.reading.clone(), *wait)?;
                 }
             }
         }
