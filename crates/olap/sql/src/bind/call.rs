@@ -55,6 +55,13 @@ impl Binder<'_> {
         }
         self.check_call(name, &arguments)?;
         let syntax = if call.funcname.len() > 1 { Syntax::Builtin } else { Syntax::Function };
+        if syntax == Syntax::Function {
+            self.check_is_no_users_cast(name, &arguments)?;
+            // Its arguments have been filled in by now, so they cannot choose among its namesakes.
+            if PARAMETER_NAMES.iter().any(|it| it.0 == name) {
+                self.check_no_rival(name)?;
+            }
+        }
         let is_only_builtin = self.rivals(name, syntax).is_empty();
         if window::is_window_function(name) && !call.agg_within_group && is_only_builtin {
             return self.window_function(name, arguments, call);

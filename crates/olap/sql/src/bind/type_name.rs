@@ -6,7 +6,8 @@ use types::definitions::UserType;
 use types::{EnumType, Interval};
 
 use super::*;
-use crate::functions::{cast, kernel};
+use crate::functions::aggregate::is_row;
+use crate::functions::{Declared, TABLE, cast, kernel};
 
 impl<'a> Binder<'a> {
     pub(super) fn type_cast(&mut self, cast: &pb::TypeCast) -> Result<Scalar> {
@@ -46,6 +47,14 @@ impl<'a> Binder<'a> {
             }
             _ => self.expr_for(argument, &ty)?,
         };
+        // Whether the clause or the domain's collation holds depends on just where the clause stands.
+        if domain.is_some_and(|(_, it)| it.collation.is_some())
+            && value.has(|op| matches!(op, Op::Collate { explicit: true, .. }))
+        {
+            return Err(Error::unsupported(
+                "COLLATE inside a cast to a domain that has a collation",
+            ));
+        }
         // A parameter would take the domain's type, and be rejected where a cast cuts it short.
         if domain.is_some()
             && value.ty == PgType::Unknown
@@ -96,6 +105,26 @@ impl<'a> Binder<'a> {
             }
             path if is_hidden => Err(Error::unsupported(format!("type \"{}\"", path.join(".")))),
             _ => Ok(()),
+        }
+    }
+
+    /// PostgreSQL may take a call for a cast to the type of that name, unless a function fits it exactly.
+    pub(super) fn check_is_no_users_cast(&self, name: &str, arguments: &[Scalar]) -> Result<()> {
+        let ([given], false) = (arguments, self.is_in_view) else { return Ok(()) };
+        let schemas = self.schemas("").into_iter();
+        let mut seen = schemas.take_while(|schema| !system_names::is_type(schema, name));
+        let found = seen.find_map(|schema| self.definitions.user_type(schema, name));
+        if found.is_none_or(|it| it.domain.is_none() && is_row(&it.ty)) {
+            return Ok(());
+        }
+        let fits = TABLE.named(name).unwrap_or_default().1.iter().any(|it| {
+            matches!(&it.parameters[..], [Declared::Exact(ty)] if cast::same_type(ty, &given.ty))
+        });
+        match fits && given.domain.is_none() {
+            true => Ok(()),
+            false => {
+                Err(Error::unsupported(format!("{name}(), which may be a cast to a user's type,")))
+            }
         }
     }
 

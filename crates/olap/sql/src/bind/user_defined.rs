@@ -166,6 +166,11 @@ impl<'a> Binder<'a> {
         if let Some(collation) = domain.collation.clone() {
             value = value.collate(collation.into(), false);
         }
+        // The checks go by the domain's collation, also if that is the default and the value has another.
+        let tested = match domain.collation {
+            Some(_) => value.clone(),
+            None => value.clone().collated_as(&[]),
+        };
         let mut violations = vec![];
         for check in &domain.checks {
             let refusal =
@@ -173,7 +178,7 @@ impl<'a> Binder<'a> {
             let sql = format!("SELECT WHERE {}", check.as_ref().map_err(refusal)?);
             let query = Query::parse(&sql)?;
             let mut inside = self.for_stored_sql(self.catalog);
-            let fields = vec![Field { name: "value".to_owned(), value: value.clone() }];
+            let fields = vec![Field { name: "value".to_owned(), value: tested.clone() }];
             inside.scope().sources.push(Source { fields, ..Source::default() });
             let holds = inside.condition(child(&query.tree().where_clause)?, "CHECK")?;
             violations.push(holds.compare(Comparison::NotDistinct, Scalar::bool(false)));
