@@ -14,7 +14,7 @@
 
 It gave the copy the password of whatever file it was pointed at, so the same withdrawn password logged in there.
 
-**Fix.** A password that is not the backup's is taken only from the directory in which the cluster has run (`restore/home.rs`). With any other file the superuser gets a new one, as with none. Then neither of the two logs in, whichever was withdrawn.
+**Fix.** A password that is not the backup's is taken only from the directory in which the cluster has run (`restore/home.rs`). With any other file the superuser gets a new one, as with none. Then neither of the two logs in, whichever was withdrawn. That exception had a hole, and is gone ([S44](bug-S44-a-restored-home-brings-a-password-back.md)).
 
 **Cost.** With `--config`, a password that was replaced since the backup is no longer carried over.
 

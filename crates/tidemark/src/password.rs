@@ -61,12 +61,13 @@ async fn set_password(cluster: &ClusterConfig, lets_in: bool) -> Result<()> {
 
     let found = "SELECT rolpassword, rolcanlogin AND (rolvaliduntil < now()) IS NOT TRUE FROM pg_authid WHERE rolname = $1";
     let found = client.query_opt(found, &[&postgres.superuser]).await?;
-    if !lets_in && !found.as_ref().is_some_and(|row| row.get(1)) {
+    let stored = found.as_ref().and_then(|row| row.get::<_, Option<String>>(0));
+    if !lets_in && (stored.is_none() || !found.as_ref().is_some_and(|row| row.get(1))) {
         progress(format_args!(
             "{} cannot log in, as in the backup. \"tidemark reset-password\" lets it.",
             postgres.superuser
         ));
-        if found.is_none() {
+        if stored.is_none() {
             return Ok(());
         }
     }
@@ -74,7 +75,6 @@ async fn set_password(cluster: &ClusterConfig, lets_in: bool) -> Result<()> {
     let role = escape_identifier(&postgres.superuser);
     // A new salt would count as a new password, and so end the role's pooled sessions.
     let password = postgres.password.reveal().as_bytes();
-    let stored = found.and_then(|row| row.get::<_, Option<String>>(0));
     let kept = stored.filter(|stored| query::is_verifier_of(stored, password));
     // Not the password itself, since the server may log the statement.
     let verifier = escape_literal(&kept.unwrap_or_else(|| scram_sha_256(password)));

@@ -14,7 +14,7 @@ use types::time::Zone;
 use types::{PgType, Value};
 
 use super::borrowed::BorrowedStore;
-use super::{Manner, begin_epoch, checks, home, start_store};
+use super::{Manner, begin_epoch, checks, start_store};
 use crate::backup::{self, Place};
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir, remove_dir, write_private};
 use crate::meter::Meter;
@@ -120,13 +120,11 @@ pub(super) async fn run(
         let survey = match (&options.from, old) {
             (Some(place), old) => {
                 let mut survey = backup::survey(place).await?;
-                let is_home = old.is_none() && matches!(home::last_epoch(dir), Ok(Some(_)));
                 let old = old.or_else(|| dir.load().ok()).filter(|it| it.id == survey.cluster.id);
-                // Any other file may be a copy that was kept, with a password that was withdrawn before the backup.
+                // If the two differ, either may be the one that was withdrawn, so the copy gets neither.
                 if let Some(old) = old
-                    && (is_home
-                        || !backup::had_another_password(&*place.open()?, &old.postgres.password)
-                            .await?)
+                    && !backup::had_another_password(&*place.open()?, &old.postgres.password)
+                        .await?
                 {
                     survey.cluster.postgres.password = old.postgres.password;
                 }
@@ -201,10 +199,6 @@ async fn make_cluster(
         cluster.postgres.password = Secret::generate();
         write_private(&dir.new_password_file(), b"")?;
         progress("The superuser gets a new password, which \"tidemark status --secrets\" shows.");
-    } else if let Some(place) = &source.backup
-        && backup::had_another_password(&*place.open()?, &cluster.postgres.password).await?
-    {
-        write_private(&dir.new_password_file(), b"")?;
     }
     start_store(dir, &cluster, started).await?;
     let (position, shards) = copy(source, position, Some(&cluster), manner).await?;

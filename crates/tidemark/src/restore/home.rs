@@ -35,7 +35,7 @@ pub fn adopt(dir: &ClusterDir, cluster: &ClusterConfig) -> Result<()> {
 }
 
 /// The epoch in which the cluster last ran in this very directory.
-pub fn last_epoch(dir: &ClusterDir) -> Result<Option<Epoch>> {
+fn last_epoch(dir: &ClusterDir) -> Result<Option<Epoch>> {
     let noted = std::fs::read_to_string(dir.home_file()).unwrap_or_default();
     let epoch = noted.strip_prefix(&format!("{} ", identity(dir)?));
     Ok(epoch.and_then(|it| it.parse().ok()).map(Epoch))

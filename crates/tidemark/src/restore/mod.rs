@@ -138,7 +138,7 @@ async fn restore_elsewhere(
     let replicas = replicas::elsewhere(&survey, survivors.reach).await;
     if !replicas.is_empty() {
         // They may have published since.
-        survey = Survey::take_with_deleted(&survey.cluster).await?;
+        survey = survey.renew().await?;
     }
     let reach = announce(&survey, &survivors, &replicas).await?;
     if manner.dry_run {
@@ -496,7 +496,7 @@ async fn salvage(
     let roster = stopped.roster.clone();
     if committed > counted.reach {
         progress(format_args!("The safekeepers that answer now have the log up to {committed}."));
-        survey = Survey::take_with_deleted(&survey.cluster).await?;
+        survey = survey.renew().await?;
         let losses = Losses { are_sought: false, ..losses };
         checks::all(&survey, committed.max(survey.reach), &roster, losses).await?;
     }
@@ -509,7 +509,7 @@ async fn salvage(
         survey.write_lost_records().await?;
         let archive = archive_log(&survey.cluster, survey.reach..reach, reach);
         with_survivors(&survey.cluster, &roster, archive).await?;
-        survey = Survey::take_with_deleted(&survey.cluster).await?;
+        survey = survey.renew().await?;
     }
     survey.publish_from(replicas).await
 }

@@ -119,6 +119,7 @@ async fn a_file_from_before_a_restore_gives_up_nothing() {
     cluster.down().await;
     fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
     cluster.up(&[]).await;
+    let first = cluster.config().epoch;
     cluster.tidemark(&["store-faults", "--stall"]).await;
     cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
     wait_until_known(&cluster, "safekeeper-3").await;
@@ -132,7 +133,7 @@ async fn a_file_from_before_a_restore_gives_up_nothing() {
     cluster.up(&[]).await;
     assert_eq!(cluster.psql(ROWS).await, "1");
     let second = cluster.config().epoch;
-    assert!(second.0 >= 2);
+    assert!(first.0 > 0 && second > first);
 
     cluster.tidemark(&["down", "--now"]).await;
     fs::write(&file, &kept).unwrap();

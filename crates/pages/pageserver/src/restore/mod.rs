@@ -236,9 +236,24 @@ impl Survey {
         self.write_spares().await
     }
 
+    /// A later look at the bucket, by the same restore.
+    pub async fn renew(&self) -> Result<Survey> {
+        self.followed_by(Survey::take_with_deleted(&self.cluster).await?)
+    }
+
+    /// Only the safekeepers of the epoch that a restore first found are counted and stopped, so it may end no other.
+    fn followed_by(&self, later: Survey) -> Result<Survey> {
+        let epoch = later.restores.epoch();
+        ensure!(
+            epoch <= self.restores.epoch(),
+            "another restore has begun epoch {epoch} meanwhile; go on as that one has said"
+        );
+        Ok(later)
+    }
+
     async fn again(&self) -> Result<Survey> {
         let recorded = ClusterConfig { epoch: self.restores.epoch(), ..self.cluster.clone() };
-        let mut survey = Survey::take(&recorded).await?;
+        let mut survey = self.followed_by(Survey::take(&recorded).await?)?;
         survey.cluster.epoch = survey.cluster.epoch.max(self.cluster.epoch);
         Ok(survey)
     }
