@@ -130,12 +130,7 @@ impl Analysis {
     }
 
     /// After it has been bound in each earlier zone, with some literal `read_otherwise` than it would be now.
-    pub fn confirm(
-        &mut self,
-        session: &Session,
-        read_otherwise: bool,
-        labels: &Labels,
-    ) -> Result<()> {
+    pub fn confirm(&mut self, read_otherwise: bool, labels: &Labels) -> Result<()> {
         self.has_lost_labels =
             labels.iter().any(|(it, now)| self.labels.get(it).is_some_and(|then| then != now));
         // It is refused only once, since a driver never prepares it again. PostgreSQL too goes on with the new ones after an `ANALYZE`.
@@ -146,13 +141,10 @@ impl Analysis {
             ));
         }
         // An `ANALYZE` on the primary is a change too, but one that we do not see.
-        match read_otherwise {
-            true if self.has_tables || self.zones.len() > 1 => return Err(changed_meaning()),
-            true => {}
-            // They all read it alike, so one can stand for them.
-            false => self.zones = vec![session.zone.clone()],
+        match read_otherwise && (self.has_tables || self.zones.len() > 1) {
+            true => Err(changed_meaning()),
+            false => Ok(()),
         }
-        Ok(())
     }
 }
 

@@ -275,7 +275,7 @@ impl Query {
         }
         analysis.note_relations(catalog, bound.is_ok());
         let bound = bound.and_then(|bound| {
-            analysis.confirm(session, binder.has_read_otherwise, &binder.labels).map(|()| bound)
+            analysis.confirm(binder.has_read_otherwise, &binder.labels).map(|()| bound)
         });
         last.keep(analysis);
         bound

@@ -403,7 +403,14 @@ fn may_fit(ty: &PgType, wanted: &PgType) -> bool {
     match (ty.element(), wanted.element()) {
         _ if cast::is_implicit(ty, wanted) => true,
         (Some(ty), Some(wanted)) => may_fit(ty, wanted),
-        _ if ty.has_part(&is_row) => is_row(wanted) || matches!(wanted, PgType::Opaque(_)),
+        // A composite is opaque only for a field that is, which takes such a value or a literal in a `ROW()`.
+        _ if ty.has_part(&is_row) && matches!(wanted, PgType::Opaque(_)) => {
+            ty.has_part(&|it| match it {
+                PgType::Record(fields) => fields.first().is_some_and(|(name, _)| name == "f1"),
+                _ => matches!(it, PgType::Opaque(_)),
+            })
+        }
+        _ if ty.has_part(&is_row) => is_row(wanted),
         _ => is_builtin(ty) && is_builtin(wanted) && (is_foreign(ty) || is_foreign(wanted)),
     }
 }

@@ -69,6 +69,7 @@ impl Binder<'_> {
             domains.push(if is_literal { Some(LITERAL) } else { value.domain });
             let is_parameter = is_literal && value.has(|op| matches!(op, Op::Parameter(_)));
             let value = match wanted.get(place) {
+                Some((_, to)) if is_literal && value.value().is_some() => self.cast(value, to)?,
                 _ if !is_parameter => self.settle(value)?,
                 Some((_, to)) => self.cast(value, to)?,
                 None => {
