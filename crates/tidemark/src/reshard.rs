@@ -24,6 +24,9 @@ const PLANNED_WITHIN: Duration = Duration::from_secs(300);
 /// A replica with an old disk knows nothing of the plan until it has read the bucket.
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(30);
 
+/// A replica hears of a plan, or of its end, a little after the uploader.
+const AGREED_WITHIN: Duration = Duration::from_secs(10);
+
 /// Between two lines of progress.
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -89,14 +92,21 @@ fn lock(dir: &ClusterDir) -> Result<File> {
 
 /// How many shards are in service, and how many are planned.
 async fn ask_first_shard(cluster: &ClusterConfig) -> Option<(u32, Option<u32>)> {
-    let replicas = cluster.with_role(Role::Pageserver).filter(|member| member.shard == 0);
-    let ask = |member| node::admin::status_of(cluster, member, ANSWER_WITHIN);
-    let statuses = Vec::from_iter(join_all(replicas.map(ask)).await.into_iter().flatten());
-    statuses.iter().filter_map(|it| it.in_service.clone()).for_each(|it| cluster.hear_of(it));
-    let now = statuses.iter().filter_map(|it| it.shards).max()?;
-    // Where the replicas differ, the uploader will decide.
-    let level = statuses.iter().filter(|it| it.shards == Some(now));
-    Some((now, level.map(|it| it.splitting_into).min()?))
+    let deadline = Instant::now() + AGREED_WITHIN;
+    loop {
+        let replicas = cluster.with_role(Role::Pageserver).filter(|member| member.shard == 0);
+        let ask = |member| node::admin::status_of(cluster, member, ANSWER_WITHIN);
+        let statuses = Vec::from_iter(join_all(replicas.map(ask)).await.into_iter().flatten());
+        statuses.iter().filter_map(|it| it.in_service.clone()).for_each(|it| cluster.hear_of(it));
+        let now = statuses.iter().filter_map(|it| it.shards).max()?;
+        let plans = statuses.iter().filter(|it| it.shards == Some(now)).map(|it| it.splitting_into);
+        let least = plans.clone().min()?;
+        // Where the replicas still differ, the uploader will decide.
+        if plans.max() == Some(least) || Instant::now() > deadline {
+            return Some((now, least));
+        }
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Those of the shards from `now` on, also the ones that an earlier command has made. Gives all members.

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use base::{Identity, Lsn, Owner};
 use object_store::ObjectStore;
 
@@ -21,6 +21,8 @@ pub async fn rewind(
     let mut stored = StoredHead::or_empty(StoredHead::default().refreshed(store).await)?;
     loop {
         stored.head.origin.check_owner("the lake", owner)?;
+        let theirs = stored.head.epoch;
+        ensure!(theirs <= epoch, "another restore has begun epoch {theirs} of the lake meanwhile");
         let head = rewound(store, &stored.head, &readable).await?;
         let next = Head { origin: head.origin.owned_by(owner), epoch, generation, ..head };
         stored = stored.replace(store, next.clone(), || async {}).await;
