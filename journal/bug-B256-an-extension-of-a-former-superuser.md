@@ -8,7 +8,8 @@
 
 **First fix.** The error said that they need a superuser as their owner. That still refused a source that 2422e60 took.
 
-**Fix.** Members keep their owners ([L83](bug-L83-import-leaves-a-table-behind.md)), so those functions run with the same rights as at the source, and nothing is refused.
-`ALTER` gives a foreign-data wrapper or an event trigger only to a superuser, so those two are changed in the catalogs.
+**Second fix, undone.** Members kept their owners ([L83](bug-L83-import-leaves-a-table-behind.md)). That broke `cutover` (B270), the trial of indexes (B271) and `citext` in the columnar engine (B273), each for a source that was taken before.
 
-**Tests.** `tests/bugs/import/extensions_members_lose_their_owners.sh`, and `extension_of_a_former_superuser_is_refused.sh`, which no longer takes a refusal.
+**Open.** The source is refused, with the first fix's advice.
+
+**Test.** `tests/bugs/import/extension_of_a_former_superuser_is_refused.sh` is expected to fail.

@@ -38,7 +38,7 @@ That left three things behind: a change to one of PostgreSQL's own functions or 
 | What | Fix | Why not otherwise |
 |---|---|---|
 | Built-in objects (`builtins.rs`) | Those whose row was written after `initdb`'s last type are compared with the copy's, and named if they differ | Comparing all would refuse every other major version, and a source that was made by an earlier minor one. `xmin` alone would refuse a grant. Copying the change would make the two endpoints differ |
-| Owners (`owners.rs`) | They are copied, before any row is | Refusing them gave [B256](bug-B256-an-extension-of-a-former-superuser.md). Copied last, a `SECURITY DEFINER` member would be the superuser's while users' code builds indexes |
+| Owners | They were copied, before any row was. That was undone, see below | Refusing them gave [B256](bug-B256-an-extension-of-a-former-superuser.md). Copied last, a `SECURITY DEFINER` member would be the superuser's while users' code builds indexes |
 | Bodies (`members.rs`) | One that differs from the copy's must be in the extension's scripts, if those can install the source's version | The `xmin` of its dependencies misses a migration in one transaction, and cannot tell an update's script from a user |
 
 **What failed.** A parsed body cannot be sought as text, so only a function of its name with `RETURN` is. The first version found that word in a comment of `pg_trgm`'s script, and let the test's function pass.
@@ -47,9 +47,10 @@ That left three things behind: a change to one of PostgreSQL's own functions or 
 
 **Cost.** A host that has redefined a built-in function or view is refused, and only its superuser can undo that.
 
+**Undone.** Copying members' owners broke `cutover` (B270), the trial of indexes (B271) and `citext` in the columnar engine (B273). All three took it that members are a superuser's. So owners are left behind again, and a `SECURITY DEFINER` member of another role is refused.
+
 **Open.** With another version of the extension or of PostgreSQL, a changed view, default or check of an extension passes, and so does a body if the cluster has no script for the source's version.
 Those are stored as trees, which each major version prints otherwise, so no script's text can vouch for them. Installing the source's version in a scratch database would, for the same major version. That was not built.
-From another major version, a built-in function that has grants can pass too: the grant has renewed its row, and releases rewrite bodies.
+From another major version, a built-in function that has grants, or may only have got another cost (B272), can pass too: the grant has renewed its row, and releases rewrite bodies.
 
-**Tests.** `changed_builtin_is_left_behind.sh`, `extensions_members_lose_their_owners.sh` and `replaced_function_of_an_older_extension_is_reset.sh` in `tests/bugs/import` failed before. `replaced_view_of_an_older_extension_is_reset.sh` is expected to fail.
-`contrib_extensions_come_over.sh` required another owner of `dblink_connect_u` to be named. That is copied now, so it makes a function `SECURITY DEFINER` instead.
+**Tests.** `changed_builtin_is_left_behind.sh`, `extensions_members_lose_their_owners.sh` and `replaced_function_of_an_older_extension_is_reset.sh` in `tests/bugs/import` failed before. The second is expected to fail, and so is `replaced_view_of_an_older_extension_is_reset.sh`.

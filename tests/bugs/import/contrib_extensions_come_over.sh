@@ -28,10 +28,10 @@ ALTER EXTENSION pg_trgm ADD SEQUENCE invoices; ALTER EXTENSION pg_trgm ADD VIEW 
 ALTER EXTENSION pg_trgm ADD TYPE mood; ALTER EXTENSION pg_trgm ADD AGGREGATE total(int);
 ALTER FUNCTION similarity_op SET pg_trgm.similarity_threshold = 0.9; ALTER DOMAIN lo ADD CONSTRAINT positive CHECK (VALUE > 0);
 CREATE FUNCTION plus(int, int) RETURNS int LANGUAGE internal AS 'int4pl'; ALTER EXTENSION pg_trgm ADD FUNCTION plus;
-CREATE EXTENSION dblink; ALTER FUNCTION dblink_connect(text) SECURITY DEFINER;
+CREATE EXTENSION dblink; CREATE ROLE lesser; ALTER FUNCTION dblink_connect_u(text) OWNER TO lesser;
 CREATE RULE quiet AS ON DELETE TO pg_buffercache DO INSTEAD NOTHING;
 SQL
-names="invoices report rate mood total own similarity_op positive plus dblink_connect quiet"
+names="invoices report rate mood total own similarity_op positive plus dblink_connect_u quiet"
 if [ "${FROM:-15}" = "${TO:-15}" ]; then
     q "$SOURCE/added" -c "CREATE OR REPLACE FUNCTION lo_oid(lo) RETURNS oid RETURN 0" || exit 2; names+=" lo_oid"
 fi

@@ -1,5 +1,5 @@
 #!/bin/bash
-# B256. The application's role was a superuser for as long as it took to install dblink. The import named two functions that nobody had changed.
+# B256. The application's role was a superuser for as long as it took to install dblink. The import names two functions that nobody has changed.
 # The source must come over. Control: postgres installed it.
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../import/moving.sh"
 stock 15; up --query-nodes 0

@@ -1,5 +1,5 @@
 #!/bin/bash
-# L83, B256. A role was a superuser for as long as it took to install some extensions, and another was given a function of one.
+# L83. A role was a superuser for as long as it took to install some extensions, and another was given a function of one.
 # Their members must have those owners in the copy, and work on both endpoints. FROM and TO are the versions of PostgreSQL. ALL=1 takes all of contrib.
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/moving.sh"
 stock "${FROM:-15}"; up --postgres "${TO:-15}"

@@ -21,6 +21,8 @@ pub fn listing(condition: &str) -> String {
     format!(
         "SELECT {NAME} AS name, current_setting('server_version_num')::int / 10000 AS major,
                 proacl IS NOT NULL AND lanname IN ('internal', 'c', 'sql') AND NOT prosecdef AND proconfig IS NULL AS may_be_as_made,
+                (lanname = 'internal' OR lanname IN ('c', 'sql') AND (proleakproof OR procost NOT IN (1, 100)))
+                    AND NOT prosecdef AND proconfig IS NULL AND p.oid IS NOT NULL AS may_be_tuned,
                 md5(CASE WHEN p.oid IS NULL THEN pg_get_viewdef(object)
                          ELSE concat_ws(' ', lanname, {BODY}, prosecdef, proconfig, proisstrict, provolatile, pg_get_expr(proargdefaults, 0)) END) AS definition
          FROM (SELECT tableoid, oid, proname, xmin FROM pg_proc WHERE oid < 16384
@@ -39,6 +41,8 @@ pub struct Builtin {
     major: u32,
     /// A grant writes a function's row anew too, so only the same major version can tell more.
     may_be_as_made: bool,
+    /// So does a cost or `LEAKPROOF`.
+    may_be_tuned: bool,
     definition: String,
 }
 
@@ -48,8 +52,10 @@ pub async fn changed(renewed: &[Builtin], copy: &Server) -> Result<Vec<String>> 
         return Ok(Vec::new());
     }
     let kept = copy.query::<Builtin>(&listing("true")).await?;
+    let major = kept.first().map(|it| it.major);
     let kept = BTreeMap::from_iter(kept.iter().map(|it| (&it.name, it)));
     let is_changed = |it: &&Builtin| match kept.get(&it.name) {
+        _ if it.may_be_tuned && major != Some(it.major) => false,
         Some(twin) if twin.major == it.major || !it.may_be_as_made => {
             twin.definition != it.definition
         }

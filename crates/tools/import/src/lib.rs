@@ -15,7 +15,6 @@ mod labels;
 mod locks;
 mod members;
 mod omissions;
-mod owners;
 mod precautions;
 mod roles;
 mod rows;

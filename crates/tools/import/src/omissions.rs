@@ -72,7 +72,7 @@ pub async fn require_none(
         omitted.is_empty(),
         "no dump has these as the source has them: {}. Finish or undo what is half done there. Give what is built in, \
          or an extension's, its first definition again. Keep your own objects in a schema of your own, and take them out of \
-         an extension with ALTER EXTENSION ... DROP",
+         an extension with ALTER EXTENSION ... DROP. An extension's SECURITY DEFINER function needs a superuser as its owner",
         Vec::from_iter(omitted.into_iter().take(NAMED_MAX)).join(", ")
     );
     Ok(())

@@ -1,11 +1,10 @@
-//! Copies the rights that `pg_dump` leaves out: who owns an extension and its members, and grants on built-in languages and in `information_schema`.
+//! Copies the rights that `pg_dump` leaves out: who owns an extension, and grants on built-in languages and in `information_schema`.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
 
-use crate::owners;
 use crate::server::Server;
 
 /// Each object's rights, as statements that give them. No statement changes an extension's owner.
@@ -43,8 +42,7 @@ pub async fn copy(source: &Server, copy: &Server, guard: &str) -> Result<()> {
     let theirs = BTreeMap::from_iter(theirs.into_iter().map(|it| (it.object, it.set)));
     let change =
         |it: Rights| Some(it.unset + theirs.get(&it.object).filter(|set| **set != it.set)?);
-    let mut script = String::from_iter(ours.into_iter().filter_map(change));
-    script += &owners::changes(source, copy).await?;
+    let script = String::from_iter(ours.into_iter().filter_map(change));
     if !script.is_empty() {
         let copied = copy.execute(&format!("BEGIN; {guard} {script} COMMIT")).await;
         copied.context("cannot copy the rights on extensions and on built-in objects")?;
