@@ -136,3 +136,18 @@ In 933102 a `verify` after an abandoned split did not end within 90 s, at a load
 Losses of power, unlogged rows, jumping clocks and followed imports were not exercised.
 
 Clusters of 47bbd8f, a6a0212, 7f11d97, 2422e60 and 0d2f2c1 opened whole on 15, with their past positions: stopped, killed, by `restart`, from the bucket alone, and from a backup.
+
+## The record at 2fa8cb02
+
+Checked independently, on new seeds, on 15 and 18: eleven runs had about 2.28 million acknowledged commits, none lost, and no wrong answer. Six used the project's and earlier checkers (seeds 8823101, 8823102, 8823104 to 8823106, and 8823201).
+Five (8823301 to 8823305) mirrored random changes of rows and definitions on a stock PostgreSQL, under 322 faults, of which 98 were losses of power. They covered 100 of the 229 promises, at low rates, and tried none of the known issues.
+At cba823a5, seed 771305 with two disasters had 59,670 writes and broke nothing.
+
+## Tests that changed after 2fa8cb02
+
+Judged independently, up to cba823a5. Those that took a restore's epoch to be the next number are as strict with the printed one, and so is W189's script, which sets its case up again if its pause comes late. Two were weaker:
+
+- L66's expected failure is marked as a race, so nothing notices if it stops showing the bug. It stays so.
+- `bucket roster::a_file_from_before_a_restore_gives_up_nothing` no longer showed that the second restore began an epoch. It now compares the two epochs.
+
+That change, and the repeated measurement in B238's script, came later and were not judged.
