@@ -22,4 +22,5 @@ At first all sessions' lines queued behind one that was held, to keep the log's 
 **Tests.** In `tests/bugs/leaders`: `logged_lines_hold_the_pools_backends.sh`, which fails at 0d2f2c1, and `held_lines_keep_their_order.sh`.
 
 **The script** once could not set its case up, at a load of 260, and its output was not kept. `pgbench` counts its logins towards its 4 s, and prints no rate if they take it all, as a gateway that was paused during them showed.
-That is the likely cause. A run with no transaction is now made again, and any other failure prints what `pgbench` said.
+That is the likely cause. A control with no transaction is now run once more, and any failure prints what `pgbench` said.
+At first the run with lines was repeated too. An independent check found that weaker, since a stall there is the bug itself.

@@ -150,4 +150,5 @@ Judged independently, up to cba823a5. Those that took a restore's epoch to be th
 - L66's expected failure is marked as a race, so nothing notices if it stops showing the bug. It stays so.
 - `bucket roster::a_file_from_before_a_restore_gives_up_nothing` no longer showed that the second restore began an epoch. It now compares the two epochs.
 
-That change, and the repeated measurement in B238's script, came later and were not judged.
+A later check found that change stricter, and the repeated measurement in B238's script weaker: only its control is repeated now.
+It also found `planted/fork.patch` weaker as evidence than at 2422e60. After a miss it got a scripted fault and another seed, so nothing shows that `OneWayPartition` catches it. That stands.
