@@ -1,7 +1,7 @@
 # A decimal for a numeric with no precision
 
 **The problem.** `CREATE TABLE AS SELECT sum(amount)` makes a `numeric` with no precision, and so does nearly every mart. It was a
-string in Iceberg ([18](18-what-other-engines-see.md)), so DuckDB's `max(total)` was 900.00 beside 12000.00 ([W50](bug-W50-sums-and-padded-text.md)).
+string in Iceberg ([18](18-what-other-engines-see.md)), so DuckDB's `max(total)` was 900.00 beside 12000.00 ([W50](bugs/W50-sums-and-padded-text.md)).
 Three things stand in the way of a decimal. Iceberg gives a field one scale, for ever. PostgreSQL keeps a display scale for each value,
 which pages and the analytic endpoint need. And images are written by other processes than cuts are, many at a time.
 

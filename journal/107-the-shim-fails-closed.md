@@ -19,4 +19,4 @@ with the same SQLSTATE as on 15.
 
 **Login triggers are refused.** A pooled session does not log in to the backend that serves it, so a trigger that audits or denies logins would miss some.
 
-At first no test cancelled such a read, and [it could not be](bug-B99-a-read-that-could-not-be-cancelled.md).
+At first no test cancelled such a read, and [it could not be](bugs/B99-a-read-that-could-not-be-cancelled.md).

@@ -23,4 +23,4 @@ One more, the quarter of a negative interval, was found only by reading PostgreS
 `right(x, -2147483648)` differs in 18.6 from both 15.20 and 18.7. We give the answer of those two.
 
 **Since then** most of these refusals have become answers: [virtual columns](150-virtual-columns-are-computed-above-the-scan.md), [infinite intervals](151-infinite-intervals.md)
-and [collations](152-collations-from-postgresqls-own-installation.md). There were indeed [others](bug-W77-inputs-read-as-15-reads-them.md), and `right` now follows the minor release.
+and [collations](152-collations-from-postgresqls-own-installation.md). There were indeed [others](bugs/W77-inputs-read-as-15-reads-them.md), and `right` now follows the minor release.

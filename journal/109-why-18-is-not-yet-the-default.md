@@ -27,7 +27,7 @@ One run each, on a machine with a load of 60 to 150. A test ran again only after
 | The regression suite's queries on both endpoints (`make test-regress`) | 17,884 from 228 scripts: 9,390 alike, 8,416 refused, 49 excused, **29 different**. The last three scripts were lost, by deleting the running program |
 | `chaos run --jobs --seed 1801 --rate 1500` | Two clusters, 321 s of load, 63 faults, no violation. **That is not the 30 minutes that were wanted** |
 
-Of the 29, [16 are mended or refused](bug-W77-inputs-read-as-15-reads-them.md), though that suite was not run again. The other 13 are errors, not rows, and remain:
+Of the 29, [16 are mended or refused](bugs/W77-inputs-read-as-15-reads-them.md), though that suite was not run again. The other 13 are errors, not rows, and remain:
 
 - Seven follow a `SET` of a custom setting that only the analytic endpoint accepts. Each later catalog query then fails with PostgreSQL's complaint.
 - Three call `pg_walfile_name_offset`, which fails as on a standby.

@@ -1,6 +1,6 @@
 # Iceberg is derived from the cuts
 
-**Problem.** A cut wrote a Puffin file for each data file that had lost a row, since DuckDB misreads shared ones ([W1](bug-W1-duckdb-applies-the-wrong-vector.md)).
+**Problem.** A cut wrote a Puffin file for each data file that had lost a row, since DuckDB misreads shared ones ([W1](bugs/W1-duckdb-applies-the-wrong-vector.md)).
 Scattered updates touch nearly all files. Independent testing found a table of 1,500 files held back in every cut, and so never imaged.
 
 **Decision.** A cut keeps the rows that have ended in its own object, and our readers need nothing else. All of Iceberg's files are derived from that: the *export*.

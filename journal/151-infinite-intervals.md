@@ -3,7 +3,7 @@
 From 17 on, the least and the greatest interval stand for the infinities. On 15 the same bytes are ordinary values, so no code can tell without the version.
 
 [108](108-answers-that-changed-in-18.md) refused them at each entrance: scans, parameters, views' constants, and every array or composite that could hold one. That looked at each scanned interval,
-turned `interval[]` into raw bytes in Iceberg, and still [missed one exit](bug-W76-infinity-in-iceberg.md). The refusals are gone.
+turned `interval[]` into raw bytes in Iceberg, and still [missed one exit](bugs/W76-infinity-in-iceberg.md). The refusals are gone.
 
 - **Functions** ask the session, `infinity(interval)`. One rule, `infinite_sum`, serves sums of intervals, of a timestamp and an interval, differences and `sum`. Order needed nothing: the extremes already sort first and last.
 - **Storage** has no session. A column's form is `IntervalOrInfinity` on 18, which travels with the type into arrays, ranges and composites. Passing the version down would have touched every decoder.

@@ -5,7 +5,7 @@
 With [the pages held](180-a-successor-holds-the-pages.md), a successor still took three seconds to reach its rate. Pooled sessions that were between transactions go on, so not 2,000 but 300 to 700 log in again.
 In a profile of those seconds, planning took 16% of the primary's and the gateway's samples, and running the plans 12%. Two rules of the pool caused that:
 
-- A backend drops all its caches for a session that logged in after they were made ([W11](bug-W11-functions-compiled-by-older-sessions.md)). Logins end over two seconds, so each backend did so again and again.
+- A backend drops all its caches for a session that logged in after they were made ([W11](bugs/W11-functions-compiled-by-older-sessions.md)). Logins end over two seconds, so each backend did so again and again.
 - Each login's cold backend went to the head of the line.
 
 ## Options

@@ -35,4 +35,4 @@ In the run before the changes that cold page took 20 s, with no whole layer fetc
 - **A day has 8,640 rounds**, which takes about three hours. Memory still grew in these 400, and whether it levels off is not known.
 - The table was not imaged, since that takes 20 hours. So the lake had few files, and not 179,000.
 - **Each shard writing its part of a cut** is still not built. Here the publisher took 0.3 s of CPU for a round of 10 s, so a sparse table gives no reason for it. Real rows may.
-- **[B55](bug-B55-an-updated-table-falls-ever-further-behind.md)** was not run again. Reading a difference's layers by range would not mend it, by arithmetic: its last leap has 122 tasks, eight at once, so 15 waits for the store, or about the 61 s that it took.
+- **[B55](bugs/B55-an-updated-table-falls-ever-further-behind.md)** was not run again. Reading a difference's layers by range would not mend it, by arithmetic: its last leap has 122 tasks, eight at once, so 15 waits for the store, or about the 61 s that it took.

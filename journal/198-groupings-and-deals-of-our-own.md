@@ -1,7 +1,7 @@
 # 198: groupings and deals of our own, and less work on one thread
 
 **Problem.** The suites took a third of DuckDB's CPU but two thirds of its time (journal 140), so too much ran on one thread. And DataFusion's grouping and repartitioning had
-[failed](bug-B108-a-grouping-fails-where-it-should-spill.md) and [hung](bug-B117-a-query-hangs-when-a-spill-fails.md) where they should spill.
+[failed](bugs/B108-a-grouping-fails-where-it-should-spill.md) and [hung](bugs/B117-a-query-hangs-when-a-spill-fails.md) where they should spill.
 
 Figures are CPU ms of single runs of release builds, at a load of 130 to 180 on 32 cores. The same query varied by up to half between two runs. **What only shortens the wall time is not measured by itself.**
 

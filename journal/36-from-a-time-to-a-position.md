@@ -12,7 +12,7 @@ The search starts at a snapshot and replays the journal, which is what opening a
 before the first commit that is stamped later, as PostgreSQL's `recovery_target_time` does. Commits take their stamp
 before their place in the log, so a few microseconds' worth with earlier stamps may follow that one and be left out.
 No position has exactly the commits up to a time, and this one at least has none from after it.
-It did have what takes effect without a commit: see [L33](bug-L33-a-time-before-drop-database.md).
+It did have what takes effect without a commit: see [L33](bugs/L33-a-time-before-drop-database.md).
 
 `restore --to` reads the same journal from the bucket, with no pageserver, and the archived log beyond the last layer.
 

@@ -20,7 +20,7 @@ round of the safekeepers, which queries share.
 
 `available` promises not to wait, so it cannot promise the present. It is served while the node has been
 current within `query.roles_age_max`, a minute unless the operator says otherwise, and then refused. Since
-[S10](bug-S10-revoked-grant.md) a withdrawal waits that time out.
+[S10](bugs/S10-revoked-grant.md) a withdrawal waits that time out.
 
 The superuser that the cluster was created with is exempt, so that somebody can look at the data in any outage.
 If it logs in on a node that is behind, the session remembers the verifier that let it in, and answers nothing

@@ -1,8 +1,8 @@
 # One client for a store that is not ours
 
 **Problem.** Every test had used the local store, which is strict and near. Independent review ran a mock that answers as S3 is documented to, and found
-[L27](bug-L27-a-store-that-ignores-conditions.md), [L28](bug-L28-a-copy-that-fails-inside-a-200.md), [C41](bug-C41-a-slow-link-never-catches-up.md) and
-[B77, B79 and B80](bug-B77-B79-B80-an-outside-bucket.md). Each caller had its own loop, pause and reading of errors, so each such answer would have needed a mend in many places.
+[L27](bugs/L27-a-store-that-ignores-conditions.md), [L28](bugs/L28-a-copy-that-fails-inside-a-200.md), [C41](bugs/C41-a-slow-link-never-catches-up.md) and
+[B77, B79 and B80](bugs/B77-B79-B80-an-outside-bucket.md). Each caller had its own loop, pause and reading of errors, so each such answer would have needed a mend in many places.
 
 **Decision.** `node::bucket` has three levels, and each answer is judged at the lowest that can.
 

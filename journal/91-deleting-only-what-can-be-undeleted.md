@@ -1,6 +1,6 @@
 # Deleting only what can be undeleted
 
-**Problem.** [L23](bug-L23-an-exchange-under-a-request.md): a deletion that is on its way reaches an older copy of the bucket, which still needs the object. S3 has no condition on another key.
+**Problem.** [L23](bugs/L23-an-exchange-under-a-request.md): a deletion that is on its way reaches an older copy of the bucket, which still needs the object. S3 has no condition on another key.
 Independent review showed, on a store with versions, that removing three delete markers made such a copy whole.
 
 **Decision.** An outside bucket must keep versions. No cluster is made without, and one that exists deletes nothing, not even what it has staged. `restore` undeletes.

@@ -1,7 +1,7 @@
 # Backups
 
 **Problem.** The manual said how to restore a backup, and not how to take one. Independent testing copied a running cluster's bucket as sync tools do, and the copy could not be restored:
-its manifest was newer than its listing ([W56](bug-W56-a-dry-run-passes-a-broken-backup.md)).
+its manifest was newer than its listing ([W56](bugs/W56-a-dry-run-passes-a-broken-backup.md)).
 
 **Decision.** A backup has the bucket's own objects under their own names, and one index, `backup.json`. Objects never change, so "incremental" is a difference of names.
 
@@ -33,7 +33,7 @@ An object that the index lists is known by its size, so only `restore --from --d
 
 | Fault | Fix |
 |---|---|
-| Nodes that refused an old configuration were taken for stopped, and the backup lacked the last commits | The census of [L32](bug-L32-a-refusal-was-taken-for-silence.md) comes first |
+| Nodes that refused an old configuration were taken for stopped, and the backup lacked the last commits | The census of [L32](bugs/L32-a-refusal-was-taken-for-silence.md) comes first |
 | A run that the bucket had lost made the backup drop its own copy, and all earlier runs | It keeps every run that it has, until that expires |
-| Two returns to one backup make two histories with the same epoch and positions, and the second replaced the first's backup | The log is compared where the backup ends. Once that has expired in the bucket, [a receipt](bug-L34-another-history-replaced-a-backup.md) tells |
+| Two returns to one backup make two histories with the same epoch and positions, and the second replaced the first's backup | The log is compared where the backup ends. Once that has expired in the bucket, [a receipt](bugs/L34-another-history-replaced-a-backup.md) tells |
 | In a bucket with versions that was emptied for a backup, `restore` undeleted the later log, and with it the mistake | Log beyond the manifest comes back only if it was deleted after the manifest was written, by the store's clock. The price: a pageserver that claims an older copy after a stray deletion hides that deletion, though then it also archives that log again if its safekeepers have it |

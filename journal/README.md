@@ -6,7 +6,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 |---|---|
 | `NN-the-decision.md` | One key decision each, roughly in the order in which they were taken |
 | `runs-*.md`, `report-*.md` | Past measurements in full, and the reports of independent testing |
-| `bug-ID-title.md` | One bug each, with who found it and what its fix cost. The letter is its kind: **L**ost data, **W**rong answer, **S**ecurity, **C**rash or hang, **B**roken promise, **U**nproven, or **K**nown at 2422e60 with no id until then |
+| `bugs/ID-title.md` | One bug each, with who found it and what its fix cost. The letter is its kind: **L**ost data, **W**rong answer, **S**ecurity, **C**rash or hang, **B**roken promise, **U**nproven, or **K**nown at 2422e60 with no id until then |
 
 ## Decisions
 

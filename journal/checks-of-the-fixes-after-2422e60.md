@@ -23,13 +23,13 @@ Those marked so were checked independently, by reading.
 | `fork.patch` | Checked: it proves the checker as before, but no longer that a drawn fault finds the fork |
 | The two scripts of deployed upgrades, the gateway's tests of signals, waiting and cores, `cancel_hits_a_later_statement.sh`, the tests of importing and following, the other two in `losses.rs`, `exactness/outside.py`, `analytic/access.rs`, `cache/extensions.rs`, the users of `left_to_the_row_store`, chaos's `trial.rs`, `try-upgrade`, `s3.py` | Checked: as strict, or stricter |
 | The scripts of B45 and B73 | Checked: as strict. They now pass by the row store's answer, which is the default |
-| All changes after 14e1b6a6: the mends above, [B217's expected failures](bug-B217-compaction-starves-beside-writers.md), and the keys of `operating/following` | Not checked |
+| All changes after 14e1b6a6: the mends above, [B217's expected failures](bugs/B217-compaction-starves-beside-writers.md), and the keys of `operating/following` | Not checked |
 | The older bugs' scripts now have the fallback on | Run again at 0d2f2c1: see below |
 
 ## Failures that were seen once
 
 - `stock_recovery` failed at a load of several hundred, because the oracle's directory lacked the log's first segment. Either the directory was deleted under it, or
-  `restore_segments` found a gap in the archived log, which would be a bug. That run was not traced, but a later failure like it was [B223](bug-B223-the-first-run-was-swept.md).
+  `restore_segments` found a gap in the archived log, which would be a bug. That run was not traced, but a later failure like it was [B223](bugs/B223-the-first-run-was-swept.md).
 - In the same minutes three tests failed with "cannot start threads", and `a_rollback_with_one_witness` lost a primary. Several suites ran at once on a machine with 32,768 process ids.
 - `signals::a_signal_reaches_the_session_that_it_names_and_no_other` failed once at a load of 150, and not in 400 more runs. Its message was lost.
 - SeaweedFS once did not start within 120 s, at a load of 130.
@@ -46,7 +46,7 @@ Checked independently, by reading. The others are as strict or stricter. These w
 
 | Test | Weaker in |
 |---|---|
-| `until_starved` | See [B217](bug-B217-compaction-starves-beside-writers.md). **Still to mend** |
+| `until_starved` | See [B217](bugs/B217-compaction-starves-beside-writers.md). **Still to mend** |
 | `analytic/fallback.rs` | 1ba3593b dropped its joined `unnest`, with no reason given. It came back, and was then replaced: see the last section |
 | `exactness/comparisons.rs` | The `lead` default, the array element's sum and the negative value went with an undone fix, and no expected failure has them. Those of W145 and B202 now do, but fail on other queries too |
 | `lost_commits_stop_no_writes.sh` | Stricter, but its witness is no longer restarted from disk. Strict again: one case restarts the safekeeper |

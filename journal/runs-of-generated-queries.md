@@ -23,7 +23,7 @@ The last run, on seeds that had not been used (`make test-sql QUERIES=5000000..5
 | An error only here: in a value that PostgreSQL's plan did not need, or a refusal | 655 |
 
 The test fails if any kind of error becomes much commoner than [it is](../crates/test/testkit/src/differential/tally.rs).
-Some ranges of seeds, such as 7322000..7370000, exceed that only by [which bad value is met first](bug-B45-which-error-comes-first.md).
+Some ranges of seeds, such as 7322000..7370000, exceed that only by [which bad value is met first](bugs/B45-which-error-comes-first.md).
 The grammar mostly says what is implemented, so this is not the share of all SQL that is refused.
 
 `make test-regress SOURCE=…` asks the queries of PostgreSQL's own regression suite, from a source tree of PostgreSQL 15.

@@ -289,7 +289,7 @@ with builds and tests. The load is the least and the most at an episode's end, a
 
 | Code | Seed | Shape | Load | Minutes | Faults | Acknowledged | Verdict |
 |---|--:|---|--:|--:|--:|--:|---|
-| fead225 | 2701 | `--disasters 3` | 29 to 66 | 3.6 | 81 | 290,676 | **P7**: the last restore left a cluster that never started. That is [C29](bug-C29-restore-by-an-older-file.md) |
+| fead225 | 2701 | `--disasters 3` | 29 to 66 | 3.6 | 81 | 290,676 | **P7**: the last restore left a cluster that never started. That is [C29](bugs/C29-restore-by-an-older-file.md) |
 | fead225 | 2712 | `--wide --minutes 4 --rate 1000 --bulk 100000 --only lost_manifest lost_layer lost_cut lost_head moved_store` | 55 to 189 | 6.3 | 30 | 269,023 | **P9**, 10 times, by the check's own doing (1) |
 | fead225 | 2702 | `--shards 2 --query-nodes 2 --retention 10 --small-cache` | 129 to 189 | 3.0 | 48 | 126,230 | held |
 | fead225 | 2714 | `--wide --minutes 5 --rate 1000 --bulk 100000 --old-disks 1 --only hung_disk crash_in_replacement interrupted_command full_disk empty_store` | 86 to 180 | 5.5 | 14 | 221,475 | held |
@@ -326,7 +326,7 @@ Beside those, `chaos run --jobs --seed 280101 --minutes 12` on df4205c, at a loa
 for a commit was 41 s, under several faults at once. `storage/stress.py` was clean on seeds 9101 and 9102, with an earlier build.
 
 On c7f14b3, beside the whole test suite, the promise check held with seed 2802 (`--shards 2 --disasters 2`, 256,619 acknowledged). Seed 2801 (`--minutes 4 --harsh --wide --rate 1000
---bulk 100000`, 180,657 acknowledged) broke **P92** once: that is [B23](bug-B23-handover-run-again-at-once.md).
+--bulk 100000`, 180,657 acknowledged) broke **P92** once: that is [B23](bugs/B23-handover-run-again-at-once.md).
 With its fix, a debug build held through three minutes of `--only interrupted_command --rate 500 --bulk 50000` on the same seed, with 70 checks of P92.
 
 The check was then run on the next fixes, with the new faults of `--harsher`. The bugs are in [the list](../tests/bugs/README.md#found-since).
@@ -386,7 +386,7 @@ The check was repeated on 22a2756, which has the fixes of B24, C31 and the first
   The seed now holds, though at a lower load, and a seed does not fix the timing.
 - Seed 290407 had every fault of `--harsher` but the store's hung disk, which 290408 had. A table with a damaged deletion vector was refused, by that name, for 9 s (B24), and a node that was paused
   with its clocks refused the withdrawn grant (S11).
-- C31's fix left a hole, which a script showed and these runs did not meet: [C32](bug-C32-a-peer-that-vanishes-before-a-reply.md).
+- C31's fix left a hole, which a script showed and these runs did not meet: [C32](bugs/C32-a-peer-that-vanishes-before-a-reply.md).
 - Change (6) was checked independently, and is as strict as before. The verdict and its 0.1 s are the same, each instant is paired with its wall clock to within 1 ms,
   no error is newly excused, and the self-test still catches P32.
 
@@ -396,7 +396,7 @@ The check was repeated on af4d9c3, which has the fixes of B26, B28, B31, C32, L3
 
 | Code | Seed | Shape | Load | Minutes | Faults | Acknowledged | Verdict |
 |---|--:|---|--:|--:|--:|--:|---|
-| af4d9c3 | 290501 | `--harsh --wide --old-disks 1` | 81 to 119 | 4.0 | 22 | 195,908 | **P92**: an interrupted `restart` refused to run again. That is [B37](bug-B37-restart-run-again.md) |
+| af4d9c3 | 290501 | `--harsh --wide --old-disks 1` | 81 to 119 | 4.0 | 22 | 195,908 | **P92**: an interrupted `restart` refused to run again. That is [B37](bugs/B37-restart-run-again.md) |
 | af4d9c3 | 290502 | `--further` | 78 to 137 | 3.0 | 16 | 142,218 | held |
 | af4d9c3 | 290503 | `--shards 2 --retention 10 --disasters 2` | 106 to 140 | 3.3 | 61 | 96,018 | held |
 | af4d9c3 | 290504 | `--harsher` | 72 to 90 | 3.4 | 33 | 131,108 | held |
@@ -427,7 +427,7 @@ The check was repeated on b7f1eee, which has the last fixes, with (7) and (8) me
 | b7f1eee | 290603 | `--slow-store --small-disk --bulk 1000000 --only bulk_update` | 68 to 99 | 3.2 | 13 | 169,760 | **P42**, 1 of 2,253 requests (B38); **P59**, 2 reads (B39) |
 | b7f1eee | 290604 | `--harsher` | 69 to 123 | 4.0 | 15 | 191,749 | held |
 
-No acknowledged commit was lost in these, and no answer had wrong rows. Seed 290603 showed two bugs, which have since been traced and mended, the second in part ([B38](bug-B38-a-bystander-beside-updates-in-a-row.md), [B39](bug-B39-changed-rows-use-up-a-query-nodes-memory.md)):
+No acknowledged commit was lost in these, and no answer had wrong rows. Seed 290603 showed two bugs, which have since been traced and mended, the second in part ([B38](bugs/B38-a-bystander-beside-updates-in-a-row.md), [B39](bugs/B39-changed-rows-use-up-a-query-nodes-memory.md)):
 
 - B38: in the twelfth update of a million rows, a bystander's `latest` was refused after 5 s, 7.7 MB of log behind. The pageservers logged, before and after, that ingest waited for layers to reach the bucket.
 - B39: after that update, two reads at a position that included the updated table waited 27 and 30 s, and failed with 53200: a query node of 3 GB had used up its memory for the addresses of changed rows.
@@ -472,7 +472,7 @@ The check was repeated, unchanged, on c7821d9. Runs this short draw only some of
 | 2c1a4b8 | 310502 | `--harsh --wide --old-disks 1 --slow-store` | 40 to 85 | 5.5 | 10 | 387,643 | held |
 
 No answer had wrong rows, and the runs that held lost no acknowledged commit. Seed 290603 ended at its failure, so it has no final state and no verdict on P1.
-P42 and P59 held in it, but B38 and B39 had come with the twelfth update, which it did not reach. See [B55](bug-B55-an-updated-table-falls-ever-further-behind.md) and [C39](bug-C39-a-read-of-the-past-has-no-time-limit.md).
+P42 and P59 held in it, but B38 and B39 had come with the twelfth update, which it did not reach. See [B55](bugs/B55-an-updated-table-falls-ever-further-behind.md) and [C39](bugs/C39-a-read-of-the-past-has-no-time-limit.md).
 On 2c1a4b8, at a load of 35 to 46, `chaos run --jobs --minutes 3` found no violation in seed 310503, with 44 faults and 403,093 acknowledged transactions.
 B55's first script passed in its one run, and has been replaced. Its journal has three more runs of that seed, two of which broke P7 and P42.
 
@@ -486,10 +486,10 @@ The check was repeated, unchanged, on 25df760. **The fixes after that commit are
 | 25df760 | 320202 | `--shards 2 --retention 10 --disasters 2` | 59 to 115 | 3.5 | 97 | 161,540 | held |
 | 25df760 | 320203 | `--harsh --wide --old-disks 1` | 104 to 265 | 3.5 | 20 | 81,761 | held, with a lost head, cut and layer, a moved store, and old disks |
 | 25df760 | 320204 | `--harsher` | 137 to 185 | 3.0 | 11 | 89,405 | held |
-| 25df760 | 320205 | `--further` | 76 to 141 | 3.1 | 47 | 130,341 | **P59**: two pooled sessions ended with 28000 after a `reset-password` ([B59](bug-B59-a-reset-ends-pooled-sessions.md)) |
+| 25df760 | 320205 | `--further` | 76 to 141 | 3.1 | 47 | 130,341 | **P59**: two pooled sessions ended with 28000 after a `reset-password` ([B59](bugs/B59-a-reset-ends-pooled-sessions.md)) |
 
 No acknowledged commit was lost in these, and no answer was wrong. At a load of 76 to 160, `chaos run --jobs --minutes 3` found no violation in seeds 320211 and 320221, with 74 faults and
-471,706 acknowledged transactions. Nor did a plan that paused a query node for 16 and 35 s. That build still had [an allowance for 72000](bug-U11-lenient-checks.md),
+471,706 acknowledged transactions. Nor did a plan that paused a query node for 16 and 35 s. That build still had [an allowance for 72000](bugs/U11-lenient-checks.md),
 and none of the three used it: every such error was of a read of the past.
 
 It was repeated again on ceb3d6a, which has the fixes of L21, L22, B57 and W40. **The fixes after that commit, B59's and W17's last among them, are not in these runs.**
@@ -502,7 +502,7 @@ It was repeated again on ceb3d6a, which has the fixes of L21, L22, B57 and W40. 
 
 On the same code, at a load of 75 to 86, `chaos run --jobs --minutes 3` found no violation in seed 320311, with 48 faults.
 
-The other runs of seed 290603, which broke P7 and P42, are in the journals of [B55](bug-B55-an-updated-table-falls-ever-further-behind.md) and [B62](bug-B62-a-step-waits-for-catalog-pages.md).
+The other runs of seed 290603, which broke P7 and P42, are in the journals of [B55](bugs/B55-an-updated-table-falls-ever-further-behind.md) and [B62](bugs/B62-a-step-waits-for-catalog-pages.md).
 Some runs on bfa5ced (seeds 3204xx, and 320205 again) were interrupted and their records lost, so they count for nothing.
 
 The check was repeated, unchanged, on 9498a74. **The fixes after that commit are not in these runs.** Its self-test caught all 88 corruptions.
@@ -525,7 +525,7 @@ It was repeated, unchanged, on 21f1ecf. **Fixes after that commit are not in the
 | Code | Seed | Shape | Load | Minutes | Faults | Acknowledged | Verdict |
 |---|--:|---|--:|--:|--:|--:|---|
 | 21f1ecf | 320205 | `--further --minutes 9` | 138 to 327 | 9.2 | 74 | 92,223 | held, through the reset that had shown B59 and the pause after it |
-| 21f1ecf | 330201 | `--harsh --wide --old-disks 1 --retention 10 --minutes 7` | 158 to 299 | 7.7 | 38 | 60,131 | **P30**, 1 of 72: a read of the past was refused only after 17.9 s. That is [B75](bug-B75-a-refusal-waits-for-the-past.md), which a6a0212 has too |
+| 21f1ecf | 330201 | `--harsh --wide --old-disks 1 --retention 10 --minutes 7` | 158 to 299 | 7.7 | 38 | 60,131 | **P30**, 1 of 72: a read of the past was refused only after 17.9 s. That is [B75](bugs/B75-a-refusal-waits-for-the-past.md), which a6a0212 has too |
 | 21f1ecf | 330202 | `--harsher --query-nodes 2 --minutes 7` | 124 to 270 | 7.2 | 41 | 89,260 | held |
 | 21f1ecf | 330203 | `--shards 2 --retention 10 --disasters 2 --minutes 6` | 128 to 273 | 6.6 | 123 | 59,044 | **P59**, 2 reads, by the check's own doing (9). The rest held, through two restores |
 | 21f1ecf | 330204 | `--wide --minutes 4 --only lost_deletion_vector hung_disk hung_store_disk full_store_disk` | 168 to 270 | 4.3 | 7 | 43,573 | held, with each of the four |
@@ -577,7 +577,7 @@ Seed 840102 broke the promise that trouble stays where it began. Beside a large 
 No answer was wrong. The pageservers had 64 MB of disk, which is less than the load uses, and the store took 2 to 5 s. Such a cluster waited
 3.8 s with no large job at all, and with 16 GB of disk the same jobs cost at most 0.2 s. A plan of just four large updates failed in one of two tries, that
 time with a commit of 5.01 s. Ingest waited for each upload, and steps waited for catalog pages that had been evicted.
-Both are [mended](bug-B1-a-bystander-on-a-small-disk.md). The plan is `crates/test/chaos/plans/840102.jsonl`, and runs as a test.
+Both are [mended](bugs/B1-a-bystander-on-a-small-disk.md). The plan is `crates/test/chaos/plans/840102.jsonl`, and runs as a test.
 
 ## Does the checker catch anything?
 

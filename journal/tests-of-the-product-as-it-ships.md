@@ -7,7 +7,7 @@ An independent audit of 2422e60 found that CI passed beside 88 reproduced bugs. 
 - **Eviction and rebuilding** had been given an idle machine. With a cache of 122 pages the window of read-ahead was 122 / 64 = 1, and it needs 2, so a scan made one round trip for each page.
   The window now has a floor of 4, and both tests are in the ordinary queue. At a load of about 100 on 32 cores they passed, once each: both of `eviction` in 395 s, and the rebuilding in 147 s.
   They were not run there without the floor, so its own share of that is not known.
-  At a load of 370 the rebuilding failed: see [B217](bug-B217-compaction-starves-beside-writers.md).
+  At a load of 370 the rebuilding failed: see [B217](bugs/B217-compaction-starves-beside-writers.md).
 - **The limit of silence** in the bucket's transport is 1 s again.
 - **Successors are warm** in `failover()`. The tests of images, pageservers and caches use `cold_failover`, since a successor's own pages would hide what they check.
 

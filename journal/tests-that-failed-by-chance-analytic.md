@@ -32,7 +32,7 @@ The third no longer shows by the way that a login catches up unaided, which was 
 
 The changes were read. Those to the union, `ties`, `hostile` and `pins` are as strict as before: each waits for what its assertions presuppose, or orders what SQL leaves unordered.
 
-- `statements::a_stored_setting_that_cannot_be_honoured_holds_again_after_a_reset` had been given a wait too. That hid a wrong answer, [W40](bug-W40-a-login-with-old-stored-settings.md). The system is mended, and the test is as it was.
+- `statements::a_stored_setting_that_cannot_be_honoured_holds_again_after_a_reset` had been given a wait too. That hid a wrong answer, [W40](bugs/W40-a-login-with-old-stored-settings.md). The system is mended, and the test is as it was.
 - The wait in `positions` hides none. A node that is behind refuses others with 57P03, as documented, and the first superuser's statements find the database by the position that they read. Logins
   that follow a change with no read between are still tested, by `protocol::a_stored_setting_is_honoured_or_queries_are_refused`.
 

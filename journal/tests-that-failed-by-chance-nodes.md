@@ -44,14 +44,14 @@ before its reply, it rightly says something else.
 
 ## `node`: `worker::tests::a_job_that_runs_away_costs_only_itself`
 
-It failed once at a load of 100. The system was at fault ([B46](bug-B46-a-starved-worker.md)), and the test is unchanged.
+It failed once at a load of 100. The system was at fault ([B46](bugs/B46-a-starved-worker.md)), and the test is unchanged.
 
 ## `pageservers`: `uploads::a_stalled_store_holds_up_nothing_but_uploads_and_trimming`
 
 It counted too many change layers once, at a load of 300, where `checkpoint --compact` took over 35 s.
 
 **Cause.** It counted all layers, and log goes on being written and flushed while compacting lasts. With the same steps and a store of 2 to 5 s, 9498a74 published five where three are allowed:
-the backlog in one, the checkpoint's, and three of later log. So [L23](bug-L23-an-exchange-under-a-request.md)'s fix is not the cause, though it makes compacting a little longer. The failed run's own files were not kept.
+the backlog in one, the checkpoint's, and three of later log. So [L23](bugs/L23-an-exchange-under-a-request.md)'s fix is not the cause, though it makes compacting a little longer. The failed run's own files were not kept.
 
 **Change.** The same limit, for the layers that begin before the checkpoint's position. And no two layers may overlap, which any leftover of the killed uploader would.
 

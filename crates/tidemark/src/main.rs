@@ -201,7 +201,7 @@ struct FaultOptions {
     #[arg(long, value_name = "PERCENT", value_parser = options::parse_percent)]
     errors: Option<f64>,
     // It shows what a thin link costs, and gains no speed. Unlimited, since it only slows the store.
-    // Set it for tests and benchmarks at size. See journal/bug-C41 for what such a link did.
+    // Set it for tests and benchmarks at size. See journal/bugs/C41 for what such a link did.
     /// How many bytes cross in a second, each way, such as 100MB
     #[arg(long, value_name = "SIZE")]
     bandwidth: Option<bytesize::ByteSize>,

@@ -41,7 +41,7 @@ pub struct ClusterConfig {
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
     /// For benchmarks: added to every safekeeper's acknowledgement, in place of a network. It shows on one
-    /// machine what zones would cost: 1 ms took a lone read from 0.43 to 1.6 ms (journal/bug-W31). Zero, since
+    /// machine what zones would cost: 1 ms took a lone read from 0.43 to 1.6 ms (journal/bugs/W31). Zero, since
     /// it only slows commits. Set it to measure, as journal/07 does.
     #[serde(default, with = "humantime_serde")]
     pub ack_delay: Duration,

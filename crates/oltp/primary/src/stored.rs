@@ -17,7 +17,7 @@ use crate::settings::Settings;
 
 /// In the cluster's configuration: the operator's way in, whatever is stored. Off, since it leaves out
 /// all that `ALTER SYSTEM` has set. Turn it on only to reset a setting that keeps everybody out. It has no
-/// gain to measure. See journal/bug-C9.
+/// gain to measure. See journal/bugs/C9.
 const IGNORE_ALL: &str = "tidemark.ignore_stored_settings";
 
 /// A login that takes longer is not held against the settings: pages may be slow to come.

@@ -44,12 +44,12 @@ pub struct BackupOptions {
     config: Option<PathBuf>,
     /// Copy what the bucket has without asking the nodes, although it may lack the last commits
     // It gains a backup of a cluster that has crashed or is out of reach. Off, so that a nightly job does not
-    // take a short backup for a whole one. Give it by hand in an outage. See journal/bug-W85.
+    // take a short backup for a whole one. Give it by hand in an outage. See journal/bugs/W85.
     #[arg(long)]
     bucket_only: bool,
     /// Do not read back what earlier backups brought, which finds and replaces what is damaged there
     // It gains a backup whose time follows the changes, not the database. Off, since one rotten object would then
-    // spoil every later backup unnoticed. Give it for a large database, on most nights. See journal/bug-L47.
+    // spoil every later backup unnoticed. Give it for a large database, on most nights. See journal/bugs/L47.
     #[arg(long)]
     trust_earlier: bool,
 }

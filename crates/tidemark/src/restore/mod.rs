@@ -64,7 +64,7 @@ struct Manner {
     dry_run: bool,
     /// Go on although objects are lost. The pages that need them cannot be read
     // It gains a database where there would be none, and is off so that nobody takes that for whole. It is
-    // for an object that is gone for good, or is on a pageserver elsewhere. See journal/bug-W56.
+    // for an object that is gone for good, or is on a pageserver elsewhere. See journal/bugs/W56.
     #[arg(long)]
     accept_losses: bool,
 }
