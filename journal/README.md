@@ -8,162 +8,202 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 | `runs-*.md`, `report-*.md` | Past measurements in full, and the reports of independent testing |
 | `bugs/ID-title.md` | One bug each, with who found it and what its fix cost. The letter is its kind: **L**ost data, **W**rong answer, **S**ecurity, **C**rash or hang, **B**roken promise, **U**nproven, or **K**nown at 2422e60 with no id until then |
 
-## Decisions
+## Read these first
+
+- [01](01-stock-postgresql-with-a-shim.md) Stock PostgreSQL with a shim
+- [02](02-the-commit-path.md) The commit path: a ring, and a gate on every reply
+- [87](87-a-disk-that-may-have-gone-back.md) A disk that may have gone back
+- [14](14-differences-between-two-positions.md) One primitive: the difference between two positions, from pages
+- [26](26-a-skeleton-is-a-difference.md) A skeleton is the difference from what the file gives back
+- [74](74-each-table-moves-by-itself.md) Each table moves by itself
+- [20](20-our-own-binder.md) Our own binder, and DataFusion only to execute
+- [51](51-the-backend-carries-the-session.md) The backend says what a session has, and the session takes it along
+- [24](24-the-promises-under-fire.md) The promises under fire
+- [223](223-three-runs-of-ten-minutes.md) Three runs of ten minutes
+
+## Commits: the shim, the gate and the primary
 
 - [01](01-stock-postgresql-with-a-shim.md) Stock PostgreSQL with a shim
 - [02](02-the-commit-path.md) The commit path: a ring, and a gate on every reply
 - [03](03-the-primarys-page-cache.md) The primary's page cache
-- [05](05-forgetting-members-rejoin-as-new-ones.md) A member that has lost its memory rejoins as a new one
-- [06](06-the-safekeepers-disk.md) One thread, one sync, and a note that tells damage from a torn tail
-- [07](07-a-slow-safekeeper.md) A slow safekeeper costs the others nothing, also when it wakes
-- [08](08-redo-in-rust-and-page-images.md) Redo in Rust, and page images for the rarer indexes
 - [09](09-state-outside-relations.md) Commit status as shared pages, shipped whole at boot
+- [45](45-checksums-for-a-primarys-own-files.md) Checksums for a primary's own files
+- [46](46-a-primary-gives-way.md) A primary gives way only to one that has offered to do better
+- [47](47-free-space-after-a-failover.md) Vacuums find the free space again, and why a long soak slows down
+- [53](53-vacuum-settings.md) Vacuum is given more room, and is not called more often
+- [71](71-a-page-says-who-needs-it.md) A page says who needs it
+- [72](72-rations.md) Rations
+- [73](73-placeholders-on-first-use.md) Placeholders on first use
+- [77](77-pacing-a-bulk-writer.md) Pacing a bulk writer
+- [79](79-what-one-definition-may-cost.md) What one definition may cost
+- [82](82-replies-wait-in-the-gateway.md) A reply waits in the gateway, and not in its backend
+- [88](88-two-syncs-side-by-side.md) Two syncs side by side. *Undone by [L64](bugs/L64-a-last-group-cut-twice.md)*
+- [107](107-the-shim-fails-closed.md) The shim fails closed
+- [161](161-a-planned-stop-drains.md) A planned stop drains
+- [162](162-a-successor-starts-warm.md) A successor starts with the leader's hot pages
+- [180](180-a-successor-holds-the-pages.md) A successor holds the hot pages before it is needed
+- [213](213-vacuum-reads-ahead-by-the-map.md) Vacuum reads ahead by the visibility map
+- [214](214-an-age-of-a-billion.md) An age of a billion
+- [222](222-replies-still-wait-for-all-commits.md) Replies still wait for all earlier commits
+
+## The gateway
+
+- [51](51-the-backend-carries-the-session.md) The backend says what a session has, and the session takes it along
+- [52](52-turns-and-not-backends.md) The pool bounds turns, not backends
+- [58](58-caches-under-other-settings.md) What a backend has cached serves only sessions with the same settings
+- [59](59-signalling-a-pooled-session.md) A pooled session can be cancelled and terminated by the id that it was told
+- [60](60-connections-that-die-silently.md) The primary is asked whether a silent backend is waiting
+- [61](61-a-lobby-for-postgresqls-port.md) PostgreSQL's own port has a lobby
+- [83](83-a-core-for-each-worker.md) Each busy worker of the gateway has a core, and its backends join it there
+- [84](84-admission-by-what-backends-wait-for.md) Admission goes by what a backend waits for
+- [112](112-one-running-backend-and-sessions-that-move.md) One backend runs on each core, and sessions move to shorter queues
+- [181](181-a-gateway-hands-over-its-sessions.md) A gateway hands its sessions to its new process
+- [183](183-a-rush-of-logins.md) A rush of logins leaves warm backends warm
+
+## The log
+
+- [05](05-forgetting-members-rejoin-as-new-ones.md) A member that has lost its memory rejoins as a new one
+- [06](06-the-safekeepers-disk.md) One thread, one sync, and a note that tells damage from a torn tail. *[L64](bugs/L64-a-last-group-cut-twice.md) Made it two syncs*
+- [07](07-a-slow-safekeeper.md) A slow safekeeper costs the others nothing, also when it wakes
+- [44](44-changing-the-safekeepers.md) The leader changes the safekeepers, one at a time and outside the log
+- [55](55-a-stale-latest-after-a-rollback.md) A stale `latest` after a hidden rollback
+- [87](87-a-disk-that-may-have-gone-back.md) A disk that may have gone back
+- [121](121-a-slow-witness-is-waited-for-again.md) A slow witness is waited for again, when the safekeepers are in doubt
+
+## Pageservers
+
+- [08](08-redo-in-rust-and-page-images.md) Redo in Rust, and page images for the rarer indexes
 - [10](10-layers-by-position-images-by-stripe.md) Change layers by position, images by stripe
 - [11](11-the-follower-adopts-the-manifest.md) The follower adopts the uploader's manifest
 - [12](12-a-lone-read-is-answered-in-place.md) A lone read is answered on its connection's thread
-- [13](13-a-cluster-on-one-machine.md) A cluster on one machine: the store, the gateway, and finding processes
+- [26](26-a-skeleton-is-a-difference.md) A skeleton is the difference from what the file gives back
+- [27](27-toast-from-the-tables-files.md) A TOAST relation is rebuilt from its table's files
+- [29](29-an-image-is-made-at-a-cut.md) An image is made at a cut
+- [30](30-merging-files-under-images.md) Merging files while images are on their way
+- [31](31-what-images-cost.md) What images cost, and how finely they are fetched
+- [35](35-a-manifest-in-lists.md) A manifest in lists
+- [68](68-workers-decode-values.md) Other processes decode values
+- [69](69-one-limit-for-a-pageserver.md) One limit on a pageserver's memory
+- [118](118-four-costs-that-followed-size.md) Four costs that followed size
+- [119](119-change-layers-merged-by-key.md) Change layers merged by key
+- [130](130-a-pageservers-room.md) A pageserver's room
+- [131](131-splitting-shards.md) Splitting shards
+- [190](190-a-replica-warms-from-its-peer.md) A replica warms from its peer
+- [221](221-asking-the-other-replica.md) Asking the other replica stays as it is
+- [248](248-a-page-request-and-two-tests-that-starve.md) A page request's size, and two tests that starve
+
+## The bucket, retention and restores
+
+- [33](33-a-restore-begins-an-epoch.md) A restore begins an epoch
+- [34](34-one-position-decides-all-deletion.md) One position decides all deletion
+- [36](36-from-a-time-to-a-position.md) From a time to a position
+- [90](90-one-client-for-a-store-that-is-not-ours.md) One client for a store that is not ours
+- [91](91-deleting-only-what-can-be-undeleted.md) Deleting only what can be undeleted
+- [92](92-backups.md) Backups
+- [93](93-fewer-requests-in-series-at-creation.md) Fewer requests in series at creation
+- [102](102-more-small-uploads-at-once.md) More small uploads at once
+- [136](136-a-sweep-lists-what-has-grown-old.md) A sweep lists what has grown old
+- [215](215-verify-and-restore-in-pieces.md) `verify` in pieces, and copies bounded by bytes
+
+## From pages to rows, and the lake
+
 - [14](14-differences-between-two-positions.md) One primitive: the difference between two positions, from pages
 - [15](15-catalogs-and-schema-changes.md) Catalogs from their pages, and schema changes that send no rows
 - [16](16-one-publisher-and-one-head.md) One publisher, and one head
 - [17](17-from-an-address-to-a-row.md) From a heap address to a row of a file
 - [18](18-what-other-engines-see.md) What other engines see
 - [19](19-values-in-arrow.md) Every value exact in Arrow, and the common ones native
+- [66](66-no-value-is-trusted-to-read-back.md) No value is trusted to read back
+- [67](67-values-that-stay-in-their-bytes.md) A value that would grow enormous stays in its bytes
+- [74](74-each-table-moves-by-itself.md) Each table moves by itself
+- [75](75-foreseeing-a-large-commit.md) Foreseeing a large commit
+- [76](76-cuts-by-table.md) Cuts by table, in a process of their own
+- [78](78-catalogs-by-their-changes.md) Reading and sending only what has changed in the catalogs
+- [86](86-foresight-that-waited-for-log.md) A large transaction was foreseen only while more log came
+- [96](96-a-merge-needs-no-room-for-foreseen-rows.md) Foreseen rows are not given up for the room that a merge would take
+- [100](100-a-decimal-for-a-numeric-with-no-precision.md) A decimal for a numeric with no precision
+- [101](101-parquet-by-column-chunk.md) Parquet by column chunk
+- [135](135-iceberg-is-derived-from-the-cuts.md) Iceberg is derived from the cuts
+
+## The analytic endpoint
+
 - [20](20-our-own-binder.md) Our own binder, and DataFusion only to execute
-- [21](21-what-generated-queries-found.md) What generated queries found
 - [22](22-a-tail-that-outlives-its-cut.md) A tail that outlives its cut
 - [23](23-system-catalogs-from-postgresql.md) System catalogs from PostgreSQL itself
-- [24](24-the-promises-under-fire.md) The promises under fire
 - [25](25-functions-of-our-own.md) Functions of our own, admitted by a test
-- [26](26-a-skeleton-is-a-difference.md) A skeleton is the difference from what the file gives back
-- [27](27-toast-from-the-tables-files.md) A TOAST relation is rebuilt from its table's files
-- [28](28-fuzzing-behind-the-checksums.md) Fuzzing behind the checksums
-- [29](29-an-image-is-made-at-a-cut.md) An image is made at a cut
-- [30](30-merging-files-under-images.md) Merging files while images are on their way
-- [31](31-what-images-cost.md) What images cost, and how finely they are fetched
-- [33](33-a-restore-begins-an-epoch.md) A restore begins an epoch
-- [34](34-one-position-decides-all-deletion.md) One position decides all deletion
-- [35](35-a-manifest-in-lists.md) A manifest in lists
-- [36](36-from-a-time-to-a-position.md) From a time to a position
 - [37](37-collations-from-postgresqls-libraries.md) Collations from PostgreSQL's own libraries
 - [38](38-frames-of-our-own.md) Window frames of our own, where DataFusion's are missing or wrong
-- [39](39-random-data-and-common-costs.md) Random data under the generated queries, and what common expressions cost
 - [40](40-spilled-bytes-are-checked.md) Spilled bytes are checked
 - [41](41-filters-in-the-scan-over-decoded-columns.md) Filters in the scan, over decoded columns
 - [42](42-roles-as-they-are-now.md) Roles as they are now
 - [43](43-two-lanes-and-shares-of-memory.md) Two lanes, and shares of memory
-- [44](44-changing-the-safekeepers.md) The leader changes the safekeepers, one at a time and outside the log
-- [45](45-checksums-for-a-primarys-own-files.md) Checksums for a primary's own files
-- [46](46-a-primary-gives-way.md) A primary gives way only to one that has offered to do better
-- [47](47-free-space-after-a-failover.md) Vacuums find the free space again, and why a long soak slows down
-- [48](48-faults-below-the-process.md) Faults below the process, and plans that keep their meaning
-- [49](49-what-the-new-faults-found.md) What the new faults found
-- [50](50-planted-bugs.md) Planted bugs
-- [51](51-the-backend-carries-the-session.md) The backend says what a session has, and the session takes it along
-- [52](52-turns-and-not-backends.md) The pool bounds turns, not backends
-- [53](53-vacuum-settings.md) Vacuum is given more room, and is not called more often
-- [54](54-one-authority-and-no-host-names.md) Nodes know each other by one certificate, and strangers wait in a lobby
-- [55](55-a-stale-latest-after-a-rollback.md) A stale `latest` after a hidden rollback
-- [56](56-an-independent-audit.md) An independent audit of logins, pooling and deletion
-- [57](57-import-and-deployment.md) Getting a database in, and onto real machines
-- [58](58-caches-under-other-settings.md) What a backend has cached serves only sessions with the same settings
-- [59](59-signalling-a-pooled-session.md) A pooled session can be cancelled and terminated by the id that it was told
-- [60](60-connections-that-die-silently.md) The primary is asked whether a silent backend is waiting
-- [61](61-a-lobby-for-postgresqls-port.md) PostgreSQL's own port has a lobby
-- [62](62-postgresqls-own-queries.md) PostgreSQL's own queries, and its last word on errors
 - [63](63-order-and-draws.md) What SQL leaves open and PostgreSQL does not
 - [64](64-one-limit-in-the-allocator.md) One limit, in the allocator
-- [66](66-no-value-is-trusted-to-read-back.md) No value is trusted to read back
-- [67](67-values-that-stay-in-their-bytes.md) A value that would grow enormous stays in its bytes
-- [68](68-workers-decode-values.md) Other processes decode values
-- [69](69-one-limit-for-a-pageserver.md) One limit on a pageserver's memory
 - [70](70-a-grant-follows-its-table.md) A grant follows its table
-- [71](71-a-page-says-who-needs-it.md) A page says who needs it
-- [72](72-rations.md) Rations
-- [73](73-placeholders-on-first-use.md) Placeholders on first use
-- [74](74-each-table-moves-by-itself.md) Each table moves by itself
-- [75](75-foreseeing-a-large-commit.md) Foreseeing a large commit
-- [76](76-cuts-by-table.md) Cuts by table, in a process of their own
-- [77](77-pacing-a-bulk-writer.md) Pacing a bulk writer
-- [78](78-catalogs-by-their-changes.md) Reading and sending only what has changed in the catalogs
-- [79](79-what-one-definition-may-cost.md) What one definition may cost
-- [80](80-jobs-in-the-fault-harness.md) Jobs in the fault harness
-- [81](81-checks-that-could-not-fail.md) Checks that could not fail
-- [82](82-replies-wait-in-the-gateway.md) A reply waits in the gateway, and not in its backend
-- [83](83-a-core-for-each-worker.md) Each busy worker of the gateway has a core, and its backends join it there
-- [84](84-admission-by-what-backends-wait-for.md) Admission goes by what a backend waits for
-- [85](85-verify-and-a-forged-cut.md) A test in which `verify` passed over a forged cut
-- [86](86-foresight-that-waited-for-log.md) A large transaction was foreseen only while more log came
-- [87](87-a-disk-that-may-have-gone-back.md) A disk that may have gone back
-- [88](88-two-syncs-side-by-side.md) Two syncs side by side
-- [90](90-one-client-for-a-store-that-is-not-ours.md) One client for a store that is not ours
-- [91](91-deleting-only-what-can-be-undeleted.md) Deleting only what can be undeleted
-- [92](92-backups.md) Backups
-- [93](93-fewer-requests-in-series-at-creation.md) Fewer requests in series at creation
 - [94](94-totals-that-are-kept-of-each-file.md) Totals that are kept of each file
 - [95](95-plan-once-cheap-keys-and-short-queries-first.md) Planning once, cheap keys, and short queries first
-- [96](96-a-merge-needs-no-room-for-foreseen-rows.md) Foreseen rows are not given up for the room that a merge would take
-- [100](100-a-decimal-for-a-numeric-with-no-precision.md) A decimal for a numeric with no precision
-- [101](101-parquet-by-column-chunk.md) Parquet by column chunk
-- [102](102-more-small-uploads-at-once.md) More small uploads at once
-- [105](105-two-versions-of-postgresql.md) Two versions of PostgreSQL
-- [106](106-the-version-is-in-the-clusters-id.md) The version is in the cluster's id
-- [107](107-the-shim-fails-closed.md) The shim fails closed
-- [108](108-answers-that-changed-in-18.md) Answers that changed in 18
-- [109](109-why-18-is-not-yet-the-default.md) Why 18 is not yet the default
-- [110](110-a-load-that-keeps-its-schedule.md) The load has threads of its own, and says how late it was
-- [111](111-dividing-the-cores.md) The cores are divided, but only while transactions keep them busy
-- [112](112-one-running-backend-and-sessions-that-move.md) One backend runs on each core, and sessions move to shorter queues
-- [117](117-one-queue-for-the-tests.md) One queue for the tests
-- [118](118-four-costs-that-followed-size.md) Four costs that followed size
-- [119](119-change-layers-merged-by-key.md) Change layers merged by key
-- [120](120-what-stalls-the-peak.md) What stalls the peak
-- [121](121-a-slow-witness-is-waited-for-again.md) A slow witness is waited for again, when the safekeepers are in doubt
-- [130](130-a-pageservers-room.md) A pageserver's room
-- [131](131-splitting-shards.md) Splitting shards
-- [135](135-iceberg-is-derived-from-the-cuts.md) Iceberg is derived from the cuts
-- [136](136-a-sweep-lists-what-has-grown-old.md) A sweep lists what has grown old
-- [140](140-joins-that-sift-their-scans.md) joins of our own, whose keys sift the scans
+- [140](140-joins-that-sift-their-scans.md) Joins of our own, whose keys sift the scans
 - [150](150-virtual-columns-are-computed-above-the-scan.md) Virtual columns are computed above the scan
 - [151](151-infinite-intervals.md) Infinite intervals
 - [152](152-collations-from-postgresqls-own-installation.md) Collations from PostgreSQL's own installation
-- [153](153-following-a-source.md) Following a source
 - [155](155-sorts-and-windows-of-our-own.md) Sorts and windows of our own
 - [156](156-no-state-holds-a-whole-group.md) No state holds a whole group
 - [157](157-joins-that-spill.md) Joins that spill
-- [161](161-a-planned-stop-drains.md) A planned stop drains
-- [162](162-a-successor-starts-warm.md) A successor starts with the leader's hot pages
-- [165](165-a-short-manual.md) A short manual, with the rare cases beside the code
-- [166](166-a-package.md) A package, with PostgreSQL 18 in it where the distribution has none
-- [170](170-seventeen-cores-for-transactions.md) Seventeen cores for transactions, and the background's only when saturated
-- [171](171-the-backgrounds-bursts.md) The background's bursts, and the first runs of ten minutes
-- [172](172-where-the-bytes-go.md) Where the bytes go
-- [180](180-a-successor-holds-the-pages.md) A successor holds the hot pages before it is needed
-- [181](181-a-gateway-hands-over-its-sessions.md) A gateway hands its sessions to its new process
-- [182](182-the-peak-through-faults.md) The peak through each fault
-- [183](183-a-rush-of-logins.md) A rush of logins leaves warm backends warm
-- [190](190-a-replica-warms-from-its-peer.md) A replica warms from its peer
-- [191](191-twelve-sparse-terabytes-on-eight-shards.md) Twelve sparse terabytes on eight shards
-- [197](197-one-query-on-several-nodes.md) one query on several nodes
-- [198](198-groupings-and-deals-of-our-own.md) groupings and deals of our own, and less work on one thread
-- [199](199-decoded-columns-as-codes.md) decoded columns as short codes
+- [197](197-one-query-on-several-nodes.md) One query on several nodes
+- [198](198-groupings-and-deals-of-our-own.md) Groupings and deals of our own, and less work on one thread
+- [199](199-decoded-columns-as-codes.md) Decoded columns as short codes
 - [205](205-the-row-store-answers-what-the-engine-refuses.md) The row store answers what the engine refuses
 - [206](206-inlining-sql-functions.md) Inlining SQL functions
 - [207](207-row-security-in-the-engine.md) Row security in the engine
 - [208](208-temporary-tables.md) Temporary tables, and keeping a result
-- [213](213-vacuum-reads-ahead-by-the-map.md) Vacuum reads ahead by the visibility map
-- [214](214-an-age-of-a-billion.md) An age of a billion
-- [215](215-verify-and-restore-in-pieces.md) `verify` in pieces, and copies bounded by bytes
-- [216](216-sizing-for-12-tb.md) How the sizes for 12 TB were derived
+- [227](227-the-order-of-union-all.md) The order of UNION ALL
+
+## The peak, and size
+
+- [110](110-a-load-that-keeps-its-schedule.md) The load has threads of its own, and says how late it was
+- [111](111-dividing-the-cores.md) The cores are divided, but only while transactions keep them busy
+- [120](120-what-stalls-the-peak.md) What stalls the peak
+- [170](170-seventeen-cores-for-transactions.md) Seventeen cores for transactions, and the background's only when saturated
+- [171](171-the-backgrounds-bursts.md) The background's bursts, and the first runs of ten minutes
+- [172](172-where-the-bytes-go.md) Where the bytes go
+- [182](182-the-peak-through-faults.md) The peak through each fault
+- [191](191-twelve-sparse-terabytes-on-eight-shards.md) Twelve sparse terabytes on eight shards
+- [216](216-sizing-for-12-tb.md) How the sizes for 12 TB were derived. *Replaced by 235*
 - [220](220-the-peak-on-a-host-that-steals.md) The peak on a host that steals
-- [221](221-asking-the-other-replica.md) Asking the other replica stays as it is
-- [222](222-replies-still-wait-for-all-commits.md) Replies still wait for all earlier commits
 - [223](223-three-runs-of-ten-minutes.md) Three runs of ten minutes
-- [226](226-the-suites-at-full-scale.md) the suites at the scale of their goals
-- [227](227-the-order-of-union-all.md) the order of UNION ALL
+- [226](226-the-suites-at-full-scale.md) The suites at the scale of their goals
 - [232](232-real-rows-at-three-sizes.md) Real rows at three sizes
 - [233](233-kept-totals-end-near-20-gb.md) Kept totals end near 20 GB
 - [234](234-a-thin-terabyte-and-4000-sparse-rounds.md) A thin terabyte, and 4,000 sparse rounds
 - [235](235-sizing-after-the-runs.md) Sizing, after the runs
+
+## Moving in, deploying and versions of PostgreSQL
+
+- [13](13-a-cluster-on-one-machine.md) A cluster on one machine: the store, the gateway, and finding processes
+- [54](54-one-authority-and-no-host-names.md) Nodes know each other by one certificate, and strangers wait in a lobby
+- [57](57-import-and-deployment.md) Getting a database in, and onto real machines
+- [105](105-two-versions-of-postgresql.md) Two versions of PostgreSQL
+- [106](106-the-version-is-in-the-clusters-id.md) The version is in the cluster's id
+- [108](108-answers-that-changed-in-18.md) Answers that changed in 18
+- [109](109-why-18-is-not-yet-the-default.md) Why 18 is not yet the default
+- [153](153-following-a-source.md) Following a source
+- [165](165-a-short-manual.md) A short manual, with the rare cases beside the code
+- [166](166-a-package.md) A package, with PostgreSQL 18 in it where the distribution has none
 - [238](238-moving-ten-gigabytes.md) Moving ten gigabytes
 - [239](239-the-job-and-faults-on-18.md) Kestrel's job, and faults, on 18
-- [248](248-a-page-request-and-two-tests-that-starve.md) A page request's size, and two tests that starve
+
+## Testing
+
+- [21](21-what-generated-queries-found.md) What generated queries found
+- [24](24-the-promises-under-fire.md) The promises under fire
+- [28](28-fuzzing-behind-the-checksums.md) Fuzzing behind the checksums
+- [39](39-random-data-and-common-costs.md) Random data under the generated queries, and what common expressions cost
+- [48](48-faults-below-the-process.md) Faults below the process, and plans that keep their meaning
+- [49](49-what-the-new-faults-found.md) What the new faults found
+- [50](50-planted-bugs.md) Planted bugs
+- [56](56-an-independent-audit.md) An independent audit of logins, pooling and deletion
+- [62](62-postgresqls-own-queries.md) PostgreSQL's own queries, and its last word on errors
+- [80](80-jobs-in-the-fault-harness.md) Jobs in the fault harness
+- [81](81-checks-that-could-not-fail.md) Checks that could not fail
+- [85](85-verify-and-a-forged-cut.md) A test in which `verify` passed over a forged cut
+- [117](117-one-queue-for-the-tests.md) One queue for the tests
