@@ -67,25 +67,17 @@ ci-dependencies: test-dependencies
 test-release: package
 	scripts/try-release
 
-# The scripts of the bugs that were mended since 2422e60, each of which must pass. They need root.
-# CI has time for MENDED=guards: the starred ones, the losses, the wrong answers and the holes.
-MENDED ?= mended
-.PHONY: test-mended
-test-mended: build
+# The bugs' scripts that CI runs. They need root.
+.PHONY: test-scripts
+test-scripts: build
 	@scripts/install-dependencies --faults
-	JOBS=$${JOBS:-$$(($$(nproc) / 3 + 2))} tests/bugs/run target/release/tidemark $(MENDED)
+	JOBS=$${JOBS:-$$(($$(nproc) * 5 / 9))} tests/regress/run target/release/tidemark ci
 
-# The scripts of the bugs that are still open, each of which is expected to fail. They need root.
-.PHONY: test-known-issues
-test-known-issues: build
-	@scripts/install-dependencies --faults
-	tests/bugs/expected-failures target/release/tidemark
-
-# The scripts of all bugs, mended or not, or of BUGS: BUGS="L1 W". They need root, and about an hour.
+# The scripts of all bugs, mended or not, or of BUGS: BUGS="L1 gateway". They need root, and about an hour.
 .PHONY: test-bugs
 test-bugs: build
 	@scripts/install-dependencies --faults
-	tests/bugs/run target/release/tidemark $(BUGS)
+	tests/regress/run target/release/tidemark $(BUGS)
 
 # A cluster of the older build OLD is taken to this one in each way that there is. About five minutes.
 .PHONY: test-upgrade
@@ -112,6 +104,7 @@ lint: test-dependencies
 	scripts/lint-scripts
 	scripts/check-links
 	scripts/check-crates
+	tests/regress/run --check
 	scripts/planted-bugs --check
 	cargo clippy --locked --workspace --all-targets --target-dir target/clippy -- -D warnings
 

@@ -1,3 +1,0 @@
-#!/bin/bash
-# B239. What is left: a role that may only read cannot look words up, so a sound index on a wrapper of to_tsvector(text) is refused.
-HOW=reader exec "$(dirname "$0")/../schemas/import_refuses_sound_indexes.sh" "$@"

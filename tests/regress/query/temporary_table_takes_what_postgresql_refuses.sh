@@ -1,0 +1,16 @@
+#!/bin/bash
+# Bug: W177
+# State: open
+# docs/sql.md: "PostgreSQL's answer or a clear error", and "that covers error codes". These statements on temporary tables end otherwise than in PostgreSQL, and none is refused with 0A000.
+. "$(dirname "$0")/../lib.sh"
+up
+ask() { psql -XqAt -v VERBOSITY=sqlstate "$1" -c "SET client_min_messages = error" -f - <<<"$2" 2>&1 | sed 's/.*ERROR: *//' | paste -sd ' '; }
+compare() { local right got; right=$(ask "$OLTP" "$2"); got=$(ask "$OLAP" "$2")
+    [ "$got" = "$right" ] || [[ $got == *0A000* ]] || bad "$1: PostgreSQL [$right], analysts [$got]"; }
+keyed="CREATE TEMP TABLE w (id int PRIMARY KEY); INSERT INTO w VALUES (1), (2), (3);"
+compare control "$keyed UPDATE w SET id = id + 10; UPDATE w SET id = 1; SELECT sum(id) FROM w"; [ "$FAILED" = 0 ] || exit 2
+compare "a key that is shifted" "$keyed UPDATE w SET id = id + 1; SELECT sum(id) FROM w"
+compare "IF NOT EXISTS" "CREATE TEMP TABLE w (a int, b int); CREATE INDEX i ON w (a); CREATE UNIQUE INDEX IF NOT EXISTS i ON w (a); INSERT INTO w VALUES (1, 1), (1, 2); SELECT count(*) FROM w"
+compare "a bad default" "CREATE TEMP TABLE w (a int DEFAULT 'abc'); SELECT count(*) FROM w"
+compare "a held cursor that fails" "BEGIN; CREATE TEMP TABLE w AS SELECT 0 AS a; DECLARE c CURSOR WITH HOLD FOR SELECT 1 / a FROM w; COMMIT; SELECT count(*) FROM w"
+exit $FAILED

@@ -1,0 +1,136 @@
+"""Runs a script's cases, and judges how they ended."""
+
+import functools
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+import time
+from dataclasses import dataclass
+from enum import Enum
+from pathlib import Path
+
+from heads import FOLDER, Script
+
+MENDED_SECONDS = 900
+OPEN_SECONDS = 180
+UNTIMED_SECONDS = 60
+LAST_LINES = 12
+# Nothing that a script starts or mounts outlives these namespaces.
+ISOLATED = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+ISOLATED += ["bash", "-c", 'ip link set lo up; timeout "$@"; exit $?', "-"]
+
+
+class Verdict(Enum):
+    PASSES = "passes"
+    FAILS_AS_EXPECTED = "fails, as expected"
+    RACE_MISSED = "missed its race"
+    LEFT_OUT = "LEFT OUT"
+    FAILS = "FAILS"
+    TIMED_OUT = "TIMED OUT"
+    NOT_SET_UP = "COULD NOT BE SET UP"
+    PASSES_UNEXPECTEDLY = "PASSES UNEXPECTEDLY"
+
+    def is_expected(self) -> bool:
+        return self in (Verdict.PASSES, Verdict.FAILS_AS_EXPECTED, Verdict.RACE_MISSED)
+
+
+BY_EXIT_CODE = {0: Verdict.PASSES, 1: Verdict.FAILS, 124: Verdict.TIMED_OUT}
+
+
+@dataclass(frozen=True)
+class Test:
+    """One case of a mended bug's script, or all cases of an open one's, since only one of those need fail."""
+
+    script: Script
+    cases: list[str]
+
+    @property
+    def name(self) -> str:
+        return self.script.name if self.script.is_open else f"{self.script.name} {self.cases[0]}".strip()
+
+    def expected_seconds(self) -> float:
+        return recorded_seconds().get(f"{self.script.name}.sh", UNTIMED_SECONDS)
+
+
+@dataclass(frozen=True)
+class Outcome:
+    verdict: Verdict
+    seconds: float
+    explanation: str
+
+
+@functools.cache
+def recorded_seconds() -> dict[str, float]:
+    lines = (FOLDER / "times.tsv").read_text().splitlines()
+    return {name: float(seconds) for name, seconds in map(str.split, lines)}
+
+
+def tests_of(scripts: list[Script]) -> list[Test]:
+    return [Test(it, cases) for it in scripts for cases in ([it.cases] if it.is_open else [[c] for c in it.cases])]
+
+
+def install_clients() -> None:
+    """A script's namespace has no network to install them from."""
+    subprocess.run([FOLDER / "python", "-c", ""], check=True)
+
+
+def earlier_program(script: Script) -> Path | None:
+    if old := os.environ.get("OLD"):
+        return Path(old).resolve()
+    if script.release and (releases := os.environ.get("RELEASES")):
+        return next(Path(releases).resolve().glob(f"{script.release}*/tidemark"), None)
+    return None
+
+
+def lack(script: Script) -> str | None:
+    """What the script needs and this run does not have."""
+    if os.geteuid() != 0:
+        return "root"
+    if script.release and not earlier_program(script):
+        return f"an earlier release, as $RELEASES/{script.release}/tidemark"
+    if script.needs_spark and not os.environ.get("SPARK"):
+        return "Spark, and SPARK=1"
+    return None
+
+
+def run_case(script: Script, case: str, program: Path, log: Path) -> Verdict:
+    seconds = os.environ.get("SCRIPT_SECONDS") or str(OPEN_SECONDS if script.is_open else MENDED_SECONDS)
+    # The cluster goes here, so that a script which is cut off leaves nothing.
+    scratch = tempfile.mkdtemp(prefix="")
+    os.chmod(scratch, 0o755)
+    variables = [f"TMPDIR={scratch}", *([f"OLD={earlier_program(script)}"] if script.release else []), *case.split()]
+    command = [*ISOLATED, seconds, "env", *variables, f"./{script.name}.sh", str(program)]
+    try:
+        with log.open("w") as output:
+            code = subprocess.call(command, cwd=FOLDER, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+    finally:
+        if not os.environ.get("KEEP"):
+            shutil.rmtree(scratch, ignore_errors=True)
+    return BY_EXIT_CODE.get(code, Verdict.NOT_SET_UP)
+
+
+def verdict_on_open(script: Script, verdicts: list[Verdict]) -> Verdict:
+    if Verdict.NOT_SET_UP in verdicts:
+        return Verdict.NOT_SET_UP
+    if set(verdicts) != {Verdict.PASSES}:
+        return Verdict.FAILS_AS_EXPECTED
+    return Verdict.RACE_MISSED if script.is_race else Verdict.PASSES_UNEXPECTEDLY
+
+
+def last_lines(log: Path) -> str:
+    lines = log.read_text(errors="replace").splitlines()[-LAST_LINES:]
+    return "".join([f"\n  {log} ends:", *(f"\n    {line[:300]}" for line in lines)])
+
+
+def run(test: Test, program: Path, logs: Path) -> Outcome:
+    script, started = test.script, time.monotonic()
+    if needed := lack(script):
+        return Outcome(Verdict.LEFT_OUT, 0, f"It needs {needed}.")
+    logs.mkdir(parents=True, exist_ok=True)
+    files = [logs / (re.sub(r"\W", "_", f"{script.name} {case}".strip()) + ".log") for case in test.cases]
+    verdicts = [run_case(script, case, program, log) for case, log in zip(test.cases, files, strict=True)]
+    verdict = verdict_on_open(script, verdicts) if script.is_open else verdicts[0]
+    advice = " If its bug is mended, write `# State: mended`." if verdict == Verdict.PASSES_UNEXPECTEDLY else ""
+    return Outcome(verdict, time.monotonic() - started, f"{verdict.value}.{advice}" + "".join(map(last_lines, files)))
