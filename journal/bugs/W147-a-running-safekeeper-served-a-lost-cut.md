@@ -30,7 +30,11 @@ A start also takes no unnoted tail from a scar, and trimming stops before one or
 
 **Cost.** Two more CRCs of a group while it is in a scar. Plain damage in a scar makes all of it unreadable on that member. `progress` has a further part, with a version of its own, which earlier releases pass over.
 
-**Remains.** A member that has also lost `progress` knows no scars, and keeps the dead records: `safekeeper_without_progress_serves_a_lost_cut.sh` is expected to fail. By reading, so does one whose cut an earlier release made.
+**Test.** `tests/regress/log/restarted_safekeeper_serves_a_lost_cut.sh`, which fails at 1669b5b.
+
+## Without `progress`
+
+A member that had also lost `progress` knew no scars, and kept the dead records.
 Its disk is then byte for byte that of a member whose log is right, so only a peer can tell. Three forms were worked through against the code, and none was built:
 
 | Form | Why not |
@@ -39,6 +43,26 @@ Its disk is then byte for byte that of a member whose log is right, so only a pe
 | Save the scars' ranges in `control`, and take them for damage until a peer has given them again | The last copy stays on the disk, but cannot be read. Nor can members mend each other who have all lost `progress` and share a scar |
 | Compare with a peer, and serve the log unproven if none answers | The script's peers are silent just then, so it still fails |
 
-The first two give up commits after two faults, to prevent a wrong answer that takes three and a coincidence of positions.
+The first two give up commits after two faults, to prevent a wrong answer that takes three and a coincidence of positions. So it was left open.
 
-**Test.** `tests/bugs/ledger/restarted_safekeeper_serves_a_lost_cut.sh`, which fails at 1669b5b.
+**The wrong guess** was that the log must be either served or destroyed. It has two kinds of reader, and only a restore needs it.
+
+**Fix.** Such a member moves `wal/` to `unproven/`, and rejoins with no log. A prototype that only dropped the log took three lines and passed the script, but lost the last copy.
+A restore asks each rejoining member what it has set aside, ranks that among the other logs, and has the member take it back. The member refuses unless every voter is written off.
+The part that the member's present leader would have cut is never offered. The directory is deleted when the member votes again, or the bucket has all of it.
+
+| Not taken | Why not |
+|---|---|
+| Leaving the log in place, unread, until a leader is followed | If the two others die while it fetches, it has given up the last copy |
+| Having `restore` read the files | The safekeeper may be on another machine |
+| A new version of the protocol | Versions must be equal, so no cluster could upgrade node by node. The call is a further one, and an earlier release only closes that connection |
+
+**A gain beside it.** By reading, a lone survivor without `progress` used to give a restore nothing if the bucket reached past its log's start, since it knew of no commit.
+The bucket's log now stands in for that knowledge: the two are compared, and a log that differs is not used.
+
+**Cost.** The member fetches its whole log again, and needs room for it twice meanwhile.
+
+**Remains.** A restore that has only this log takes its dead records too, if they lie beyond the bucket: nothing is left to compare them with.
+A cut that a release without scars made is unprotected until that log is trimmed.
+
+**Tests.** `tests/regress/log/safekeeper_without_progress_serves_a_lost_cut.sh`, which fails at e56d42f9. `a_member_without_its_progress_keeps_its_log_aside_until_it_has_rejoined`, and `so_is_the_log_that_a_safekeeper_has_set_aside` for the restore.

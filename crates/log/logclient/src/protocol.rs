@@ -6,7 +6,7 @@ use base::{Lsn, Term};
 use bytes::Bytes;
 use node::clock::BootTime;
 use node::{ClusterConfig, Role};
-use quorum::{Fetch, MemberId, Request, Seat, Time, Timing};
+use quorum::{Fetch, MemberId, Request, Seat, Time, Timing, Tip};
 use serde::{Deserialize, Serialize};
 
 /// The largest frame is a segment's worth of log in front of a trimmed log's start.
@@ -35,6 +35,16 @@ pub enum LogCall {
     Read { from: Lsn },
     /// The log up to here is in the object store. Answered with `()`.
     Archived(Lsn),
+    /// For a restore. Answered with an optional [`SetAside`]. A safekeeper takes that log back, and so
+    /// can give it out, only once all members have been written off.
+    SetAside { takes_back: bool },
+}
+
+/// The log of a safekeeper that has lost its `progress`, if it is longer than what that has fetched since.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SetAside {
+    pub tip: Tip,
+    pub commit: Tip,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -139,6 +139,11 @@ impl Acceptor {
         self.leader_commit.min(self.flushed.end)
     }
 
+    /// How far it has heard that the log is committed, whether or not it has that log.
+    pub fn leader_commit(&self) -> Lsn {
+        self.leader_commit
+    }
+
     pub fn known(&self) -> &Gossip {
         &self.known
     }

@@ -9,9 +9,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use base::LogEnd;
-use logclient::protocol::{member_id, now, timing};
+use logclient::protocol::{SetAside, member_id, now, timing};
 use node::NodeConfig;
-use quorum::{Acceptor, Address, Effect, Fetched, MemberId, Recovered, Reply, Report, Request};
+use quorum::{
+    Acceptor, Address, Effect, Fetched, MemberId, Recovered, Reply, Report, Request, Standing,
+};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
@@ -42,6 +44,11 @@ pub enum Event {
     Diverged {
         good: LogEnd,
         generation: u64,
+    },
+    /// Answered with the log that is set aside, after taking it back if that is asked for.
+    SetAside {
+        takes_back: bool,
+        answer: oneshot::Sender<Option<SetAside>>,
     },
 }
 
@@ -155,8 +162,31 @@ impl Engine {
                 self.acceptor = new_acceptor(&self.config, &self.imprint, recovered)?;
             }
             Event::Diverged { .. } => {}
+            Event::SetAside { takes_back, answer } => {
+                answer.send(self.set_aside(takes_back)?).ok();
+            }
         }
         self.carry_out_effects()
+    }
+
+    fn set_aside(&mut self, takes_back: bool) -> Result<Option<SetAside>> {
+        self.finish_group()?;
+        let (history, known) = (self.acceptor.history(), self.acceptor.known());
+        let end = self.store.aside.end_in(history).filter(|it| *it > self.acceptor.flushed().end);
+        let Some(end) = end else { return Ok(None) };
+        let commit = history.tip(self.acceptor.leader_commit().min(end));
+        let found = SetAside { tip: history.tip(end), commit };
+        if takes_back {
+            // Only a restore writes everybody off, and no primary can lead after that.
+            if !known.roster.voters().all(|voter| known.marks.is_written_off(voter)) {
+                return Ok(None);
+            }
+            tracing::warn!("a restore has asked for the log that was set aside, up to {end}");
+            let recovered = self.disk.take_back(end)?;
+            self.acceptor = new_acceptor(&self.config, &self.imprint, recovered)?;
+            self.finish_group()?;
+        }
+        Ok(Some(found))
     }
 
     fn finish_group(&mut self) -> Result<()> {
@@ -164,7 +194,10 @@ impl Engine {
         let (flushed, received) = self.disk.sync()?;
         self.acceptor.synced(now(), flushed, received);
         let acceptor = &self.acceptor;
-        self.disk.note_progress(flushed, acceptor.commit(), &acceptor.known().marks)?;
+        // A log that is set aside is committed further than the one that is being fetched.
+        let is_rejoining = acceptor.standing() == Standing::Rejoining;
+        let commit = if is_rejoining { acceptor.leader_commit() } else { acceptor.commit() };
+        self.disk.note_progress(flushed, commit, &acceptor.known().marks)?;
         self.carry_out_effects()?;
 
         let acceptor = &self.acceptor;

@@ -9,7 +9,7 @@ use base::{LogEnd, Lsn};
 use logclient::Directory;
 use node::NodeConfig;
 use pgformat::wal::{SEGMENT_BYTES, Scanner, segment_start};
-use quorum::{Fetch, Offer};
+use quorum::{Fetch, Offer, Standing};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -70,12 +70,23 @@ impl Janitor {
             if self.chores.suspects_damage.swap(false, Ordering::Relaxed) {
                 self.scrub().await?;
             }
+            self.discard_what_is_set_aside().await?;
             // Beyond its commit position, this member's log may not be the one that was archived.
             let limit = self.chores.archived().min(self.store.view().commit);
             if std::mem::replace(&mut trimmed_for, limit) != limit {
                 self.trim(limit).await?;
             }
         }
+    }
+
+    /// Once this member or the bucket has all of it that is committed.
+    async fn discard_what_is_set_aside(&self) -> Result<()> {
+        let view = self.store.view();
+        let is_spare = |end| view.standing == Standing::Voting || end <= self.chores.archived();
+        if self.store.aside.end_in(&view.history).is_some_and(is_spare) {
+            self.blocking(&view, |store, _| store.aside.discard()).await?;
+        }
+        Ok(())
     }
 
     /// Checks every record, and does not return until each is right.

@@ -14,7 +14,7 @@ use quorum::{Address, Fetch, Fetched, MemberId, Offer, Reply, Request};
 use serde::Serialize;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use wire::{Credentials, Receiver, Sender};
@@ -179,6 +179,11 @@ impl Server {
                 LogCall::Archived(position) => {
                     self.chores.note_archived(position);
                     sender.send(&()).await?;
+                }
+                LogCall::SetAside { takes_back } => {
+                    let (answer, answered) = oneshot::channel();
+                    self.events.send(Event::SetAside { takes_back, answer }).await?;
+                    sender.send(&answered.await?).await?;
                 }
             }
             let Ok(next) = timeout(IDLE_MAX, receiver.receive()).await else { return Ok(()) };

@@ -502,8 +502,17 @@ async fn salvage(
     }
     let mut reach = committed.max(counted.reach);
     if let Some(tail) = Tail::find(&survey, &stopped, replicas).await {
-        reach = reach.max(tail.commit(&survey.cluster).await.context("run the restore again")?);
-        with_survivors(&survey.cluster, &roster, check_surveyed(&survey, reach)).await?;
+        let end = reach.max(tail.commit(&survey.cluster).await.context("run the restore again")?);
+        match with_survivors(&survey.cluster, &roster, check_surveyed(&survey, end)).await {
+            Err(error)
+                if tail.is_set_aside && reach <= survey.reach && error.is::<OtherHistory>() =>
+            {
+                progress(
+                    "The log that a safekeeper had set aside is of another history, and is not used.",
+                )
+            }
+            checked => reach = checked.map(|()| end)?,
+        }
     }
     if reach > survey.reach {
         survey.write_lost_records().await?;

@@ -160,6 +160,28 @@ async fn the_log_of_a_safekeeper_that_is_left_is_saved() {
 }
 
 #[tokio::test]
+async fn so_is_the_log_that_a_safekeeper_has_set_aside() {
+    let cluster = Cluster::start().await;
+    cluster.psql(&format!("{CREATE} {}", insert("archived", 10))).await;
+    cluster.checkpoint().await;
+    cluster.tidemark(&["store-faults", "--stall"]).await;
+    cluster.psql(&insert("both", 1000)).await;
+    let committed = cluster.position().await;
+    wait_until_known(&cluster, "safekeeper-3").await;
+    crash(&cluster).await;
+    for name in ["safekeeper-1", "safekeeper-2", "pageserver-1", "pageserver-2"] {
+        cluster.wipe(name).await;
+    }
+    fs::remove_file(cluster.node_dir("safekeeper-3").join("progress")).unwrap();
+
+    assert!(restore(&cluster, &["--dry-run"]).await >= committed);
+    assert!(cluster.node_dir("safekeeper-3").join("unproven").exists());
+    assert!(restore(&cluster, &[]).await >= committed);
+    cluster.up(&[]).await;
+    assert_histories(&cluster, "archived|10\nboth|1000").await;
+}
+
+#[tokio::test]
 async fn a_clean_stop_vouches_for_nothing_once_the_cluster_has_run_again() {
     let cluster = Cluster::start().await;
     cluster.down().await;

@@ -8,10 +8,12 @@
 //! | `progress` | how far the log was synced and committed, under which term, the peers' marks, and the [scars](scars), twice | after each sync of the log, and synced before the acknowledgement |
 //! | `lock` | which imprint is about this directory | at a start that finds none |
 //! | `lease-holders-1.json` | the query nodes that may have a [lease](node::holders) | when that changes, and not synced |
+//! | `unproven/` | the log that was [set aside](aside) when `progress` was lost | once, and read only for a restore |
 //! | `epoch-N/` | the log and its files, from before a restore | never again, and not read |
 //!
 //! The [imprint](imprint) is not in the directory, so that it does not go back with it.
 
+mod aside;
 mod files;
 pub mod fuzz;
 mod imprint;
@@ -169,6 +171,18 @@ impl Disk {
         Ok(self.recovered(None))
     }
 
+    /// For a restore, once the epoch has ended: the log that was set aside becomes this member's again, up to `until`.
+    pub fn take_back(&mut self, until: Lsn) -> Result<Recovered> {
+        let start = self.store.view().start;
+        self.sync()?;
+        self.store.scars.lock().trim(Lsn::MAX);
+        self.cut(start, Lsn::MAX)?;
+        self.store.exchange_log(|aside| aside.give_back())?;
+        let end = self.adopt_tail(until)?;
+        self.cut(end, Lsn::MAX)?;
+        Ok(self.recovered(None))
+    }
+
     /// Clears away whatever is left: without the control file it means nothing.
     fn empty(config: &NodeConfig, lock: DirectoryLock) -> Result<Disk> {
         files::replace(&config.dir.join("start"), &LogEnd::default())?;
@@ -176,6 +190,7 @@ impl Disk {
         let (cluster, epoch) = (config.cluster.id, config.cluster.epoch);
         let control = Control { cluster, epoch, name: config.name.clone(), saved };
         let mut disk = Disk::new(config, lock, control)?;
+        disk.store.aside.discard()?;
         disk.cut(LogEnd::default(), Lsn::MAX)?;
         Ok(disk)
     }
@@ -196,7 +211,10 @@ impl Disk {
         );
         let mut disk = Disk::new(config, lock, control)?;
         let view = disk.store.view();
-        if let Some(noted) = Progress::load(&config.dir, &disk.control.saved)? {
+        let noted = Progress::load(&config.dir, &disk.control.saved)?;
+        // Nobody else has cut the log of an only voter, and nobody could give it another.
+        let is_unproven = noted.is_none() && !view.was_alone;
+        if let Some(noted) = noted {
             let flushed =
                 if noted.flushed.end > view.start.end { noted.flushed } else { view.start };
             disk.store.take_scars(noted.scars.clone()).context("cannot read the log")?;
@@ -211,22 +229,35 @@ impl Disk {
             disk.save(Saved { rejoining: true, ..disk.control.saved.clone() })?;
         }
 
-        // What follows was perhaps never synced. After a failed sync it can even be in the kernel's
-        // cache alone and count as clean, so it is written again. In a scar it may be the dead records.
-        let mut end = disk.progress.flushed;
-        while disk.store.scars.lock().around(end.end).is_none() {
-            match disk.store.read(end, end.end + BATCH_BYTES, Lsn::MAX) {
+        let mut end = disk.adopt_tail(Lsn::MAX)?;
+        if is_unproven && end != view.start {
+            let preamble = disk.store.preamble(view.start.end).context("cannot read the log")?;
+            disk.store.exchange_log(|aside| aside.keep(end, &view.history))?;
+            Writer::begin(disk.store.clone(), view.start, &preamble)?;
+            end = view.start;
+        }
+        disk.cut(end, Lsn::MAX)?;
+        tracing::info!("the log runs from {} to {}", view.start.end, end.end);
+        Ok(disk)
+    }
+
+    /// Gives the end of the good records that follow the noted ones.
+    ///
+    /// They were perhaps never synced. After a failed sync they can even be in the kernel's cache alone
+    /// and count as clean, so they are written again. In a scar they may be the dead records.
+    fn adopt_tail(&self, until: Lsn) -> Result<LogEnd> {
+        let (view, mut end) = (self.store.view(), self.progress.flushed);
+        while self.store.scars.lock().around(end.end).is_none() {
+            match self.store.read(end, end.end + BATCH_BYTES, until) {
                 Ok(records) => {
-                    disk.store.rewrite(&view, end.end, &records.bytes)?;
+                    self.store.rewrite(&view, end.end, &records.bytes)?;
                     end = records.end;
                 }
                 Err(Unreadable::Invalid(_) | Unreadable::Foreign(_)) => break,
                 Err(error) => return Err(error).context("cannot read the end of the log"),
             }
         }
-        disk.cut(end, Lsn::MAX)?;
-        tracing::info!("the log runs from {} to {}", view.start.end, end.end);
-        Ok(disk)
+        Ok(end)
     }
 
     fn new(config: &NodeConfig, lock: DirectoryLock, control: Control) -> Result<Disk> {
@@ -388,7 +419,7 @@ pub fn set_aside_old_epoch(config: &NodeConfig) -> Result<()> {
     let aside = config.dir.join(format!("epoch-{epoch}"));
     fs::create_dir_all(&aside)?;
     // The control file goes last: without it, what is left would be cleared away.
-    for name in ["wal", "start", "progress", "control"] {
+    for name in ["wal", aside::NAME, "start", "progress", "control"] {
         if fs::exists(config.dir.join(name))? {
             fs::rename(config.dir.join(name), aside.join(name))?;
             files::sync_directory(&aside)?;

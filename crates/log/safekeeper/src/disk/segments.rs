@@ -33,12 +33,18 @@ pub struct Segments {
 impl Segments {
     pub fn open(cluster: ClusterId, dir: &Path) -> Result<Segments> {
         let (wal, spares) = (dir.join("wal"), dir.join("spare"));
-        for path in [&wal, &spares] {
+        let segments = Segments { cluster, wal, spares, unfinished_spare: dir.join("spare.new") };
+        segments.create_directories()?;
+        Ok(segments)
+    }
+
+    pub fn create_directories(&self) -> Result<()> {
+        for path in [&self.wal, &self.spares] {
             fs::create_dir_all(path)
                 .with_context(|| format!("cannot create {}", path.display()))?;
             sync_directory(path)?;
         }
-        Ok(Segments { cluster, wal, spares, unfinished_spare: dir.join("spare.new") })
+        sync_directory(self.wal.parent().context("the log is in a directory")?)
     }
 
     /// Fills `buffer`, which must not reach into the next segment. What is missing reads as zeros.

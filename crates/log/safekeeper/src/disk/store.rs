@@ -13,6 +13,7 @@ use pgformat::wal::{SEGMENT_BYTES, Scanner, segment_start};
 use quorum::{MemberId, Recall, Roster, Standing, TermHistory};
 use tokio::sync::watch;
 
+use super::aside::Aside;
 use super::files::{self, NamedFile};
 use super::scars::{Scar, Scars};
 use super::segments::Segments;
@@ -75,6 +76,7 @@ pub struct Store {
     pub(super) segments: Segments,
     pub(super) sums: Mutex<Sums>,
     pub(super) scars: Mutex<Scars>,
+    pub aside: Aside,
     start_path: PathBuf,
     view: watch::Sender<View>,
     /// Held while segments are created, cut, patched or retired.
@@ -94,6 +96,7 @@ impl Store {
             segments: Segments::open(config.cluster.id, &config.dir)?,
             sums: Mutex::default(),
             scars: Mutex::default(),
+            aside: Aside::open(&config.dir),
             start_path,
             view: watch::Sender::new(View {
                 start,
@@ -327,6 +330,14 @@ impl Store {
             sums.replace(split, &kept);
         }
         self.segments.erase(end.end, written)
+    }
+
+    /// Lets `exchange` move the directory of segments away, or another into its place. A cut must follow.
+    pub(super) fn exchange_log(&self, exchange: impl FnOnce(&Aside) -> Result<()>) -> Result<()> {
+        let _layout = self.layout.lock();
+        self.prepared.lock().take();
+        exchange(&self.aside)?;
+        self.segments.create_directories()
     }
 
     /// The writer's segment for `position`.

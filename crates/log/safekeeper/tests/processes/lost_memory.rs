@@ -4,11 +4,12 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use logclient::campaign;
+use logclient::protocol::{Call, LogCall, SetAside};
 use node::{NodeConfig, State};
-use testkit::{patiently, wait_for, wait_until};
+use testkit::{PATIENCE, patiently, wait_for, wait_until};
 use tokio::time::timeout;
 
-use crate::group::{Group, Written};
+use crate::group::{Group, START, Written};
 
 /// That nothing happens can only be shown by waiting. An election takes a little over one lease.
 pub async fn assert_nobody_is_elected(group: &Group) {
@@ -215,6 +216,29 @@ async fn a_member_without_its_progress_does_not_vote_with_what_is_left_of_its_lo
     group.wait_for_log(0, "the log runs from").await;
     group.kill(0);
     assert_member_2_is_waited_for(&mut group, &written).await;
+}
+
+#[tokio::test]
+async fn a_member_without_its_progress_keeps_its_log_aside_until_it_has_rejoined() {
+    let mut group = Group::start(3).await;
+    let written = commit_without_member_1(&mut group).await;
+    let ask = async |group: &Group, takes_back| {
+        let call = Call::Log(LogCall::SetAside { takes_back });
+        group.link(0).call::<Option<SetAside>>(&call, PATIENCE).await.unwrap().map(|it| it.tip.end)
+    };
+    // The second loss must not put the empty log in its place.
+    for _ in 0..2 {
+        group.kill(0);
+        fs::remove_file(group.dir(0).join("progress")).unwrap();
+        group.run(0);
+        assert_eq!(wait_for("it answers", async || group.status(0).await.flushed).await, START);
+        assert_eq!(ask(&group, true).await, None, "no restore has ended the epoch");
+        assert_eq!(ask(&group, false).await, Some(written.end()));
+    }
+    (1..3).for_each(|member| group.run(member));
+    let _leader = group.lead().await;
+    group.assert_all_have(&written).await;
+    wait_until("it is deleted", async || !group.dir(0).join("unproven").exists()).await;
 }
 
 #[tokio::test]
