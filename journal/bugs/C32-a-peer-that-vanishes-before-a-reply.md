@@ -12,7 +12,7 @@ the session's `tcp_keepalives_*` allow, a minute by default, it shuts the socket
 **Cost.** Each wait for a request sets a timer, which was not measured. A backend that becomes idle wakes once more.
 
 **Limits.** A peer that had stopped reading before it vanished is given up after two probes of its window, which can be 2 minutes apart.
-The gateway itself treats a client that vanishes as stock PostgreSQL does, so there the 15 minutes remain.
+The gateway itself treats a client that vanishes as stock PostgreSQL does, so there the 15 minutes remained. Both limits, and the minute, were ended by [285](../285-a-vanished-peer-loses-its-locks.md).
 
 **Checked independently.** It could end a live reader, which is [B36](B36-a-slow-reader-that-lost-packets.md). With that mended, these kept their sessions: readers that stalled for 3 minutes, direct and pooled,
 and a `COPY`, a statement and an idle transaction of over a minute, each followed by 6 to 8 s of lost packets. The idle timeouts and `pg_terminate_backend` were on time. The primary has no Unix socket.

@@ -1,6 +1,7 @@
 //! Takes connections, and decides who has a session: PostgreSQL's roles as they are now.
 
 use std::collections::BTreeMap;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,9 +96,8 @@ impl Server {
 
     async fn connect(self: Arc<Self>, socket: TcpStream, visitor: Visitor) {
         let _ = socket.set_nodelay(true);
-        // A client whose machine has gone must not hold a position for ever.
-        let _ = socket2::SockRef::from(&socket)
-            .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)));
+        liveness::keep_alive(&socket);
+        let descriptor = socket.as_raw_fd();
         let deadline = Instant::now() + LOGIN_TIME_MAX;
         let Ok(Ok(arrival)) = timeout_at(deadline, Arrival::at(socket, &self.cluster.tls)).await
         else {
@@ -134,7 +134,12 @@ impl Server {
         match timeout_at(deadline, login).await {
             Ok(Ok(Some((seat, settings)))) => {
                 visitor.admit();
-                Session::new(self, seat, settings, output).run(input).await
+                tokio::select! {
+                    biased;
+                    () = Session::new(self, seat, settings, output).run(input) => {}
+                    // It must not hold a position, a seat or memory for ever.
+                    () = liveness::until_gone(descriptor) => {}
+                }
             }
             Ok(Err(error)) => {
                 count_error(error.code);

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -85,9 +86,11 @@ impl Analysts {
         };
         visitor.admit();
         let Session { client, node, address, .. } = &mut session;
+        let gone = liveness::until_gone(client.socket().as_raw_fd());
         tokio::select! {
             _ = copy_bidirectional_with_sizes(client, node, QUERY_BUFFER_BYTES, RESULT_BUFFER_BYTES) => {}
             () = self.is_absent_for(address, ABSENCE_MAX) => {}
+            () = gone => {}
         }
     }
 

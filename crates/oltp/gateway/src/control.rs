@@ -53,6 +53,11 @@ impl Control {
         self.ask(leader.term, CONTROL_END_BACKEND, backend).await.is_some()
     }
 
+    /// Ends the backend if it holds or awaits a lock. Returns whether it has been told to end, or is gone.
+    pub async fn end_if_holding(&self, leader: &Leader, backend: CancelKey) -> bool {
+        self.ask(leader.term, CONTROL_END_HOLDER, backend).await == Some(true)
+    }
+
     async fn ask(&self, term: Term, kind: u8, backend: CancelKey) -> Option<bool> {
         let (answer, answered) = oneshot::channel();
         self.0.send(Question { term, kind, backend, answer }).await.ok()?;

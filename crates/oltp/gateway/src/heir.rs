@@ -9,23 +9,25 @@ use std::net::Shutdown;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use futures::{FutureExt, StreamExt, stream};
+use liveness::{ABSENT_AFTER, GONE_AFTER, Watch};
 use nix::sys::socket::sockopt::PeerCredentials;
 use nix::sys::socket::{
     ControlMessage, ControlMessageOwned, MsgFlags, getsockopt, recvmsg, sendmsg,
 };
-use node::NodeConfig;
+use node::{NodeConfig, Stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shim::pooling::{DRAIN_TIME_MAX, POOLING_VERSION};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
+use tokio_util::io::{InspectReader, InspectWriter};
 use tokio_util::sync::CancellationToken;
 
 use crate::cancel::Directory;
@@ -37,6 +39,7 @@ const VERSION: u8 = 1;
 const SILENCE_MAX: Duration = DRAIN_TIME_MAX.saturating_mul(2);
 const LULL_MAX: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+const READY_AND_IDLE: &[u8] = b"Z\0\0\0\x05I";
 
 /// The connections that this process encrypts for an heir.
 static ENCRYPTING: AtomicUsize = AtomicUsize::new(0);
@@ -163,15 +166,15 @@ impl Heir {
     /// The client has had all its replies.
     pub fn give(&self, client: Link, papers: Papers) -> anyhow::Result<()> {
         let papers = postcard::to_stdvec(&Papers { input: client.input.to_vec(), ..papers })?;
-        let mut client = client.into_stream();
+        let client = client.into_stream();
         if !client.is_encrypted() {
             return Ok(self.send(client.socket(), &papers)?);
         }
-        let (mut ours, theirs) = tokio::net::UnixStream::pair()?;
+        let (ours, theirs) = tokio::net::UnixStream::pair()?;
         self.send(theirs, &papers)?;
         ENCRYPTING.fetch_add(1, SeqCst);
         tokio::spawn(async move {
-            tokio::io::copy_bidirectional(&mut client, &mut ours).await.ok();
+            encrypt(client, ours).await;
             ENCRYPTING.fetch_sub(1, SeqCst);
         });
         Ok(())
@@ -214,6 +217,24 @@ impl Heir {
 
     pub fn hang_up(&self) {
         self.peer.shutdown(Shutdown::Both).ok();
+    }
+}
+
+/// The heir cannot see this client's socket, so it is watched here. All but a session whose last
+/// words were a ReadyForQuery outside a transaction may hold locks.
+async fn encrypt(mut client: Stream, heir: tokio::net::UnixStream) {
+    let is_idle = &AtomicBool::new(true);
+    let heir = InspectWriter::new(heir, |_| is_idle.store(false, SeqCst));
+    let mut heir = InspectReader::new(heir, |reply| {
+        is_idle.store(reply.ends_with(READY_AND_IDLE), SeqCst);
+    });
+    let mut watch = Watch::new(client.socket());
+    let vanished = async move {
+        while watch.until_silent_for(ABSENT_AFTER).await < GONE_AFTER && is_idle.load(SeqCst) {}
+    };
+    tokio::select! {
+        _ = tokio::io::copy_bidirectional(&mut client, &mut heir) => {}
+        () = vanished => {}
     }
 }
 

@@ -6,13 +6,12 @@ use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
 
 use base::Lsn;
 use bytes::{Buf, BytesMut};
 use futures::FutureExt;
+use liveness::Watch;
 use node::Stream;
-use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncWrite, Interest, Ready};
 use tokio::net::TcpStream;
 use tokio::task::unconstrained;
@@ -25,13 +24,9 @@ use crate::protocol::{self, Header};
 const READ_BYTES_MIN: usize = 2 << 10;
 const READ_BYTES_MAX: usize = 64 << 10;
 
-/// Finds peers whose machines died. A client's may be holding locks.
-const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
-
 pub fn tune(socket: &TcpStream) -> io::Result<()> {
-    socket.set_nodelay(true)?;
-    SockRef::from(socket).set_tcp_keepalive(&KEEPALIVE)
+    liveness::keep_alive(socket);
+    socket.set_nodelay(true)
 }
 
 pub struct Link {
@@ -69,6 +64,11 @@ impl Link {
         if let Ok(copy) = copy.and_then(|it| TcpStream::from_std(it.into())) {
             *socket = copy;
         }
+    }
+
+    /// It must be dropped before this link is, or joins another poller.
+    pub fn watch(&self) -> Watch {
+        Watch::new(self.stream.socket())
     }
 
     pub fn into_stream(self) -> Stream {

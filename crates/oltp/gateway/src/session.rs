@@ -4,9 +4,11 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use liveness::ABSENT_AFTER;
 use shim::pooling::{DRAIN_TIME_MAX, MESSAGE_CANCELLED};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -21,7 +23,7 @@ use crate::pool::{Pool, Seat};
 use crate::protocol::{self, End, ProcessId};
 use crate::relay::{Event, Relay};
 use crate::shape::{self, Habit};
-use crate::silence::Wait;
+use crate::silence::{self, Wait};
 use crate::turns::Turn;
 use crate::waiting::Waiting;
 use crate::workers::Queued;
@@ -300,6 +302,7 @@ impl<'a> Session<'a> {
             let _waiting = metrics::Counted::new(&metrics::QUEUED);
             leader::long_missed(gateway.leaders.clone()).await
         });
+        let mut client = self.client.watch();
         let outcome = loop {
             let has_heir = async {
                 while gateway.heir.get().is_none() {
@@ -311,6 +314,11 @@ impl<'a> Session<'a> {
                 outcome = self.admit(seat.as_deref_mut()) => break outcome,
                 end = &mut give_up => break Err(end),
                 () = has_heir, if may_leave => may_leave = false,
+                // Or a vanished server's requests would take the same lock, one after another.
+                _ = client.until_silent_for(ABSENT_AFTER) => match client.comes_back().await {
+                    true => continue,
+                    false => break Err(End::Quietly),
+                },
             }
             if self.cancelled_requests == 0 {
                 return Err(self.leave());
@@ -434,8 +442,16 @@ impl<'a> Session<'a> {
         self.left_at_once = None;
         let is_in_crowd = self.luggage.crowding.is_expected();
         let wait = Wait::default();
+        let (control, may_be_ended) = (&self.gateway.control, AtomicBool::new(false));
+        let mut vanished = pin!(silence::until_vanished(
+            self.client.watch(),
+            control,
+            &leader,
+            key,
+            &may_be_ended
+        ));
         let mut relay = Relay::new(self.client, backend, &mut self.luggage, self.pool, &wait);
-        let mut dead = pin!(wait.until_dead(&self.gateway.control, &leader, key));
+        let mut dead = pin!(wait.until_dead(control, &leader, key));
         let mut review = pin!(sleep_until(started + REVIEW_EVERY));
         let mut replaced = pin!(leader::replaced(&leader, &mut self.leaders));
         let mut outlasts_drains = pin!(async { sleep_until(started + DRAIN_TIME_MAX).await });
@@ -453,6 +469,7 @@ impl<'a> Session<'a> {
                 biased;
                 event = poll_fn(next_event) => match (event?, &mut *turn) {
                     (Event::Idle, turn) => {
+                        relay.backend.is_spent |= may_be_ended.load(Relaxed);
                         turn.iter().for_each(|turn| turn.note_outcome(self.luggage.crowding));
                         if self.luggage.crowding.was_just_met() {
                             self.gateway.crowds.note(self.luggage.shape);
@@ -501,11 +518,19 @@ impl<'a> Session<'a> {
                 }
                 // A short visit needs no timer for this.
                 () = &mut dead, if is_long => return Err(relay.cut(lost(&leader, "has gone silent"))),
+                () = &mut vanished, if is_long => return Err(relay.cut(given_up())),
                 () = &mut outlasts_drains, if is_long && self.in_flight.is_some() => self.in_flight = None,
                 () = &mut replaced => return Err(relay.cut(lost(&leader, "no longer leads"))),
             }
         }
     }
+}
+
+fn given_up() -> End {
+    let text =
+        "the gateway has ended this session, because its client's machine had stopped answering";
+    tracing::info!("{text}");
+    End::fatal(protocol::CONNECTION_FAILURE, text)
 }
 
 fn lost(leader: &Leader, how: &str) -> End {

@@ -1,11 +1,12 @@
-//! Finds a connection to a backend that has died without a word.
+//! Finds a connection to a backend, or a client, that has died without a word.
 //!
 //! Silence alone proves nothing, since a statement may take hours. But if the gateway waits for the
 //! backend while the primary says that the backend waits for the gateway, something has been lost.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use liveness::{ABSENT_AFTER, GONE_AFTER, Watch};
 use tokio::time::{sleep, timeout};
 
 use crate::control::Control;
@@ -90,6 +91,27 @@ impl Wait {
         };
         timeout(OUT_OF_REACH_AFTER, ending).await.ok();
     }
+}
+
+/// Returns when a visit's client has vanished, and its backend has been told to end. Only the primary knows
+/// whether that holds a lock. If it does not, the client has longer to come back.
+///
+/// The question may arrive at any time. So once it `has_asked`, the backend must serve no other session.
+pub async fn until_vanished(
+    mut client: Watch,
+    control: &Control,
+    leader: &Leader,
+    backend: CancelKey,
+    has_asked: &AtomicBool,
+) {
+    while client.until_silent_for(ABSENT_AFTER).await < GONE_AFTER {
+        has_asked.store(true, Relaxed);
+        if timeout(ANSWER_WITHIN, control.end_if_holding(leader, backend)).await == Ok(true) {
+            return;
+        }
+    }
+    has_asked.store(true, Relaxed);
+    timeout(ANSWER_WITHIN, control.end(leader, backend)).await.ok();
 }
 
 fn is_out_of_reach(leader: &Leader) -> bool {

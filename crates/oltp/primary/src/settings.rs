@@ -86,10 +86,11 @@ pub const DEFAULTS: &[(&str, &str)] = &[
     ("log_checkpoints", "off"),
     // A connection that never logs in holds one of `max_connections` until then.
     ("authentication_timeout", "20s"),
-    // A backend whose peer has gone without a word keeps its locks until it finds that out.
-    ("tcp_keepalives_idle", "10s"),
-    ("tcp_keepalives_interval", "5s"),
-    ("tcp_keepalives_count", "10"),
+    // A backend whose peer has gone without a word keeps its locks until it finds that out: after
+    // four probes if it has any, and otherwise after all.
+    ("tcp_keepalives_idle", "2s"),
+    ("tcp_keepalives_interval", "1s"),
+    ("tcp_keepalives_count", "58"),
     // At 40,000 a second every table is due for freezing each 83 minutes. So new rows are frozen at
     // the first vacuum that meets them, while their pages are cached and not yet imaged.
     ("autovacuum_vacuum_insert_scale_factor", "0.05"),

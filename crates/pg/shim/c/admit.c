@@ -188,6 +188,7 @@ static void on_authentication(Port *port, int status)
     /* The gateway has a lobby of its own for the logins that it passes on. */
     if (purpose != NULL)
         lobby_admit();
+    peer_begin(port);
     if (core != NULL)
         take_particulars(core);
     if (purpose != NULL && strcmp(purpose, GATEWAY_FOR_CONTROL) == 0) {

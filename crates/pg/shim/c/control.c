@@ -220,18 +220,20 @@ static void pass_answer_on(Connection *connection, StringInfo message)
     SetLatch(shared->asker);
 }
 
-static void look_at_backend(StringInfo message, bool ends_it)
+static void look_at_backend(StringInfo message, int question)
 {
     int32 pid = pq_getmsgint(message, 4), key = pq_getmsgint(message, 4);
     PGPROC *backend = BackendPidGetProc(pid);
     bool is_gone = backend == NULL || shared->cancel_keys[number_of_process(backend)] != key;
     uint32 event = is_gone ? 0 : backend->wait_event_info;
+    bool is_waiting = event == WAIT_EVENT_CLIENT_READ || event == WAIT_EVENT_CLIENT_WRITE;
+    bool ends_it = !is_gone && (question == CONTROL_END_BACKEND || (question == CONTROL_END_HOLDER && peer_holds_locks(backend)));
     StringInfoData answer;
 
-    if (ends_it && !is_gone)
+    if (ends_it)
         kill(pid, SIGTERM);
     pq_beginmessage(&answer, CONTROL_BACKEND);
-    pq_sendbyte(&answer, is_gone || event == WAIT_EVENT_CLIENT_READ || event == WAIT_EVENT_CLIENT_WRITE);
+    pq_sendbyte(&answer, is_gone || (question == CONTROL_END_HOLDER ? ends_it : is_waiting));
     send_message(&answer);
 }
 
@@ -248,7 +250,7 @@ static void take_message(Connection *connection)
     if (type == CONTROL_SESSION)
         pass_answer_on(connection, &message);
     else
-        look_at_backend(&message, type == CONTROL_END_BACKEND);
+        look_at_backend(&message, type);
     pfree(message.data);
 }
 

@@ -214,8 +214,10 @@ ssize_t recv(int socket, void *bytes, size_t room, int flags)
     ssize_t count = is_handed_over ? hand_over(bytes, room) : REAL(recv)(socket, bytes, room, flags);
 
     /* TLS reads through here too. */
-    if (is_from_client && count > 0)
+    if (is_from_client && count > 0) {
         gate_note_request();
+        peer_note_work();
+    }
     return count;
 }
 

@@ -22,6 +22,7 @@ struct CachedPlanSource;
 struct HeapTupleData;
 struct ParseState;
 struct PgBackendStatus;
+struct PGPROC;
 struct PLpgSQL_function;
 struct Port;
 struct Query;
@@ -121,8 +122,15 @@ void passwords_serve_old(uint64 mark);
 uint64 passwords_mark_of(const char *verifier);
 bool passwords_still_admit(int backend);
 
+/* peer.c */
+void peer_begin(struct Port *port);
+bool peer_holds_locks(const struct PGPROC *backend);
+void peer_note_wait(bool is_beginning);
+void peer_note_work(void);
+
 /* silence.c */
-bool silence_has_lasted(int socket, int64_t limit_ms);
+bool silence_has_lasted(int socket, bool holds_locks);
+bool silence_is_left_to_keepalives(int socket);
 
 /* waits.c */
 bool waits_take_contention(void);

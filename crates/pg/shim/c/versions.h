@@ -43,6 +43,9 @@
 #define local_transaction_of(process) ((process)->vxid.lxid)
 #define first_waiter_for(lock) ((lock)->waitProcs.dlist.head.next)
 #define holds_lock_in_mode(tag, mode) LockHeldByMe(tag, mode, false)
+#define fast_lock_groups() FastPathLockGroupsPerBackend
+#define fast_lock_bits(process) ((process)->fpLockBits)
+#define lock_list_of(process, partition) (&(process)->myProcLocks[partition].head)
 #define pause_vacuum() vacuum_delay_point(false)
 #define serializable_at(link) dlist_container(SERIALIZABLEXACT, xactLink, link)
 /* The first counts from 1 through the copy of all. The second takes an id from pg_stat_get_backend_idset. */
@@ -72,6 +75,9 @@
 #define local_transaction_of(process) ((process)->lxid)
 #define first_waiter_for(lock) ((lock)->waitProcs.links.next)
 #define holds_lock_in_mode(tag, mode) LockHeldByMe(tag, mode)
+#define fast_lock_groups() 1
+#define fast_lock_bits(process) (&(process)->fpLockBits)
+#define lock_list_of(process, partition) (&(process)->myProcLocks[partition])
 #define pause_vacuum() vacuum_delay_point()
 #define serializable_at(link) (&((PredXactListElement) (link))->sxact)
 #define status_at_index(index) pgstat_fetch_stat_beentry(index)

@@ -1,10 +1,8 @@
 /* Where a backend sleeps: it tries not to, and what it waits for tells the gateway how much work to send. */
 #include "pooling.h"
 
-#include <linux/sockios.h>
 #include <semaphore.h>
 #include <sys/epoll.h>
-#include <sys/ioctl.h>
 
 #include "libpq/libpq-be.h"
 #include "storage/proc.h"
@@ -14,7 +12,6 @@
 #define SPIN_NS 50000
 #define PARKED_AFTER_MS 25
 #define ASLEEP_AFTER_MS 1
-#define LOOK_AT_PEER_EVERY_MS 5000
 
 /* A transaction that has slept for locks this often was in a crowd. Once or twice is chance. */
 #define CONTENDED_SLEEPS 4
@@ -72,35 +69,16 @@ static const void *head_of_lock_queue(void)
     return lock != NULL ? first_waiter_for(lock) : NULL;
 }
 
-static bool peer_is_silent(Port *port)
+static int wait_for_request(int set, struct epoll_event *events, int room, int timeout_ms)
 {
-    int64 limit_seconds = pq_getkeepalivesidle(port) + (int64) pq_getkeepalivesinterval(port) * pq_getkeepalivescount(port);
+    int count;
 
-    return silence_has_lasted(port->sock, 1000 * limit_seconds);
-}
-
-/*
- * TCP sends no keepalives while bytes are unacknowledged, so a peer that vanished just before a reply would keep
- * its locks for a quarter of an hour. TCP_USER_TIMEOUT would also end a peer that is only slow to read.
- */
-static int wait_for_peer(int set, struct epoll_event *events, int room)
-{
-    /* It outlasts a wait, since signals may end each one sooner. */
-    static uint64 next_look_ms;
-    int count = 0, unacknowledged_bytes;
-
-    while (count == 0) {
-        uint64 now_ms = now_ns(CLOCK_MONOTONIC) / 1000000;
-
-        if (now_ms >= next_look_ms) {
-            next_look_ms = now_ms + LOOK_AT_PEER_EVERY_MS;
-            if (ioctl(MyProcPort->sock, SIOCOUTQ, &unacknowledged_bytes) < 0 || unacknowledged_bytes == 0)
-                return REAL(epoll_wait)(set, events, room, -1);
-            if (peer_is_silent(MyProcPort))
-                shutdown(MyProcPort->sock, SHUT_RDWR);
-        }
-        count = REAL(epoll_wait)(set, events, room, next_look_ms - now_ms);
-    }
+    peer_note_wait(true);
+    count = REAL(epoll_wait)(set, events, room, timeout_ms);
+    peer_note_wait(false);
+    /* A signal that gives the backend work sets its latch, which is an event. */
+    if (count > 0)
+        peer_note_work();
     return count;
 }
 
@@ -132,7 +110,7 @@ int epoll_wait(int set, struct epoll_event *events, int room, int timeout_ms)
         }
         note_sleeps(CONTENDED_SLEEPS);
     }
-    if ((event == WAIT_EVENT_CLIENT_READ || event == WAIT_EVENT_CLIENT_WRITE) && timeout_ms < 0 && MyProcPort != NULL)
-        return wait_for_peer(set, events, room);
+    if (event == WAIT_EVENT_CLIENT_READ && MyProcPort != NULL)
+        return wait_for_request(set, events, room, timeout_ms);
     return lobby_screen(events, REAL(epoll_wait)(set, events, room, timeout_ms));
 }

@@ -170,6 +170,8 @@ pub mod pooling {
     pub const CONTROL_BACKEND: u8 = b'b';
     /// The same, and the backend is terminated.
     pub const CONTROL_END_BACKEND: u8 = b'e';
+    /// The backend is terminated only if it holds or awaits a lock. The answer is 1 if it was, or is gone.
+    pub const CONTROL_END_HOLDER: u8 = b'h';
     /// The shim sends a question's number, a pooled session's id and a verb. The gateway answers with
     /// that number, the session's role or 0, and the process id of a backend to terminate or 0.
     pub const CONTROL_SESSION: u8 = b's';
@@ -347,6 +349,7 @@ pub fn c_header() -> String {
         POOLED_ID_MIN,
         CONTROL_BACKEND,
         CONTROL_END_BACKEND,
+        CONTROL_END_HOLDER,
         CONTROL_SESSION,
         VERB_FIND,
         VERB_RELEASE,

@@ -17,6 +17,7 @@ mod several;
 mod signals;
 mod silence;
 mod stage;
+mod vanishing;
 mod waiting;
 
 use futures::future::join_all;

@@ -98,6 +98,10 @@ impl Raw {
         (raw, said)
     }
 
+    pub fn socket(&self) -> socket2::SockRef<'_> {
+        self.stream.get_ref().socket().into()
+    }
+
     pub async fn send(&mut self, bytes: &[u8]) {
         let _ = self.stream.write_all(bytes).await;
         let _ = self.stream.flush().await;
