@@ -8,5 +8,5 @@
 
 **Test.** `tests/bugs/reports/twin_collation_is_taken_for_the_own.sh`, which fails at 2422ca2.
 
-**Open.** That table keeps a column which PostgreSQL would drop (`reports/temporary_table_outlives_a_collation_with_a_twin`). Refusing it when either twin goes was the first attempt, and is this bug.
-Telling them apart takes the oid in each column's collation, which is part of every stored table's definition. That was not built.
+**Mended in full** by [270](../270-temporary-tables-refuse-what-goes-by-a-guess.md). That table kept a column which PostgreSQL would drop (`query/temporary_table_outlives_a_collation_with_a_twin`). It now depends on every twin again,
+and is refused when one goes: a needless refusal is better than a wrong answer. Telling them apart takes the oid in each column's collation, which is part of every stored table's definition. That was not built.

@@ -10,7 +10,5 @@
 
 **Test.** `tests/bugs/drivers/temporary_table_forgets_an_indexs_name.sh`, which fails at 0d2f2c1.
 
-**Open** for the other two, with `tests/bugs/drivers/temporary_table_takes_what_postgresql_refuses.sh`. Neither was built.
-
-- Whether PostgreSQL meets the duplicate depends on the order in which its plan takes the rows. Refusing every update whose new key is another row's old one would refuse `SET id = id - 1`, which PostgreSQL usually allows.
-- Computing a held cursor at `COMMIT` would keep all its rows in the node's memory, and large exports are read that way. Its error comes at the `FETCH`.
+**The other two** stayed open at first, for the cost of their fixes. They are mended by [270](../270-temporary-tables-refuse-what-goes-by-a-guess.md): an `UPDATE` that passes a key on is refused, and a held cursor is computed into a file at `COMMIT`.
+The tests are `query/temporary_table_takes_what_postgresql_refuses` and `query/held_cursor_is_computed_at_commit` in tests/regress.

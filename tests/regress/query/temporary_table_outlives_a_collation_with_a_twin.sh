@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: B233
-# State: open
+# State: mended
 # B233. A temporary table keeps a column whose collation was dropped, if another schema has a like one (P117). The control has no twin.
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/compare.sh"
 export PGOPTIONS="-c client_min_messages=error"

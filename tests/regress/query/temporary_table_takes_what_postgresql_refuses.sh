@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: W177
-# State: open
+# State: mended
 # docs/sql.md: "PostgreSQL's answer or a clear error", and "that covers error codes". These statements on temporary tables end otherwise than in PostgreSQL, and none is refused with 0A000.
 . "$(dirname "$0")/../lib.sh"
 up

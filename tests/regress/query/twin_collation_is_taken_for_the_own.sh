@@ -1,8 +1,8 @@
 #!/bin/bash
 # Bug: B233
 # State: mended
-# CI: no
-# Dropping a schema with a like collation of the same name spoils temporary tables and prepared statements that never used it (P117).
+# Dropping a schema with a like collation of the same name spoils prepared statements that never used it (P117).
+# A temporary table cannot tell which of the two it has, and may be refused.
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/compare.sh"
 export PGOPTIONS="-c client_min_messages=error"
 up --postgres "${TIDEMARK_POSTGRES:-15}"
@@ -13,6 +13,6 @@ around() { answer "$OLAP" "$1
     \\! psql -Xq '$OLTP' -c '$2'
     $3" | tail -n 1; }
 [ "$(around "CREATE TEMP TABLE own AS TABLE b.t;" "DROP TABLE c.t" "TABLE own;")" = x ] || exit 2
-got=$(around "CREATE TEMP TABLE own AS TABLE b.t;" "DROP SCHEMA c CASCADE" "TABLE own;"); [ "$got" = x ] || bad "the temporary table: $got"
+got=$(around "CREATE TEMP TABLE own AS TABLE b.t;" "DROP SCHEMA c CASCADE" "TABLE own;"); [[ $got == x || $got == *0A000 ]] || bad "the temporary table: $got"
 got=$(around "PREPARE p AS TABLE b.t; EXECUTE p;" "DROP SCHEMA a CASCADE" "EXECUTE p;"); [ "$got" = x ] || bad "the prepared statement: $got"
 exit $FAILED

@@ -100,6 +100,11 @@ impl Temporaries {
         self.tables.get(name).map(|it| &**it)
     }
 
+    /// The names of the tables, their indexes and their sequences.
+    pub fn relations(&self) -> impl Iterator<Item = &String> {
+        self.names().chain(self.tables.values().flat_map(|it| &it.shape.taken_names))
+    }
+
     /// Whether a table, an index or a sequence has the name.
     pub fn has_relation(&self, name: &str) -> bool {
         self.tables.iter().any(|(own, table)| own == name || table.shape.taken_names.contains(name))
@@ -211,6 +216,17 @@ impl Temporary {
         let mut table = self.numbered();
         Arc::make_mut(&mut table.shape).hide_names();
         table
+    }
+
+    /// As [`sql::EDITED`], and then the `new` versions of the rows that have these numbers.
+    pub fn with_versions(&self, new: &Temporary, mut numbers: &[i64]) -> Temporary {
+        let mut both = self.to_edit_in_row_store();
+        for mut chunk in new.chunks.iter().cloned() {
+            let own = numbers.split_off(..chunk.rows()).unwrap_or_default();
+            chunk.columns.push(Arc::new(Int64Array::from(own.to_vec())));
+            both.chunks.push(chunk);
+        }
+        both
     }
 
     /// Those of its rows that are kept, and then all of `more`.

@@ -81,6 +81,8 @@ pub enum Queue {
 pub struct Engine {
     /// Threads that run no SQL.
     pub alarms: Handle,
+    /// Where running queries and held cursors keep what is not in memory.
+    pub spill: Arc<Spill>,
     /// For plans that use one thread, two, and so on.
     planners: Vec<SessionState>,
 
@@ -126,13 +128,17 @@ fn start_threads(niceness: i32, count: Option<usize>) -> std::io::Result<Handle>
 
 impl Engine {
     pub fn new(limits: &QueryConfig, spill: &Path, threads: &Threads) -> anyhow::Result<Engine> {
-        let spilled = Account::new("spill", "Spilled by running queries", limits.spill_bytes);
+        let spilled = Account::new(
+            "spill",
+            "Spilled by running queries and held cursors",
+            limits.spill_bytes,
+        );
         spilled.register_metric()?;
         let files = Arc::new(Spill::new(spill.to_owned(), spilled));
         let merged_files =
             (limits.memory_bytes / MEMORY_BYTES_PER_MERGED_FILE).clamp(4, 64) as usize;
         let disk = DiskManagerBuilder::default()
-            .with_temp_file_factory(files)
+            .with_temp_file_factory(files.clone())
             .with_max_spill_merge_fan_in(merged_files);
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk).build_arc()?;
         let planner = |threads| {
@@ -152,6 +158,7 @@ impl Engine {
         sql::initialize();
         Ok(Engine {
             alarms: Handle::current(),
+            spill: files,
             planners: (1..=threads_max).map(planner).collect(),
             small: Lane::new("small", threads.small.clone(), 0, small_turns, pools).into(),
             moved: Shares::new(MOVED_PER_TURN * small_turns).into(),

@@ -8,6 +8,7 @@ use datafusion::arrow::datatypes::Int64Type;
 use sql::{Action, Change, Creation, EDITED, Edit, Insertion, Query, STAGED, Shape, TableColumn};
 use types::{ColumnBuilder, Error, PgType, Result, SqlState, Value};
 
+use super::keys::UNIQUE_VIOLATION;
 use super::portal::Parameters;
 use super::queries::Context;
 use super::rows::{Rows, doubt, is_of_value};
@@ -18,7 +19,15 @@ use crate::row_store::blames_query;
 use crate::temporary::Temporary;
 
 const SEQUENCE_LIMIT: SqlState = SqlState(*b"2200H");
-const UNIQUE_VIOLATION: SqlState = SqlState(*b"23505");
+
+/// What an `UPDATE` or a `DELETE` does to a table.
+struct Edits {
+    /// For each of its rows.
+    is_kept: Vec<bool>,
+    new: Temporary,
+    /// For each new row, the number of the one that it replaces.
+    numbers: Vec<i64>,
+}
 
 impl Session {
     /// The types of its parameters.
@@ -263,26 +272,6 @@ impl Session {
         }
     }
 
-    /// The first row that repeats a key, or else the one that `error` has kept from following them.
-    async fn first_violation(
-        &mut self,
-        name: &str,
-        table: &Temporary,
-        error: Error,
-    ) -> Result<(usize, Error)> {
-        let mut first = (table.rows(), error);
-        self.temporaries.set(EDITED, Some(table.to_edit_in_row_store()));
-        for key in &table.shape.keys {
-            let mut rows = self.start_own_query(&table.shape.first_duplicate(key)?).await?;
-            if let [Value::Int8(row)] = rows.only_row(&mut self.output).await?[..]
-                && (row as usize) < first.0
-            {
-                first = (row as usize, duplicate(name, key));
-            }
-        }
-        Ok(first)
-    }
-
     async fn add_rows(
         &mut self,
         name: &str,
@@ -354,7 +343,7 @@ impl Session {
             self.check_is_unwatched(name, watchers(name, &rows)).await?;
         }
         let is_doubted = doubt_of(&rows);
-        let (is_kept, new) = match async { self.take_edits(&table, rows?).await }.await {
+        let edits = match async { self.take_edits(&table, rows?).await }.await {
             Err(error) if error.code == SqlState::FEATURE_NOT_SUPPORTED || is_doubted(&error) => {
                 let source = edit.source(&table.shape)?;
                 let staged = self.stage(&source, Some(&table), parameters, error).await?;
@@ -363,32 +352,37 @@ impl Session {
             }
             outcome => outcome?,
         };
+        let Edits { is_kept, new, numbers } = edits;
+        // With one new version, the last state is the only one.
+        let versions = (numbers.len() > 1).then(|| table.with_versions(&new, &numbers));
         let (count, room) = (is_kept.iter().filter(|it| !**it).count(), self.room.clone());
         let edited =
             apart(&self.seat.occupant.memory, move || table.edited(&is_kept, new, &room)).await?;
-        self.keep(name, edited).await.map(|()| count)
+        let shape = edited.shape.clone();
+        self.keep(name, edited).await?;
+        if let Some(versions) = versions {
+            self.check_no_key_is_passed_on(&shape, versions).await?;
+        }
+        Ok(count)
     }
 
-    /// Which of its rows stay, and the new ones.
-    async fn take_edits(
-        &mut self,
-        table: &Temporary,
-        mut rows: Rows,
-    ) -> Result<(Vec<bool>, Temporary)> {
-        let (mut is_kept, mut new) = (vec![true; table.rows()], table.emptied());
+    async fn take_edits(&mut self, table: &Temporary, mut rows: Rows) -> Result<Edits> {
+        let (mut is_kept, mut new, mut numbers) =
+            (vec![true; table.rows()], table.emptied(), vec![]);
         while let Some((columns, _)) = rows.values(u64::MAX, &mut self.output).await? {
-            let numbers = columns[0].as_primitive::<Int64Type>().values().iter();
+            let found = columns[0].as_primitive::<Int64Type>().values().iter();
             let is_first =
-                numbers.map(|it| Some(std::mem::take(&mut is_kept[*it as usize]))).collect();
+                found.map(|it| Some(std::mem::take(&mut is_kept[*it as usize]))).collect();
             let once = |column| filter(column, &is_first).map_err(Error::internal);
             if columns.len() > 1 {
+                numbers.extend(once(&columns[0])?.as_primitive::<Int64Type>().values());
                 new.append(
                     columns[1..].iter().map(|it| once(it)).collect::<Result<_>>()?,
                     &self.room,
                 )?;
             }
         }
-        Ok((is_kept, new))
+        Ok(Edits { is_kept, new, numbers })
     }
 
     async fn start_giving(
@@ -401,7 +395,7 @@ impl Session {
     }
 
     /// One that reads no lasting table, and so is not the client's last reading.
-    async fn start_own_query(&mut self, query: &Query) -> Result<Rows> {
+    pub(super) async fn start_own_query(&mut self, query: &Query) -> Result<Rows> {
         let last_read = self.last_read;
         let rows = self.start_query(query, &[]).await;
         self.last_read = last_read;
@@ -437,20 +431,6 @@ impl Session {
         }
         Ok(())
     }
-
-    /// Makes it the session's, and checks its keys.
-    async fn keep(&mut self, name: &str, table: Temporary) -> Result<()> {
-        let shape = table.shape.clone();
-        self.temporaries.set(STAGED, None);
-        self.temporaries.set(name, Some(table));
-        for key in &shape.keys {
-            let mut duplicates = self.start_own_query(&Shape::duplicates(name, key)?).await?;
-            if duplicates.skip(None, &mut self.output).await? > 0 {
-                return Err(duplicate(name, key));
-            }
-        }
-        Ok(())
-    }
 }
 
 impl Context {
@@ -475,12 +455,6 @@ fn giving(columns: &[TableColumn], rows: Rows) -> Result<Rows> {
 fn watchers(table: &str, rows: &Result<Rows>) -> Vec<u32> {
     rows.as_ref()
         .map_or(vec![], |it| it.watchers.get(table).into_iter().flatten().copied().collect())
-}
-
-fn duplicate(table: &str, key: &[String]) -> Error {
-    let key = key.join(", ");
-    UNIQUE_VIOLATION
-        .error(format!("duplicate key value violates unique constraint on {table} ({key})"))
 }
 
 /// Tells whether an error of these rows may be one that PostgreSQL never comes to.

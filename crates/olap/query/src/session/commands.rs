@@ -97,7 +97,7 @@ impl Session {
                 modes.iter().try_for_each(|(name, value)| self.set(name, Some(value), *local))?;
                 "SET"
             }
-            Statement::End { commit, chain } => self.end_block(*commit, *chain)?,
+            Statement::End { commit, chain } => Box::pin(self.end_block(*commit, *chain)).await?,
             Statement::Savepoint(name) => self.set_savepoint(name).map(|()| "SAVEPOINT")?,
             Statement::Release(name) => self.release_savepoint(name).map(|()| "RELEASE")?,
             Statement::RollbackTo(name) => self.roll_back_to(name).map(|()| "ROLLBACK")?,

@@ -6,11 +6,13 @@ mod copy_in;
 mod extended;
 mod fallback;
 mod fetch;
+mod keys;
 mod nans;
 mod portal;
 mod queries;
 mod rows;
 mod settings;
+mod spool;
 mod stored;
 mod transaction;
 
@@ -169,7 +171,7 @@ impl Session {
             let outcome = tokio::select! {
                             biased;
                             () = &mut cancelled => Err(canceled("user request")),
-                            outcome = in_place(work, self.handle(tag, body)) => match outcome {
+                            outcome = in_place(work, self.handle(tag, body, is_last)) => match outcome {
             Err(error) if error.code != SqlState::INTERNAL_ERROR => Err(error),
             outcome => outcome??,
             },
@@ -197,14 +199,14 @@ impl Session {
     }
 
     /// The outer error ends the session, and the inner one the statement.
-    async fn handle(&mut self, tag: u8, body: Body) -> Result<Result<()>> {
+    async fn handle(&mut self, tag: u8, body: Body, is_last: bool) -> Result<Result<()>> {
         let message = match body.message(tag, self.settings.zone().style.encoding) {
             Ok(message) => {
                 message.ok_or_else(|| violation(format!("invalid frontend message type {tag}")))?
             }
             Err(error) => return Ok(Err(error)),
         };
-        Ok(match message {
+        let outcome = match message {
             _ if let Some(copy) = self.copy_in.take() => {
                 Box::pin(self.go_on_copying(copy, message)).await
             }
@@ -233,7 +235,11 @@ impl Session {
             // The rest of a `COPY FROM` that has failed.
             Message::CopyData(_) | Message::CopyDone | Message::CopyFail(_) => Ok(()),
             Message::Sync | Message::Terminate => Ok(()),
-        })
+        };
+        if outcome.is_ok() && is_last && self.copy_in.is_none() && self.must_hold_cursors() {
+            return Ok(in_time(self.start(), Box::pin(self.hold_cursors())).await);
+        }
+        Ok(outcome)
     }
 
     async fn simple_query(&mut self, text: &str) -> Result<()> {

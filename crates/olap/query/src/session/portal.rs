@@ -54,12 +54,9 @@ impl Portal {
         Some(name)
     }
 
-    pub fn outlives_transaction(&mut self, is_commit: bool, settings: &super::Settings) -> bool {
+    pub fn outlives_transaction(&mut self, is_commit: bool) -> bool {
         if self.life == Life::UnlessRolledBack && is_commit {
             self.life = Life::Session;
-            if let Work::Rows(rows) = &mut self.work {
-                rows.hold(settings);
-            }
         }
         self.life == Life::Session
     }

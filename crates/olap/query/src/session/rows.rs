@@ -17,6 +17,7 @@ use super::fetch::Claim;
 use super::nans;
 use super::portal::Parameters;
 use super::settings::{MESSAGE_LEVEL, ROLE, SEARCH_PATH, Settings};
+use super::spool::Spool;
 use crate::metrics::METRICS;
 use crate::protocol::backend::{Output, Signal};
 use crate::protocol::frontend::Formats;
@@ -38,8 +39,8 @@ pub struct Rows {
     pub computed_in: Option<Zone>,
     /// The same for its role, and the settings that it may read by name.
     pub asked_in: Option<Arc<sql::Session>>,
-    /// It has outlasted its transaction, so later settings change only how it is printed. Or one had changed by then.
-    held: Option<Result<()>>,
+    /// It has outlasted its transaction, so later settings change only how it is printed.
+    is_held: bool,
     /// Those that have changed, and that it may yet turn out to read.
     changed: Vec<String>,
     /// By temporary table, the users' functions that read it.
@@ -64,6 +65,8 @@ pub struct Rows {
     is_refused: bool,
     /// Once the row store has been asked, how it sends the values.
     relayed_as: Option<Form>,
+    /// What it was asked. Until a row has been given, it can be asked again for another form.
+    asked: Option<(Request, Parameters)>,
 }
 
 impl Rows {
@@ -73,7 +76,7 @@ impl Rows {
             command: None,
             computed_in: None,
             asked_in: None,
-            held: None,
+            is_held: false,
             changed: vec![],
             watchers: BTreeMap::new(),
             may_fail_needlessly: false,
@@ -87,6 +90,7 @@ impl Rows {
             query: None,
             is_refused: false,
             relayed_as: None,
+            asked: None,
         }
     }
 
@@ -128,12 +132,36 @@ impl Rows {
 
     /// PostgreSQL computes the rest of a cursor as its transaction ends, so later settings change only how
     /// that is printed. But the row store prints too.
-    pub fn hold(&mut self, settings: &Settings) {
-        let zone = settings.zone();
-        self.held = Some(self.check_read_settings(settings));
-        if !self.is_refused {
-            self.computed_in.take_if(|then| computes_alike(then, zone));
+    pub async fn hold(
+        &mut self,
+        settings: &Settings,
+        formats: &Formats,
+        new_spool: impl Fn() -> Result<Spool>,
+        output: &mut Output,
+    ) -> Result<()> {
+        self.check_settings(settings)?;
+        let form =
+            Form { formats: formats.for_each_of(self.columns.len())?, encoding: output.encoding };
+        let mut spool = new_spool()?;
+        while let Some(next) = self.batches.next().await {
+            match next {
+                Ok(Relayed::Rows(batch)) => spool.push(batch).await?,
+                Ok(Relayed::Notice(fields)) => {
+                    output.pass_on_notice(&fields);
+                    output.flush().await?
+                }
+                // Another can take over only if the client has had no row, and so gives them all.
+                Err(error) => {
+                    self.ask_row_store(error, Some(&form), output).await?;
+                    spool = new_spool()?;
+                }
+            }
         }
+        self.check_settings(settings)?;
+        self.batches = spool.into_batches().map_ok(Relayed::Rows).fuse().boxed();
+        (self.is_held, self.may_fail_late, self.last_resort) = (true, false, None);
+        self.computed_in.take_if(|_| !self.is_refused);
+        Ok(())
     }
 
     /// PostgreSQL would compute some of the rest under the new settings, and its plan decides which.
@@ -157,8 +185,8 @@ impl Rows {
         {
             return Err(changed(SEARCH_PATH));
         }
-        if let Some(outcome) = &self.held {
-            return outcome.clone();
+        if self.is_held {
+            return Ok(());
         }
         let names = then.settings.keys().chain(now.all().keys());
         self.changed =
@@ -202,8 +230,11 @@ impl Rows {
         form: Option<&Form>,
         output: &mut Output,
     ) -> Result<Option<RecordBatch>> {
-        if form.zip(self.relayed_as.as_ref()).is_some_and(|(now, first)| now != first) {
-            return Err(Error::unsupported("reading on from the row store in another format"));
+        if let Some(form) = form.filter(|it| self.relayed_as.as_ref().is_some_and(|own| own != *it))
+        {
+            let refusal = || Error::unsupported("reading on from the row store in another format");
+            let asked = self.asked.take().ok_or_else(refusal)?;
+            self.relay(asked, form.clone());
         }
         if rows_max > 0 && std::mem::take(&mut self.may_fail_late) && !self.instead.is_empty() {
             self.look_ahead(if rows_max == u64::MAX { Duration::MAX } else { HELD_TIME_MAX }).await;
@@ -213,7 +244,7 @@ impl Rows {
                 Ok(Some(Relayed::Rows(batch))) if batch.num_rows() == 0 => {}
                 Ok(Some(Relayed::Rows(batch))) => {
                     (self.rest, self.instead, self.doubted) = (Some(batch), [].into(), None);
-                    self.last_resort = None;
+                    (self.last_resort, self.asked) = (None, None);
                 }
                 Ok(Some(Relayed::Notice(fields))) => {
                     output.pass_on_notice(&fields);
@@ -276,9 +307,14 @@ impl Rows {
         }
         let formats = vec![Format::Text; self.columns.len()];
         let form = form.cloned().unwrap_or(Form { formats, encoding: output.encoding });
-        self.batches = request.run(parameters, self.columns.clone(), form.clone()).fuse().boxed();
-        (self.is_refused, self.relayed_as) = (true, Some(form));
+        self.relay((request, parameters), form);
         Ok(())
+    }
+
+    fn relay(&mut self, asked: (Request, Parameters), form: Form) {
+        let (request, parameters) = asked.clone();
+        self.batches = request.run(parameters, self.columns.clone(), form.clone()).fuse().boxed();
+        (self.is_refused, self.relayed_as, self.asked) = (true, Some(form), Some(asked));
     }
 
     /// The engine knows neither the sign nor the payload of a NaN that it holds as text.

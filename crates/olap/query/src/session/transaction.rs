@@ -7,7 +7,9 @@
 use tokio::time::Instant;
 use types::{Error, Result, SqlState};
 
+use super::portal::{Life, Work};
 use super::settings::{ISOLATION, READ_AT, READ_ONLY};
+use super::spool::Spool;
 use super::{Session, Settings, check_room};
 use crate::choice::Choice;
 use crate::protocol::backend::{Severity, TransactionStatus};
@@ -176,7 +178,7 @@ impl Session {
     }
 
     /// `COMMIT` or `ROLLBACK`. Gives the name of what happened.
-    pub(super) fn end_block(&mut self, commit: bool, chain: bool) -> Result<&'static str> {
+    pub(super) async fn end_block(&mut self, commit: bool, chain: bool) -> Result<&'static str> {
         if chain {
             self.block(if commit { "COMMIT AND CHAIN" } else { "ROLLBACK AND CHAIN" })?;
         }
@@ -192,6 +194,11 @@ impl Session {
         let undone = self.transaction.as_ref().filter(is_undone);
         let level = undone.map_or(&self.settings, |it| &it.settings_before).isolation().to_owned();
         let is_read_only = self.settings.is_read_only;
+        if commit {
+            // A `COMMIT` that fails ends the block too.
+            self.transaction.iter_mut().for_each(|it| it.status = TransactionStatus::Idle);
+            self.hold_cursors().await?;
+        }
         self.end_transaction(commit);
         if chain {
             self.settings.set(ISOLATION, Some(&level))?;
@@ -199,6 +206,23 @@ impl Session {
             self.begin(&[(READ_ONLY.to_owned(), is_read_only.to_string())])?;
         }
         Ok(if commit { "COMMIT" } else { "ROLLBACK" })
+    }
+
+    /// Whether the transaction has no block, and cursors that are to outlast it.
+    pub(super) fn must_hold_cursors(&self) -> bool {
+        self.status() == TransactionStatus::Idle
+            && self.portals.values().any(|it| it.life == Life::UnlessRolledBack)
+    }
+
+    /// Comes before a commit, which fails if one of those cursors does.
+    pub(super) async fn hold_cursors(&mut self) -> Result<()> {
+        let new_spool = || Spool::new(&self.server.engine.spill, &self.seat.occupant.memory);
+        for cursor in self.portals.values_mut().filter(|it| it.life == Life::UnlessRolledBack) {
+            if let Work::Rows(rows) = &mut cursor.work {
+                rows.hold(&self.settings, &cursor.formats, new_spool, &mut self.output).await?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn end_implicit_transaction(&mut self) {
@@ -218,7 +242,7 @@ impl Session {
 
     fn end_transaction(&mut self, commit: bool) {
         let Some(ended) = self.transaction.take() else { return };
-        self.portals.retain(|_, portal| portal.outlives_transaction(commit, &self.settings));
+        self.portals.retain(|_, portal| portal.outlives_transaction(commit));
         self.settings.restore(if commit { ended.settings_after } else { ended.settings_before });
         match commit {
             true => self.temporaries.commit(),

@@ -47,13 +47,13 @@ impl Tables {
                 .iter()
                 .any(|it| it.domain == Some(*oid) || it.ty.has_part(&|ty| ty.oid() == *oid))
         });
-        // Of several that are alike, a column does not say which is its own.
+        // Of several that are alike, a column does not say which is its own. So it depends on them all.
         let collations = columns
             .iter()
             .flat_map(|it| &it.collation)
             .map(|it| sql::collation_oids(it, definitions));
         types
-            .chain(collations.filter(|all| all.len() == 1).flatten())
+            .chain(collations.flatten())
             .filter(|oid| fields_of(&self.rights.database, *oid).is_some())
             .filter_map(|oid| Some((oid, fields_of(&self.database, oid)?)))
             .collect()

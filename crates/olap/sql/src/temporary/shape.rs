@@ -111,10 +111,26 @@ impl Shape {
         ))
     }
 
+    /// A query on [`EDITED`] that gives a row if versions of two rows have one key.
+    pub fn passed_key(&self, key: &[String]) -> Result<Query> {
+        let (key, number) = self.hidden_names(key)?;
+        Query::parse(&format!(
+            "SELECT FROM {TEMPORARY_SCHEMA}.\"{EDITED}\" WHERE {} IS DISTINCT FROM NULL GROUP BY {}
+            HAVING pg_catalog.min({number}) OPERATOR(pg_catalog.<) pg_catalog.max({number}) LIMIT 1",
+            key.join(" IS DISTINCT FROM NULL AND "),
+            key.join(", ")
+        ))
+    }
+
+    /// What [`EDITED`] calls a key's columns, and a row's number.
+    fn hidden_names(&self, key: &[String]) -> Result<(Vec<String>, String)> {
+        let name = |place| quoted(&hidden_name(place));
+        Ok((self.places(key)?.into_iter().map(name).collect(), name(self.columns.len())))
+    }
+
     /// A query on [`EDITED`] for the number of the first row that repeats a key, or null.
     pub fn first_duplicate(&self, key: &[String]) -> Result<Query> {
-        let key = Vec::from_iter(self.places(key)?.into_iter().map(|it| quoted(&hidden_name(it))));
-        let number = quoted(&hidden_name(self.columns.len()));
+        let (key, number) = self.hidden_names(key)?;
         Query::parse(&format!(
             "SELECT pg_catalog.min({number}) FROM (
                 SELECT {number}, pg_catalog.lag({number}) OVER (PARTITION BY {} ORDER BY {number}) AS earlier
