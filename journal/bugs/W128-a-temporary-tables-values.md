@@ -16,6 +16,5 @@ as a search of the text would have. A list of all tables still lacks them: that 
 
 **Test.** `analytic fallback::a_temporary_table_stores_postgresqls_values_or_none`, which fails at 2422e60.
 
-**The list of tables stays open**, with `tests/bugs/analysts/list_of_tables_lacks_temporary_ones.sh`. A refusal was built, of every query on `pg_class` in a session that has a temporary table, and the script passed.
-But `\dt`, `\d` of a lasting table and `information_schema.tables` for `public` then all failed, though the last two were right. It was not kept. Refusing only where a temporary table belongs in the answer would still take `\dt`.
-Adding rows to `pg_class` in the planner would list tables whose columns, keys, sizes and privileges are then wrong in their turn. A true fix needs a row store that can write.
+**The list of tables** stayed open at first. A refusal was built, of every query on `pg_class` in a session that has a temporary table, but `\d` of a lasting table then failed too.
+It is mended by [271](../271-the-catalogs-beside-a-temporary-table.md), which also replaces the search for a table's name: a query is refused unless its conditions rule the missing rows out.

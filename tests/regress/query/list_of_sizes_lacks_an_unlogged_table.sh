@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: W135
-# State: open
+# State: mended
 # W135. In a list of tables, an unlogged one's size is null (P34).
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/compare.sh"
 export PGOPTIONS="-c client_min_messages=error"

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: W128
-# State: open
+# State: mended
 # W128. A list of all tables lacks the session's temporary ones (P34).
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/compare.sh"
 export PGOPTIONS="-c client_min_messages=error"

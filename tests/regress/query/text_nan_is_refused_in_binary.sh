@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: B234
 # State: mended
-# CI: no
 # In binary, a composite with a float is refused if one of its texts has the letters NaN, where the row store cannot be asked (P34).
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/compare.sh"
 export PGOPTIONS="-c client_min_messages=error"

@@ -331,6 +331,11 @@ void visitors_note_reading(struct Query *query);
 void visitors_leave_time_to_node(void);
 void visitors_init(void);
 
+/* unlisted.c */
+struct PlannerInfo;
+bool unlisted_would_be_in(Oid catalog);
+bool unlisted_may_count(struct PlannerInfo *root, struct List *names, bool counts_schemas);
+
 /* chains.c */
 void chains_init(void);
 

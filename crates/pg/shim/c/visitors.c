@@ -10,7 +10,6 @@
 #include "optimizer/optimizer.h"
 #include "optimizer/planner.h"
 #include "parser/parse_coerce.h"
-#include "tcop/pquery.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/guc.h"
@@ -22,18 +21,20 @@
 
 /* The query node knows this code. */
 #define MODIFIERS MAKE_SQLSTATE('T', 'M', '0', '0', '1')
-#define UNKNOWN_SIZE "the analytic endpoint does not know the size of \"%s\", which is not logged"
 
 static planner_hook_type next_planner_hook;
+static create_upper_paths_hook_type next_paths_hook;
 
-/* The names of the session's temporary tables, as the arguments of SET. */
+/* The names of the session's temporary tables, their indexes and their sequences, as the arguments of SET. */
 static List *temporaries;
-static bool makes_table, reads_twice, only_lists_sizes;
+static bool makes_table, reads_twice;
+/* The query that is being planned reads a catalog that would have rows for them. */
+static bool describes_tables;
 static Query *first_reading;
 
 typedef struct Search {
     ParamListInfo parameters;
-    bool looks_up_names, names_temporary;
+    bool describes_tables;
 } Search;
 
 /* Of a user or a library, from ALTER ROLE or ALTER DATABASE. */
@@ -140,7 +141,8 @@ static bool is_name_of_temporary(Node *node, void *context)
 static void pg_attribute_noreturn() refuse_lookup(void)
 {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-            errmsg("looking up a temporary table in the catalogs is not supported on the analytic endpoint"));
+            errmsg("the analytic endpoint's catalogs lack this session's temporary tables, which this query might find: "
+                   "ask for a lasting table or schema by its name"));
 }
 
 /* The name is as SQL writes it, so its case counts only in quotes. */
@@ -186,17 +188,15 @@ static bool search_for_temporaries(Node *node, void *context)
     if (IsA(node, Query))
         return query_tree_walker((Query *) node, search_for_temporaries, search, QTW_EXAMINE_RTES_BEFORE);
     if (IsA(node, RangeTblEntry)) {
-        Oid catalog = ((RangeTblEntry *) node)->relid;
-
-        search->looks_up_names |= catalog == RelationRelationId || catalog == TypeRelationId;
+        search->describes_tables |= unlisted_would_be_in(((RangeTblEntry *) node)->relid);
         return false;
     }
-    if (IsA(node, OpExpr) || IsA(node, ScalarArrayOpExpr))
-        search->names_temporary |= is_name_of_temporary(node, search);
     if (IsA(node, FuncExpr)) {
         FuncExpr *call = (FuncExpr *) node;
 
         if (call->funcid == F_TO_REGTYPE && is_name_of_temporary(node, search))
+            return true;
+        if (call->funcid == F_PG_MY_TEMP_SCHEMA && call->location >= 0)
             return true;
         /* A temporary table comes as a WITH query, whose rows have no type. */
         if (call->funcid == F_PG_TYPEOF && IsA(linitial(call->args), Var) && exprType(linitial(call->args)) == RECORDOID)
@@ -219,56 +219,28 @@ static void pg_attribute_noreturn() tell_modifiers(PlannedStmt *plan)
     ereport(ERROR, errcode(MODIFIERS), errmsg("%s", modifiers->data));
 }
 
-static bool is_size(Node *node)
+/* Hears of each level of a query. */
+static void on_paths(PlannerInfo *root, UpperRelationKind stage, RelOptInfo *input, RelOptInfo *output, void *extra)
 {
-    Oid function = IsA(node, FuncExpr) ? ((FuncExpr *) node)->funcid : InvalidOid;
-
-    return function == F_PG_INDEXES_SIZE || function == F_PG_RELATION_SIZE_REGCLASS || function == F_PG_TABLE_SIZE ||
-           function == F_PG_RELATION_SIZE_REGCLASS_TEXT || function == F_PG_TOTAL_RELATION_SIZE;
-}
-
-static bool count_sizes(Node *node, void *count)
-{
-    if (node == NULL)
-        return false;
-    if (IsA(node, Query))
-        return query_tree_walker((Query *) node, count_sizes, count, 0);
-    *(int *) count += is_size(node);
-    return expression_tree_walker(node, count_sizes, count);
-}
-
-/* Each size is a column or a key of the order, as it is or made pretty. So no other value is computed from one. */
-static bool is_list_of_sizes(Query *query)
-{
-    int all = 0, listed = 0;
-    ListCell *cell;
-
-    foreach (cell, query->targetList) {
-        Node *column = (Node *) lfirst_node(TargetEntry, cell)->expr;
-
-        if (IsA(column, FuncExpr) && ((FuncExpr *) column)->funcid == F_PG_SIZE_PRETTY_INT8)
-            column = linitial(((FuncExpr *) column)->args);
-        listed += is_size(column);
-    }
-    if (listed == 0 || query->hasAggs || query->hasWindowFuncs)
-        return false;
-    count_sizes((Node *) query, &all);
-    return all == listed;
+    if (stage == UPPERREL_FINAL && temporaries != NIL && unlisted_may_count(root, temporaries, describes_tables))
+        refuse_lookup();
+    if (next_paths_hook)
+        next_paths_hook(root, stage, input, output, extra);
 }
 
 static PlannedStmt *on_plan(Query *query, const char *text, int options, ParamListInfo parameters)
 {
     Search search = {.parameters = parameters};
     /* The client's query is the first. Those of its functions make no table. */
-    bool is_for_table = makes_table;
+    bool is_for_table = makes_table, of_outer_query = describes_tables;
     PlannedStmt *plan;
 
     makes_table = false;
-    if (ActivePortal == NULL)
-        only_lists_sizes = is_list_of_sizes(query);
-    if (temporaries != NIL && (search_for_temporaries((Node *) query, &search) || (search.looks_up_names && search.names_temporary)))
+    if (temporaries != NIL && search_for_temporaries((Node *) query, &search))
         refuse_lookup();
+    describes_tables = search.describes_tables;
     plan = (next_planner_hook ? next_planner_hook : standard_planner)(query, text, options, parameters);
+    describes_tables = of_outer_query;
     if (is_for_table)
         tell_modifiers(plan);
     return plan;
@@ -311,20 +283,16 @@ void visitors_note_reading(Query *query)
     MemoryContextSwitchTo(outer);
 }
 
-/* Only the primary has an unlogged table's pages. In a plain list its size is null, so that the others' can be had. */
+/* Only the primary has an unlogged table's pages. */
 static Datum size_if_known(PGFunction size, FunctionCallInfo fcinfo)
 {
     Oid relation = PG_GETARG_OID(0);
 
-    if (!RELKIND_HAS_STORAGE(get_rel_relkind(relation)) || get_rel_persistence(relation) == RELPERSISTENCE_PERMANENT)
-        return size(fcinfo);
-    if (get_fn_expr_arg_stable(fcinfo->flinfo, 0))
-        ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg(UNKNOWN_SIZE, get_rel_name(relation)));
-    if (!only_lists_sizes)
+    if (RELKIND_HAS_STORAGE(get_rel_relkind(relation)) && get_rel_persistence(relation) != RELPERSISTENCE_PERMANENT)
         ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-                errmsg(UNKNOWN_SIZE ": ask only for those whose relpersistence is 'p'", get_rel_name(relation)));
-    ereport(WARNING, errmsg(UNKNOWN_SIZE, get_rel_name(relation)));
-    PG_RETURN_NULL();
+                errmsg("the analytic endpoint does not know the size of \"%s\", which is not logged: ask only for those whose "
+                       "relpersistence is 'p', or use the transaction endpoint", get_rel_name(relation)));
+    return size(fcinfo);
 }
 
 #define KNOWN(size) static Datum known_##size(PG_FUNCTION_ARGS) { return size_if_known(size, fcinfo); }
@@ -354,4 +322,6 @@ void visitors_init(void)
     replace_builtin(F_PG_TOTAL_RELATION_SIZE, known_pg_total_relation_size);
     next_planner_hook = planner_hook;
     planner_hook = on_plan;
+    next_paths_hook = create_upper_paths_hook;
+    create_upper_paths_hook = on_paths;
 }

@@ -10,6 +10,8 @@ public class Tools {
         String[] login = url.getUserInfo().split(":");
         String address = "jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath();
         try (Connection connection = DriverManager.getConnection(address, login[0], login[1])) {
+            print(connection.getMetaData().getSchemas());
+            connection.createStatement().execute("CREATE TEMP TABLE work (id serial PRIMARY KEY)");
             connection.setAutoCommit(false);
             connection.setReadOnly(true);
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
@@ -43,8 +45,9 @@ public class Tools {
 
     static void describe(DatabaseMetaData database) throws SQLException {
         System.out.println(database.getDatabaseMajorVersion() + "." + database.getDatabaseMinorVersion());
-        print(database.getSchemas());
         print(database.getTables(null, "public", "%", null));
+        print(database.getTables(null, null, "%", new String[] {"TABLE", "VIEW"}));
+        print(database.getExportedKeys(null, "fleet", "ship"));
         print(database.getColumns(null, "public", "voyage", "%"));
         print(database.getPrimaryKeys(null, "public", "voyage"));
         print(database.getImportedKeys(null, "public", "voyage"));

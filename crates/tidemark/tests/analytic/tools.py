@@ -32,6 +32,9 @@ with psycopg.connect(url) as connection:
     print(psycopg.types.enum.EnumInfo.fetch(connection, "mood").labels)
 
 engine = sqlalchemy.create_engine(url.replace("postgresql:", "postgresql+psycopg:"))
+# The pool gives this connection out again, so all that follows is asked beside a temporary table.
+with engine.begin() as pooled:
+    pooled.exec_driver_sql("CREATE TEMP TABLE work (id serial PRIMARY KEY)")
 metadata = sqlalchemy.MetaData()
 metadata.reflect(engine, views=True)
 for name, table in sorted(metadata.tables.items()):
@@ -40,6 +43,7 @@ for name, table in sorted(metadata.tables.items()):
 voyage = metadata.tables["voyage"]
 print(pandas.read_sql(voyage.select().where(voyage.c.sea == "rough").order_by(voyage.c.id).limit(3), engine).to_string())
 print(pandas.read_sql_table("ship", engine, schema="fleet").to_string())
+print(pandas.read_sql("SELECT count(*) FROM work", engine).to_string())
 
 with psycopg.connect(url, client_encoding="latin9", options="-c DateStyle=SQL,DMY") as connection:
     cursor = connection.execute("""SELECT upper('é€' || %s) AS "ü", %b::text[], opened FROM berth""", ("ñ", ["ß"]))

@@ -289,8 +289,11 @@ impl Request {
             "BEGIN ISOLATION LEVEL REPEATABLE READ; SET tidemark.times = '{transaction_start} {statement_start}'"
         );
         if self.tables.temporaries.count() > 0 {
-            let names =
-                self.tables.temporaries.names().map(|it| escape_literal(&it.replace('\0', " ")));
+            let names = self
+                .tables
+                .temporaries
+                .relations()
+                .map(|it| escape_literal(&it.replace('\0', " ")));
             beginning += &format!("; SET tidemark.temporaries = {}", names.format(", "));
         }
         if self.reach == Reach::Everything {

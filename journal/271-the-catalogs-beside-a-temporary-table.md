@@ -1,0 +1,29 @@
+# 271: A query on the catalogs must rule the temporary tables out
+
+**Problem.** The row store answers queries on the catalogs, and has no rows for a session's temporary tables. A search for their names among a query's constants caught lookups, but every list was silently short ([W128](bugs/W128-a-temporary-tables-values.md)).
+
+| Option | Verdict |
+|---|---|
+| Refuse every query on `pg_class` in such a session | Built earlier, and dropped: `\d name` and reflection failed |
+| Add the rows | A dozen catalogs and the functions on them, in a server that cannot write |
+| Run the query twice, once with a made-up row for each table, and refuse if the answers differ | Not built. It allows by default: `pg_table_is_visible` and `has_table_privilege` give null for a made-up oid, so `\dt` would give the same short list twice, unless each such function were imitated |
+| **Prove from the conditions that the missing rows cannot count** | Chosen (`unlisted.c`). What it does not understand, it refuses |
+
+Little is known of a missing row: its name, its kind, and which of its columns hold oids that no lasting object has. A condition rules it out if it is false for those values, or equates such an oid with a value from a relation that is already cleared.
+The proof runs on each level of the query as the planner leaves it, so views, subqueries and parameters need no code.
+
+Three things would have made it wrong:
+
+- A condition above an outer join does not count for the nullable side. `LEFT JOIN pg_class … WHERE relname IS NULL` is false for the missing row, which changes the answer all the same.
+- `current_schemas(true)` and `pg_my_temp_schema()` do not give the temporary schema here, so they prove nothing.
+- `has_schema_privilege(nspname, …)` would fail for the made-up schema. Only leakproof functions and a list of those on strings are tried on made-up values.
+
+The first version refused two everyday queries. JDBC's `getTables` has the kind and the schema in one `OR`, so a row's schema is now taken along with it.
+psql's `\d index` has an `EXISTS`, which the planner tries a second time without its correlation.
+
+**Cost.** In a session with a temporary table: `\dt`, `\di`, `\dD`, a list of all types, and queries that are right but not provably so, such as one that filters a materialized `WITH` query on `pg_class` only outside it.
+
+**Left.** A list of schemas alone is answered, and has none for the session. Which `pg_temp_N` exist is chance in PostgreSQL too.
+
+**Tests.** `query/catalogs_are_read_beside_a_temporary_table` has queries that must not be short, and queries of psql, dbt and `information_schema` that must be answered. It fails at e56d42f9.
+`analytic tools::` now runs SQLAlchemy, pandas and JDBC beside a temporary table. dbt itself was not run.
