@@ -2,7 +2,7 @@
 
 # Where rustup puts cargo, for shells that have not read a profile.
 export PATH := $(PATH):$(HOME)/.cargo/bin
-NEXTEST = target/tools/bin/cargo-nextest
+IS_ROOT := $(filter 0,$(shell id -u))
 
 # Leaves target/release/tidemark.
 build:
@@ -18,23 +18,39 @@ demo: build
 package: build
 	scripts/package target/release/tidemark
 
-test: lint test-suite
+# The linters, and one queue of the suite, the bugs' scripts and a minute of the promise check.
+# The last two need root. Without it, the summary says that they were left out.
+test: lint test-docs test-queue
 
-# ARGS go to nextest: ARGS="--test gateway pooling".
+.PHONY: test-queue
+test-queue: test-programs $(if $(IS_ROOT),build script-dependencies)
+	@TIDEMARK_SCRIPTS="ci promises" scripts/test
+
+# The suite alone. ARGS go to nextest: ARGS="--test gateway pooling".
 .PHONY: test-suite
-test-suite: test-programs $(NEXTEST)
+test-suite: test-dependencies
 	@scripts/test $(ARGS)
-	$(if $(ARGS),,cargo test --locked --workspace --doc)
+
+# The scripts alone, by bug, folder or name: SCRIPTS="L1 gateway loss_of_power".
+# SCRIPTS="open mended" is all of them, with those that CI has no time for, and takes about an hour.
+.PHONY: test-scripts
+SCRIPTS ?= ci promises
+test-scripts: build script-dependencies
+	@TIDEMARK_SCRIPTS="$(SCRIPTS)" scripts/test --test scripts
+
+.PHONY: test-docs
+test-docs: test-programs
+	cargo test --locked --workspace --doc
 
 # Two minutes of the shortest tests, from every module.
 .PHONY: test-quick
-test-quick: test-programs $(NEXTEST)
+test-quick: test-programs
 	@scripts/test --profile quick
 
-# After a whole run on a quiet machine: its times order the queue from now on.
+# After `make test` or .ci/run on a quiet machine: its times order the queue from now on.
 .PHONY: record-times
 record-times:
-	LC_ALL=C sort target/times.tsv >tests/times.tsv
+	scripts/test-queue --record
 
 # Writes the generated parts of docs/commands.md and docs/settings.md.
 .PHONY: reference
@@ -45,39 +61,29 @@ reference:
 test-programs: test-dependencies
 	cargo test --locked --workspace --no-run
 
-$(NEXTEST):
-	cargo install --quiet --locked --debug --root target/tools cargo-nextest@0.9.132
-
 .PHONY: test-dependencies
 test-dependencies:
 	@scripts/install-dependencies --linters
 	@scripts/python -c ""
 	@scripts/node -e ""
+	@scripts/nextest --version >/dev/null
 	@! command -v micromamba >/dev/null || scripts/seaweedfs version >/dev/null
 
 # Packages cannot be installed side by side.
-.PHONY: ci-dependencies
-ci-dependencies: test-dependencies
-	@scripts/seaweedfs version >/dev/null
+.PHONY: script-dependencies
+script-dependencies: test-dependencies
 	@scripts/install-dependencies --faults
+	@tests/regress/python -c ""
+
+.PHONY: ci-dependencies
+ci-dependencies: script-dependencies
+	@scripts/seaweedfs version >/dev/null
 	@scripts/install-dependencies --browser
 
 # A cluster of the packaged program, for a few seconds.
 .PHONY: test-release
 test-release: package
 	scripts/try-release
-
-# The bugs' scripts that CI runs. They need root.
-.PHONY: test-scripts
-test-scripts: build
-	@scripts/install-dependencies --faults
-	JOBS=$${JOBS:-$$(($$(nproc) * 5 / 9))} tests/regress/run target/release/tidemark ci
-
-# The scripts of all bugs, mended or not, or of BUGS: BUGS="L1 gateway". They need root, and about an hour.
-.PHONY: test-bugs
-test-bugs: build
-	@scripts/install-dependencies --faults
-	tests/regress/run target/release/tidemark $(BUGS)
 
 # A cluster of the older build OLD is taken to this one in each way that there is. About five minutes.
 .PHONY: test-upgrade
@@ -91,21 +97,20 @@ check-promises: build
 	@scripts/install-dependencies --faults
 	tests/promises/check target/release/tidemark --seed $(SEED) --minutes $(MINUTES) $(ARGS)
 
-# A minute of that check, and the proof that its judge catches each corruption. It needs root.
-.PHONY: test-promises
-test-promises: build
-	@scripts/install-dependencies --faults
-	tests/promises/check --self-test
-	tests/promises/check target/release/tidemark --out target/promises --seed 470001 --minutes 1 --rate 300 --only kill pause isolate handover
+lint: lint-files lint-rust
 
-# Clippy has a directory of its own, so that it can run beside the tests' build.
-lint: test-dependencies
+.PHONY: lint-files
+lint-files: test-dependencies
 	cargo fmt --all --check
 	scripts/lint-scripts
 	scripts/check-links
 	scripts/check-crates
 	tests/regress/run --check
 	scripts/planted-bugs --check
+
+# Clippy has a directory of its own, so that it can run beside the tests' build.
+.PHONY: lint-rust
+lint-rust: test-dependencies
 	cargo clippy --locked --workspace --all-targets --target-dir target/clippy -- -D warnings
 
 # About ten minutes, on a quiet machine. ARGS picks parts and sizes: ARGS="hot-row pauses --seconds 5".

@@ -66,6 +66,14 @@ def all_scripts() -> list[Script]:
     return [read(path) for path in sorted(FOLDER.glob("*/*.sh")) if path.parent.name != "lib"]
 
 
+def chosen(choices: list[str]) -> list[Script]:
+    scripts = all_scripts()
+    for choice in choices:
+        if not any(script.answers_to(choice) for script in scripts):
+            sys.exit(f"{choice} names no script")
+    return [script for script in scripts if any(map(script.answers_to, choices))]
+
+
 def missing_includes(path: Path) -> Iterator[str]:
     """The shell goes on without a file that it was to source, and the script may then pass without a check."""
     for base, name in re.findall(r'(\$\(dirname "\$0"\)|\$HERE)/([\w./-]+)', path.read_text()):

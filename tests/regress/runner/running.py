@@ -18,8 +18,8 @@ OPEN_SECONDS = 180
 UNTIMED_SECONDS = 60
 LAST_LINES = 12
 # Nothing that a script starts or mounts outlives these namespaces.
-ISOLATED = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
-ISOLATED += ["bash", "-c", 'ip link set lo up; timeout "$@"; exit $?', "-"]
+NAMESPACES = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+ISOLATED = [*NAMESPACES, "bash", "-c", 'ip link set lo up; timeout "$@"; exit $?', "-"]
 
 
 class Verdict(Enum):
@@ -51,7 +51,7 @@ class Test:
         return self.script.name if self.script.is_open else f"{self.script.name} {self.cases[0]}".strip()
 
     def expected_seconds(self) -> float:
-        return recorded_seconds().get(f"{self.script.name}.sh", UNTIMED_SECONDS)
+        return recorded_seconds().get(self.name, UNTIMED_SECONDS)
 
 
 @dataclass(frozen=True)
@@ -63,8 +63,8 @@ class Outcome:
 
 @functools.cache
 def recorded_seconds() -> dict[str, float]:
-    lines = (FOLDER / "times.tsv").read_text().splitlines()
-    return {name: float(seconds) for name, seconds in map(str.split, lines)}
+    rows = (line.split("\t") for line in (FOLDER.parent / "times.tsv").read_text().splitlines())
+    return {name: float(seconds) for _, name, seconds, *_ in rows}
 
 
 def tests_of(scripts: list[Script]) -> list[Test]:
@@ -84,10 +84,16 @@ def earlier_program(script: Script) -> Path | None:
     return None
 
 
+@functools.cache
+def lack_of_root() -> str | None:
+    may_isolate = os.geteuid() == 0 and subprocess.call([*NAMESPACES, "true"], stderr=subprocess.DEVNULL) == 0
+    return None if may_isolate else "root, with the right to make namespaces"
+
+
 def lack(script: Script) -> str | None:
     """What the script needs and this run does not have."""
-    if os.geteuid() != 0:
-        return "root"
+    if needed := lack_of_root():
+        return needed
     if script.release and not earlier_program(script):
         return f"an earlier release, as $RELEASES/{script.release}/tidemark"
     if script.needs_spark and not os.environ.get("SPARK"):
@@ -100,7 +106,8 @@ def run_case(script: Script, case: str, program: Path, log: Path) -> Verdict:
     # The cluster goes here, so that a script which is cut off leaves nothing.
     scratch = tempfile.mkdtemp(prefix="")
     os.chmod(scratch, 0o755)
-    variables = [f"TMPDIR={scratch}", *([f"OLD={earlier_program(script)}"] if script.release else []), *case.split()]
+    variables = [f"TMPDIR={scratch}", f"BIN={program}", *case.split()]
+    variables += [f"OLD={earlier_program(script)}"] if script.release else []
     command = [*ISOLATED, seconds, "env", *variables, f"./{script.name}.sh", str(program)]
     try:
         with log.open("w") as output:
