@@ -1,8 +1,11 @@
 //! A long transaction pins only what it needs, and finds all that it needs.
 
+use std::pin::pin;
+
+use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use testkit::{Cluster, wait_until};
+use testkit::{Cluster, patiently, wait_until};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::{FILL, SUM, TINY, TOTAL, compile, wait_until_within_bound};
@@ -36,18 +39,23 @@ async fn long_readers_writers_and_builds_pin_nothing_that_others_write() {
     let subtransactions = "BEGIN; DO $$ BEGIN FOR i IN 1..100 LOOP
         BEGIN UPDATE c SET n = -n WHERE n = i; EXCEPTION WHEN others THEN END; END LOOP; END $$";
     writer.batch_execute(subtransactions).await.unwrap();
-    let build = async |how: &str| {
-        let script = format!("SET maintenance_work_mem = '1MB'; CREATE INDEX {how} (pause(n))");
-        cluster.psql(&script).await
-    };
+    // They stay paused through all the steps below, so their patience begins only when those are done.
+    let builds = ["ON a USING gin", "CONCURRENTLY ON b USING gin"].map(async |how| {
+        let builder = cluster.connect().await;
+        builder.batch_execute("SET maintenance_work_mem = '1MB'").await.unwrap();
+        builder.batch_execute(&format!("CREATE INDEX {how} (pause(n))")).await.unwrap();
+    });
+    let mut builds = pin!(join_all(builds));
 
     let others = async {
         let waiting = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
         wait_until("both builds to pause", async || first_value(&admin, waiting).await == "2")
             .await;
-        let work = "CREATE INDEX ON big (n); CREATE INDEX ON big USING hash (n);
-            UPDATE big SET padding = padding || 'y' WHERE n % 3 = 0; VACUUM big";
-        cluster.psql(&format!("{FILL}; {work}; CHECKPOINT")).await;
+        cluster.psql(&format!("{FILL}; CREATE INDEX ON big (n)")).await;
+        // These two fetch the hash index's pages one by one, and take most of the test's time.
+        cluster.psql("CREATE INDEX ON big USING hash (n)").await;
+        cluster.psql("UPDATE big SET padding = padding || 'y' WHERE n % 3 = 0").await;
+        cluster.psql("VACUUM big; CHECKPOINT").await;
         wait_until_within_bound(&cluster).await;
         // Its scan writes the pages again, for their hints.
         let scanner = cluster.connect().await;
@@ -56,9 +64,13 @@ async fn long_readers_writers_and_builds_pin_nothing_that_others_write() {
         for client in [&scanner, &reader, &writer] {
             client.batch_execute("COMMIT").await.unwrap();
         }
-        admin.batch_execute("SELECT pg_advisory_unlock(1)").await.unwrap();
     };
-    tokio::join!(build("ON a USING gin"), build("CONCURRENTLY ON b USING gin"), others);
+    tokio::select! {
+        _ = &mut builds => panic!("the builds did not pause"),
+        () = others => {}
+    }
+    admin.batch_execute("SELECT pg_advisory_unlock(1)").await.unwrap();
+    patiently("both builds to end", builds).await;
     for table in ["a", "b"] {
         let all = "ARRAY(SELECT generate_series(1, 30000, 100))";
         let search = format!(
