@@ -31,7 +31,7 @@ One has no index, and passes for the bucket ([L3](L3-lost-manifest-restores-noth
 
 **Cost.** Every epoch but 0 has eight digits or more. A program that counted on, and did not use the printed number, must change.
 
-**Left, by reading.** A clock that is behind the last restore gives a lesser number, which nodes of that epoch refuse, or the same one if it is in that very second.
+**Left, and since mended.** A clock that was behind the last restore gave a lesser number, which nodes of that epoch refused, or the same one. [An epoch now has random digits too](../276-an-epoch-has-random-digits.md).
 
 **Test.** That script's case `PLAIN=1`, which failed before.
 

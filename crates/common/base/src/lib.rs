@@ -255,7 +255,7 @@ pub struct Identity {
 /// One history of a cluster. A restore from the bucket begins the next, which may use the same
 /// positions and terms for other records. So nothing of one epoch may ever meet another's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Epoch(pub u32);
+pub struct Epoch(pub u64);
 
 impl fmt::Display for Epoch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

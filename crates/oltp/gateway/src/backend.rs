@@ -244,8 +244,7 @@ impl Dialer {
 
 /// A backend's marks mean something only to the gate of its own term.
 fn is_from(challenge: &[u8], leader: &Leader) -> bool {
-    challenge
-        .starts_with([leader.epoch.0.into(), leader.term.0].map(u64::to_be_bytes).as_flattened())
+    challenge.starts_with([leader.epoch.0, leader.term.0].map(u64::to_be_bytes).as_flattened())
 }
 
 impl Backend {

@@ -236,7 +236,7 @@ async fn to_go_on_from(
             vacancy: None,
         })?;
         if manifest.epoch > restores.epoch().min(newest.epoch)
-            || manifest.position > restores.end_of(manifest.epoch)
+            || manifest.position > restores.shared_with(manifest.epoch)
             || manifest.check_cluster(&config.cluster).is_err()
             || restores.epoch() != newest.epoch
         {

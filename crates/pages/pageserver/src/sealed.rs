@@ -5,8 +5,12 @@ use base::Origin;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Of images, a manifest's lists, and the record of restores.
+/// Of images and a manifest's lists.
 const STORAGE_FORMAT: u16 = 1;
+
+/// Of the record of restores. In format 1 an epoch has 32 bits. A release that knows no longer ones
+/// cannot run in such an epoch, so the other formats that name one are as they were.
+const RESTORES_FORMAT: u16 = 2;
 
 /// Of layers that hold a journal or a snapshot. In format 1 they have nothing of the records' checksums,
 /// in format 2 nothing of a clock that was set back, in format 3 not whether the log would tell of that,
@@ -29,6 +33,14 @@ pub fn seal<T: Serialize>(value: &T) -> Vec<u8> {
 
 pub fn seal_plain(plain: &[u8]) -> Vec<u8> {
     seal_as(STORAGE_FORMAT, plain)
+}
+
+pub fn seal_restores<T: Serialize>(value: &T) -> Vec<u8> {
+    seal_as(RESTORES_FORMAT, &postcard::to_stdvec(value).expect("stored values are plain data"))
+}
+
+pub fn unseal_restores<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
+    Ok(postcard::from_bytes(&open(sealed, RESTORES_FORMAT)?.1)?)
 }
 
 /// For a value that holds a manifest.

@@ -54,7 +54,7 @@ impl Channel {
         cache_bytes: u64,
     ) -> io::Result<Channel> {
         let channel = Channel::create(cache_bytes)?;
-        channel.words().epoch.set(epoch.0.into());
+        channel.words().epoch.set(epoch.0);
         channel.words().term.set(term.0);
         channel.words().written.set(log_end.0);
         channel.words().consumed.set(log_end.0);

@@ -50,7 +50,17 @@ pub async fn until_superseded(cluster: &ClusterConfig, role: Role) -> anyhow::Er
 /// Gets a safekeeper's directory ready, the first time that it starts in a restored cluster.
 pub async fn enter(config: &NodeConfig) -> Result<()> {
     let cluster = &config.cluster;
-    if cluster.epoch == Epoch::default() || safekeeper::memory(config)? != Memory::None {
+    if cluster.epoch == Epoch::default() {
+        return Ok(());
+    }
+    if safekeeper::epoch(config)? > Some(cluster.epoch) {
+        // Otherwise the file is the old one, and the safekeeper refuses to start.
+        if !has_replaced_the_disks_history(config).await? {
+            return Ok(());
+        }
+        safekeeper::set_aside_old_epoch(config)?;
+    }
+    if safekeeper::memory(config)? != Memory::None {
         return Ok(());
     }
     let store = node::bucket::open(&cluster.store)?;
@@ -71,8 +81,24 @@ pub async fn enter(config: &NodeConfig) -> Result<()> {
     found(config, restores.last().context("the bucket has not been restored")?).await
 }
 
+/// For a disk whose epoch is greater than the file's, as after a restore from a backup by a clock that
+/// was behind. An old file beside an older copy of the bucket looks alike, but its epoch has had its
+/// founders, and has no safekeeper running.
+async fn has_replaced_the_disks_history(config: &NodeConfig) -> Result<bool> {
+    let (cluster, store) = (&config.cluster, node::bucket::open(&config.cluster.store)?);
+    let restores = Restores::read(&*store).await?;
+    let Some(last) = restores.last().filter(|it| it.epoch == cluster.epoch) else {
+        return Ok(false);
+    };
+    Ok(last.awaits_founder(&*store, &config.name).await? || has_elected(cluster).await)
+}
+
+async fn has_elected(cluster: &ClusterConfig) -> bool {
+    ask_safekeepers(cluster).await.iter().any(|peer| peer.term > Some(Term(0)))
+}
+
 pub async fn until_elected(cluster: &ClusterConfig) {
-    while !ask_safekeepers(cluster).await.iter().any(|peer| peer.term > Some(Term(0))) {
+    while !has_elected(cluster).await {
         sleep(RETRY_PAUSE).await;
     }
 }

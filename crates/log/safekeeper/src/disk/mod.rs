@@ -409,12 +409,12 @@ pub fn last_known(config: &NodeConfig) -> Result<Option<(Roster, Lsn)>> {
     Ok(Some((saved.known.roster, flushed)))
 }
 
-/// Empties a directory from before a restore. Its log is kept aside, since it may be the only copy
-/// of commits that the restore could not reach.
+/// Empties a directory of another epoch. Its log is kept aside, since it may be the only copy of
+/// commits that a restore could not reach. The configuration's epoch must be known to be the cluster's.
 pub fn set_aside_old_epoch(config: &NodeConfig) -> Result<()> {
     let _lock = lock_directory(config)?;
     let control = files::load::<Control>(&config.dir.join("control"))?;
-    let is_old = |it: &Control| it.cluster == config.cluster.id && it.epoch < config.cluster.epoch;
+    let is_old = |it: &Control| it.cluster == config.cluster.id && it.epoch != config.cluster.epoch;
     let Some(Control { epoch, .. }) = control.filter(is_old) else { return Ok(()) };
     let aside = config.dir.join(format!("epoch-{epoch}"));
     fs::create_dir_all(&aside)?;

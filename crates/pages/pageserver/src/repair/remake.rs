@@ -270,7 +270,7 @@ async fn take_back(shard: &Arc<Shard>, lost: &Arc<Layer>) -> Result<bool, Refusa
     let lost = lost.clone();
     let write = move |shard: &Shard, _: &mut Reader| {
         // Beyond that, the files may have changes that a restore has given up.
-        let is_ours = lost.span.end <= restores.end_of(aside::earliest_epoch(&dir)?);
+        let is_ours = lost.span.end <= restores.shared_with(aside::earliest_epoch(&dir)?);
         let Some(inputs) = aside::changes(&dir, &lost)?.filter(|_| is_ours) else {
             return Ok(false);
         };

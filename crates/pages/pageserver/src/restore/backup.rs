@@ -22,7 +22,7 @@ use super::{Restore, Restores, Survey, TRANSFERS_MAX, record};
 use crate::archive::{self, Run};
 use crate::manifest::Manifest;
 use crate::remote::{Root, manifest_path};
-use crate::sealed::{is_intact, unseal, unseal_manifest};
+use crate::sealed::{is_intact, unseal_manifest, unseal_restores};
 
 /// What says which objects a backup holds.
 pub const BACKUP_INDEX: &str = "backup.json";
@@ -78,7 +78,7 @@ impl Backup {
         )?;
         // Read last, since a backup that is under way names each object there before it writes it.
         let Some((index, written)) = Index::read(store).await? else { return Ok(None) };
-        let restores = restores.and_then(|(bytes, _)| unseal::<Vec<Restore>>(&bytes).ok());
+        let restores = restores.and_then(|(bytes, _)| unseal_restores::<Vec<Restore>>(&bytes).ok());
         let manifest = manifest.and_then(|(bytes, _)| manifest_in(&bytes));
         let backup = Backup { index: index.into(), written, unwritten: Vec::new() };
         let Index { cluster, position, loose, .. } = &*backup.index;

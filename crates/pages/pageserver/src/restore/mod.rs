@@ -269,7 +269,7 @@ impl Survey {
 
     async fn draw_up(&self, archived: Lsn) -> Result<Plan> {
         // An attempt that was cut short, or another that is under way, may have written some.
-        let epoch = Epoch(self.newest_epoch().0 + 1).max(record::first_unused_epoch());
+        let epoch = record::draw_epoch_after(self.newest_epoch());
         let rewound = |number| self.rewound(number, epoch, self.reach);
         let manifests: Vec<_> = (0..self.shards.len()).map(rewound).collect::<Result<_>>()?;
 

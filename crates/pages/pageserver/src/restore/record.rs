@@ -21,18 +21,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive;
 use crate::remote::own;
-use crate::sealed::{is_intact, seal, unseal};
+use crate::sealed::{is_intact, seal, seal_restores, unseal_restores};
 use crate::shard::Shard;
 
 pub(super) const KEY: &str = "epochs/restores";
 const EXPIRED: &str = "epochs/expired";
 
 /// The bucket may be an older copy that knows of no later restore, and so may the file that was kept with it.
-/// So an epoch is at least the seconds since 2025. No history restores faster than that.
-pub(super) fn first_unused_epoch() -> Epoch {
+/// So an epoch has two parts. Its first digits order it, and are at least the seconds since 2025. Its
+/// last are random, and tell it from another history's whatever the clocks said.
+pub(super) fn draw_epoch_after(last: Epoch) -> Epoch {
+    // With these an epoch is less than 2^53, so that every reader of JSON gets it exactly.
+    const IDS: u64 = 1_000_000;
     const START: Duration = Duration::from_secs(1_735_689_600);
     let seconds = (UNIX_EPOCH + START).elapsed().unwrap_or_default().as_secs();
-    Epoch(i32::try_from(seconds).unwrap_or(0).unsigned_abs())
+    let seconds = u64::from(u32::try_from(seconds).unwrap_or(0));
+    Epoch(seconds.max(last.0 / IDS + 1) * IDS + rand::random_range(0..IDS))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,13 +61,14 @@ pub struct Restores {
 impl Restores {
     pub async fn read(store: &dyn ObjectStore) -> Result<Restores> {
         let Some((bytes, version)) = get(store, KEY).await? else { return Ok(Restores::default()) };
-        let all = unseal(&bytes).with_context(|| format!("cannot use {KEY} in the bucket"))?;
+        let all =
+            unseal_restores(&bytes).with_context(|| format!("cannot use {KEY} in the bucket"))?;
         Ok(Restores { all, version: Some(version) })
     }
 
     /// As it is stored, if there has been a restore.
     pub(super) fn object(&self) -> Option<(Path, Bytes)> {
-        self.last().map(|_| (KEY.into(), seal(&self.all).into()))
+        self.last().map(|_| (KEY.into(), seal_restores(&self.all).into()))
     }
 
     pub fn last(&self) -> Option<&Restore> {
@@ -90,6 +95,12 @@ impl Restores {
         later.map(|restore| restore.position).fold(Lsn::MAX, Lsn::min)
     }
 
+    /// The same for a disk, which may be of a history that a backup or an older copy has replaced.
+    pub(crate) fn shared_with(&self, epoch: Epoch) -> Lsn {
+        let is_ours = epoch == Epoch::default() || self.all.iter().any(|it| it.epoch == epoch);
+        if is_ours { self.end_of(epoch) } else { Lsn::ZERO }
+    }
+
     /// Whether this log was never archived, since a restore went on from pageservers' layers.
     pub(crate) fn did_without(&self, gap: &Range<Lsn>) -> bool {
         self.all.iter().any(|it| it.log_start.end == gap.end && it.position == gap.end)
@@ -109,7 +120,9 @@ impl Restores {
         let found = get(store, KEY).await?;
         if let Some((bytes, _)) = &found
             && is_intact(bytes)
-            && unseal::<Vec<Restore>>(bytes)?.last().is_some_and(|last| last.epoch >= epoch)
+            && unseal_restores::<Vec<Restore>>(bytes)?
+                .last()
+                .is_some_and(|last| last.epoch >= epoch)
         {
             return Ok(());
         }
@@ -141,7 +154,7 @@ impl Restores {
         // Damage on the way is not the same each time.
         if get(store, KEY).await? == found {
             let mode = found.map_or(PutMode::Create, |(_, version)| PutMode::Update(version));
-            if put(own_store.await?, KEY, seal(&all), mode).await? {
+            if put(own_store.await?, KEY, seal_restores(&all), mode).await? {
                 tracing::warn!("{KEY} in the bucket was lost, and has been written again");
             }
         }
@@ -157,14 +170,14 @@ impl Restores {
         is_ours: impl Future<Output = Result<bool>>,
     ) -> Result<()> {
         let problem = "another restore is under way, or the bucket has been exchanged";
-        let marked = seal(&(&self.all, rand::random::<u128>()));
+        let marked = seal_restores(&(&self.all, rand::random::<u128>()));
         let mode = self.version.clone().map_or(PutMode::Create, PutMode::Update);
         ensure!(put(store, KEY, marked.clone(), mode).await?, problem);
         let (found, is_ours) = tokio::try_join!(get(store, KEY), is_ours)?;
         let (_, version) = found.filter(|it| is_ours && it.0 == marked).context(problem)?;
 
         let all: Vec<_> = self.all.iter().cloned().chain([restore]).collect();
-        ensure!(put(store, KEY, seal(&all), PutMode::Update(version)).await?, problem);
+        ensure!(put(store, KEY, seal_restores(&all), PutMode::Update(version)).await?, problem);
         Ok(())
     }
 }
@@ -176,6 +189,12 @@ fn ticket(epoch: Epoch, name: &str) -> String {
 impl Restore {
     pub(super) fn tickets(&self) -> Vec<String> {
         self.founders.iter().map(|name| ticket(self.epoch, name)).collect()
+    }
+
+    /// Whether that safekeeper is a founder that has never started in this epoch.
+    pub async fn awaits_founder(&self, store: &dyn ObjectStore, name: &str) -> Result<bool> {
+        Ok(self.founders.iter().any(|founder| founder == name)
+            && get(store, &ticket(self.epoch, name)).await?.is_none())
     }
 
     pub async fn admit_founder(&self, store: &dyn ObjectStore, name: &str) -> Result<bool> {
