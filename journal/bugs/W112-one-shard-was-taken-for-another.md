@@ -43,7 +43,9 @@ A spoiled table is now written anew as a new Iceberg table, with another UUID. A
 
 **Test.** `images compaction::an_image_that_differs_from_the_lake_is_not_published` reads the forged cut's position. It also requires again that every cut has the forged files until the table is written anew.
 
-## Between the upgrade and the image: open
+## Between the upgrade and the image
+
+**Mended:** [each such table is compared with its pages before it is read](../275-an-earlier-lake-is-proven-before-it-is-read.md), also one that was dropped or rewritten. What follows is what came before that.
 
 `tests/bugs/storage/spoiled_lake_is_read_after_an_upgrade.sh` is the expected failure: 2422e60 spoils the lake, and this release reads it. Nothing but a comparison with the pages tells such a table from a sound one. These were designed, and the second was built.
 

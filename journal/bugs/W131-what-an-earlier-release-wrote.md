@@ -23,6 +23,6 @@ Each backend remembers that its database has no such method, so other statements
 
 **Test.** `tests/bugs/answers/constraint_or_table_that_does_not_log_is_relied_on.sh`, which fails at 1669b5b.
 
-**Remains.** A snapshot that 2422e60 made of older log says that it is safe. Its bytes are those of a snapshot that is safe by right, so telling them apart would refuse `SERIALIZABLE` at every position of 2422e60. It ends with the retention.
+**Remained,** until [those positions were refused](../275-an-earlier-lake-is-proven-before-it-is-read.md#serializable). A snapshot that 2422e60 made of older log says that it is safe. Its bytes are those of a snapshot that is safe by right, so telling them apart would refuse `SERIALIZABLE` at every position of 2422e60. It ends with the retention.
 
 An attempt to show that failed: 2422e60 ingested the log of 7f11d97 anew and made a checkpoint, and the report still got 40001. A snapshot is made at the uploader's tip, which an upgrade has soon passed, so there is no script.

@@ -10,8 +10,8 @@ The transaction that made the table would not do as a sign, since a table can ge
 
 **Cost.** Each difference makes one pass over the ledger's files, in memory. It was not measured.
 
-**What remains.** A lake that 2422e60 or earlier gave such rows keeps them until the table is next imaged, which finds the difference and has it written anew. `tidemark checkpoint --compact` does that at once, also for an empty table.
-`tests/bugs/history/earlier_lake_keeps_a_dropped_tables_rows.sh` is expected to fail, and passes with `COMPACT=1`.
+**What remained,** until [such tables were proven first](../275-an-earlier-lake-is-proven-before-it-is-read.md). A lake that 2422e60 or earlier gave such rows keeps them until the table is next imaged, which finds the difference and has it written anew. `tidemark checkpoint --compact` does that at once, also for an empty table.
+`tests/bugs/history/earlier_lake_keeps_a_dropped_tables_rows.sh` failed, and passed with `COMPACT=1`.
 Nothing in a cut tells such a table from a sound one, and the ledger forgets a reused number with the retention. So only comparing every table with its pages would find it, and an upgrade would have to refuse all queries meanwhile.
 Writing every such table anew [was built](W112-one-shard-was-taken-for-another.md#the-attempt), and passed the script. It took the past of large tables from every upgraded cluster, and was not kept.
 

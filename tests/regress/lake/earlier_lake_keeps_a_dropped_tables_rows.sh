@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: W137
-# State: open
+# State: mended
 # Needs: release 2422e60
 # W137 rest. Promised: a query sees exactly the committed rows, also after an upgrade.
 # $OLD (2422e60) gave an empty table the rows of a dropped one, whose OID and file number it took. The next release goes on from that cut.

@@ -66,6 +66,8 @@ pub struct Cut {
     pub(crate) shown: Option<Shown>,
     /// `None` if other engines can read this very cut.
     pub(crate) export_lag: Option<ExportLag>,
+    /// It was published by a release that could take any position for a safe one.
+    pub doubts_safety: bool,
     pub(crate) parts: Parts,
 }
 
@@ -209,6 +211,9 @@ pub struct Table {
     /// Of the last cut that wrote all its files anew.
     #[serde(deserialize_with = "types::added::since::<7, _, _>")]
     pub rewritten: Stamp,
+    /// Its rows come from a release that could publish wrong ones, and only a [`crate::Prover`] can tell.
+    #[serde(deserialize_with = "crate::proof::is_unproven")]
+    pub is_unproven: bool,
 }
 
 impl Table {
@@ -237,7 +242,9 @@ impl Table {
 
     /// Only a table that an older version wrote is.
     pub(crate) fn is_misread(&self) -> bool {
-        !self.suits(&self.columns) || self.files().any(DataFile::has_shared_vector)
+        self.is_unproven
+            || !self.suits(&self.columns)
+            || self.files().any(DataFile::has_shared_vector)
     }
 
     /// Whether it was written with no regard to that earlier state, which may have had wrong rows.

@@ -42,6 +42,8 @@ pub struct Root {
     shown: Option<Shown>,
     #[serde(deserialize_with = "types::added::since::<8, _, _>")]
     export_lag: Option<ExportLag>,
+    #[serde(skip_serializing, deserialize_with = "crate::proof::is_of_untrusted_format")]
+    doubts_safety: bool,
 }
 
 pub type Section = Vec<Member>;
@@ -170,6 +172,7 @@ pub fn write(cut: Cut, base: &Cut, touched: &BTreeSet<TableId>) -> Vec<u8> {
         sections,
         shown: cut.shown,
         export_lag: cut.export_lag,
+        doubts_safety: false,
     };
     [object.0, seal_root(&root), start.to_le_bytes().into()].concat()
 }
@@ -271,6 +274,7 @@ impl Lake {
             unfinished: root.unfinished,
             shown: root.shown.clone(),
             export_lag: root.export_lag.clone(),
+            doubts_safety: root.doubts_safety,
             ..Cut::clone(&last)
         };
         cut.cursor.fingerprint = root.origin.fingerprint;

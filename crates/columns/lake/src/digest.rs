@@ -3,14 +3,15 @@
 //! Finding a stripe's rows decodes no value, so the digest itself can be left to another process.
 
 use std::hash::{DefaultHasher, Hasher};
-use std::ops::Add;
+use std::ops::{Add, Range};
 use std::sync::Arc;
 
 use anyhow::Result;
 use arrow_array::{ArrayRef, UInt32Array};
 use arrow_row::{RowConverter, SortField};
+use arrow_select::take::take;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use rows::Column;
+use rows::{Batch, Column};
 use serde::{Deserialize, Serialize};
 
 use crate::cut::DataFile;
@@ -54,25 +55,68 @@ impl StoredRows {
 
     /// Of the rows as they read with these columns.
     pub fn digest(&self, columns: &[Column]) -> Result<Digest> {
-        let mut hashers = vec![DefaultHasher::new(); self.rows.len()];
-        hashers.iter_mut().zip(&self.rows).for_each(|(hasher, row)| hasher.write_u64(row.1));
+        let mut hashers = Hashers::of(self.rows.iter().map(|row| row.1));
         for wanted in columns {
             let own = self.columns.iter().zip(&self.chunks).find(|it| it.0.number == wanted.number);
             let own = own.map(|(own, chunk)| anyhow::Ok((own, chunk.decode(own)?))).transpose()?;
-            let converter = RowConverter::new(vec![SortField::new(wanted.pg_type.arrow())])?;
-            for (rows, hashers) in self.rows.chunks(BATCH_ROWS).zip(hashers.chunks_mut(BATCH_ROWS))
-            {
-                let places = UInt32Array::from_iter_values(rows.iter().map(|row| row.0));
-                let take = |(_, all): &(_, ArrayRef)| arrow_select::take::take(all, &places, None);
-                let values = own.as_ref().map(take).transpose()?;
-                let own = own.as_ref().map(|(column, _)| *column).zip(values.as_ref());
-                let values =
-                    converter.convert_columns(&[rows::conform(own, wanted, rows.len())?])?;
-                hashers.iter_mut().zip(&values).for_each(|(hasher, it)| hasher.write(it.data()));
-            }
+            hashers.add_column(wanted, |rows| {
+                let places = UInt32Array::from_iter_values(self.rows[rows].iter().map(|row| row.0));
+                let take = |(own, all): &(_, ArrayRef)| Ok((*own, take(all, &places, None)?));
+                own.as_ref().map(take).transpose()
+            })?;
         }
-        let sum = hashers.iter().map(Hasher::finish).fold(0, u64::wrapping_add);
-        Ok(Digest { rows: self.rows.len() as u64, sum })
+        Ok(hashers.finish())
+    }
+}
+
+impl Digest {
+    /// Of rows that come from the pages, as they read with these columns.
+    pub(crate) fn of(batch: &Batch, columns: &[Column]) -> Result<Digest> {
+        let mut hashers = Hashers::of(batch.addresses.values().iter().copied());
+        for wanted in columns {
+            let mut all = batch.columns.iter().zip(batch.values.columns());
+            let own = all.find(|it| it.0.number == wanted.number);
+            hashers.add_column(wanted, |rows| {
+                Ok(own.map(|(own, all)| (own, all.slice(rows.start, rows.len()))))
+            })?;
+        }
+        Ok(hashers.finish())
+    }
+}
+
+/// One for each row.
+struct Hashers(Vec<DefaultHasher>);
+
+impl Hashers {
+    fn of(addresses: impl Iterator<Item = u64>) -> Hashers {
+        let begin = |address| {
+            let mut hasher = DefaultHasher::new();
+            hasher.write_u64(address);
+            hasher
+        };
+        Hashers(addresses.map(begin).collect())
+    }
+
+    /// `own` gives some of the rows' values as they are kept, if they have the column.
+    fn add_column<'a>(
+        &mut self,
+        wanted: &Column,
+        own: impl Fn(Range<usize>) -> Result<Option<(&'a Column, ArrayRef)>>,
+    ) -> Result<()> {
+        let converter = RowConverter::new(vec![SortField::new(wanted.pg_type.arrow())])?;
+        for (first, hashers) in (0..).step_by(BATCH_ROWS).zip(self.0.chunks_mut(BATCH_ROWS)) {
+            let own = own(first..first + hashers.len())?;
+            let own = own.as_ref().map(|(column, values)| (*column, values));
+            let values =
+                converter.convert_columns(&[rows::conform(own, wanted, hashers.len())?])?;
+            hashers.iter_mut().zip(&values).for_each(|(hasher, it)| hasher.write(it.data()));
+        }
+        Ok(())
+    }
+
+    fn finish(self) -> Digest {
+        let sum = self.0.iter().map(Hasher::finish).fold(0, u64::wrapping_add);
+        Digest { rows: self.0.len() as u64, sum }
     }
 }
 

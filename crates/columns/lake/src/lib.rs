@@ -23,6 +23,7 @@ mod inventory;
 mod listing;
 mod lost_metadata;
 pub mod metrics;
+mod proof;
 mod publisher;
 mod reader;
 pub mod rest;
@@ -45,6 +46,7 @@ pub use head::{Deposed, KEY as HEAD_KEY, check_format, newest_position};
 pub use iceberg::Warehouse;
 pub use inventory::Inventory;
 pub use lost_metadata::LostMetadata;
+pub use proof::Prover;
 pub use publisher::{
     Draft, Lane, Mismatch, Publisher, StripeImage, TableWriter, Uploaded, Written, image_name,
     table_directory,

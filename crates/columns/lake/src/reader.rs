@@ -182,6 +182,21 @@ impl Lake {
         }
     }
 
+    /// The oldest cut at or after `position` in the head that was last read.
+    pub async fn cut_at_or_after(&self, position: Lsn) -> Result<Option<Arc<Cut>>> {
+        let head = self.known_head().await?;
+        let first = |entries: &[Entry]| entries.iter().find(|it| it.position >= position).cloned();
+        let earlier = head.pages.partition_point(|page| page.position < position);
+        let mut found = None;
+        for page in head.pages.iter().skip(earlier.saturating_sub(1)).take(2) {
+            found = found.or(first(&self.record::<Vec<Entry>>(&page.extent.as_blob()).await?));
+        }
+        match found.or_else(|| first(&head.recent)) {
+            Some(entry) => self.cut(&entry.extent).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
     /// The newest cut in the head that was last read, unless it is no newer than `known`.
     pub async fn cut_after(&self, known: Option<Stamp>) -> Result<Option<Arc<Cut>>> {
         match self.find(|_| true).await? {
@@ -212,15 +227,19 @@ impl Lake {
     pub(crate) async fn find(&self, is_early: impl Fn(&Entry) -> bool) -> Result<Option<Entry>> {
         let last =
             |entries: &[Entry]| entries[..entries.partition_point(&is_early)].last().cloned();
-        let (known, expected) = (self.head.lock().clone(), *self.expected.lock());
-        let head = match known.filter(|it| it.head.newest().map(|cut| cut.stamp) >= expected) {
-            Some(known) => known.head,
-            None => self.refreshed_head().await?.head,
-        };
+        let head = self.known_head().await?;
         let (None, Some(page)) = (last(&head.recent), last(&head.pages)) else {
             return Ok(last(&head.recent));
         };
         Ok(last(&self.record::<Vec<Entry>>(&page.extent.as_blob()).await?))
+    }
+
+    async fn known_head(&self) -> Result<Arc<crate::head::Head>> {
+        let (known, expected) = (self.head.lock().clone(), *self.expected.lock());
+        Ok(match known.filter(|it| it.head.newest().map(|cut| cut.stamp) >= expected) {
+            Some(known) => known.head,
+            None => self.refreshed_head().await?.head,
+        })
     }
 
     /// For bytes that the caller keeps in another form. Tries until the store gives an answer.

@@ -13,7 +13,8 @@ use serde::de::DeserializeOwned;
 /// Format 11 has the fields of 10, in whose catalog an implicit cast to a length reads as an explicit one.
 /// It also has more [forms](crate::data_file::Form) of columns.
 /// In the catalog of format 11, a row that is built of a type with a dropped field can have its values shifted.
-const FORMAT: u16 = 13;
+/// Format 13 does not say which tables are [unproven](crate::proof).
+const FORMAT: u16 = 14;
 const OLDEST_FORMAT: u16 = crate::first_format::FORMAT;
 
 /// Of the head and of a cut's root. In format 2 they have no [`Origin`], and in format 3 its

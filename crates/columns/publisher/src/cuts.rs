@@ -118,6 +118,7 @@ impl Cuts {
             pace: Pace::new(around.config.pageserver.cut_interval),
             jobs: Jobs::new(
                 feed.clone(),
+                around.lake.clone(),
                 around.threads.clone(),
                 around.hold.clone(),
                 Shares::of(&around.config).streams,
@@ -262,17 +263,21 @@ impl Cuts {
         tables.sort_by_key(|table| Reverse(newest.tables.get(table).map(|it| it.stamp())));
         for (rank, table) in tables.into_iter().enumerate() {
             let (cursor, changes) = (self.cursor.of(table), changes.remove(&table));
+            let base = bases.get(&table).or(newest.tables.get(&table)).cloned();
             let (source, lane) = if self.cursor.behind().contains_key(&table) {
                 (Source::Stream(cursor), Lane::Large)
             } else {
                 // Until it is written, the lake has it as it was.
                 self.cursor.leave(table, &start, None);
                 let (is_reset, changes) = (reset.contains(&table), changes.unwrap_or_default());
-                (Source::AtHand { is_reset, changes, cursor }, Lane::Small)
+                match !is_reset && base.as_ref().is_some_and(|it| it.is_unproven) {
+                    // Proving it reads all its pages, so it takes a turn.
+                    true => (Source::Stream(self.cursor.of(table)), Lane::Large),
+                    false => (Source::AtHand { is_reset, changes, cursor }, Lane::Small),
+                }
             };
             if self.jobs.may_start(table) {
                 let lane = if rank < TABLES_FIRST { lane } else { Lane::Many };
-                let base = bases.get(&table).or(newest.tables.get(&table)).cloned();
                 let is_spoiled = base.iter().any(|it| spoiled.contains(&as_spoiled(table, it)));
                 // With no base it is a new table to Iceberg, and so the earlier cuts' is disowned.
                 let (base, source) = match is_spoiled {

@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow};
 use base::Lsn;
 use feed::{FeedClient, Request, Target};
 use futures::FutureExt;
-use lake::{Lane, Lost, Mismatch, TableWriter, Unavailable, Unfinished, Written};
+use lake::{Lake, Lane, Lost, Mismatch, Prover, TableWriter, Unavailable, Unfinished, Written};
 use node::memory::{Holder, Work};
 use rows::{Changes, Cursor, TableId};
 use tokio::runtime::Handle;
@@ -37,6 +37,7 @@ pub enum Source {
 
 pub struct Jobs {
     feed: FeedClient,
+    prover: Arc<Prover>,
     threads: Handle,
     hold: Hold,
     streams: Streams,
@@ -105,6 +106,7 @@ impl std::fmt::Display for Unreadable {
 impl Jobs {
     pub fn new(
         feed: FeedClient,
+        lake: Arc<Lake>,
         threads: Handle,
         hold: Hold,
         streams: usize,
@@ -116,6 +118,7 @@ impl Jobs {
         let (streams, troubles) = (Streams::new(streams), suspects.iter().map(resting).collect());
         let overflow = Holder::new().expect("it is the first");
         Jobs {
+            prover: Prover::new(lake, feed.clone()).into(),
             feed,
             threads,
             hold,
@@ -208,11 +211,11 @@ impl Jobs {
             _ => source,
         };
         let turn = self.streams.turn(self.rounds.family(table), lane);
-        let (feed, target) = (self.feed.clone(), to.clone());
+        let (feed, prover, target) = (self.feed.clone(), self.prover.clone(), to.clone());
         let (unfinished, hold) = (writer.unfinished(), self.hold.clone());
         let work = async move {
             hold.at(Step::Table(table.oid)).await;
-            let done = write(writer, table, source, &target, &feed, turn).await;
+            let done = write(writer, table, source, &target, &feed, &prover, turn).await;
             (done, Instant::now())
         };
         let holder = Holder::new().unwrap_or_else(|| self.overflow.clone());
@@ -299,6 +302,7 @@ async fn write(
     source: Source,
     to: &Target,
     feed: &FeedClient,
+    prover: &Prover,
     turn: impl Future,
 ) -> Result<Done> {
     let (mut source, mut turn) = (source, std::pin::pin!(futures::future::maybe_done(turn)));
@@ -311,8 +315,13 @@ async fn write(
                 }
                 cursor
             }
-            Source::Stream(from) => {
+            Source::Stream(mut from) => {
                 turn.as_mut().await;
+                if let Some(position) = from.position()
+                    && !writer.prove(prover, position).await?
+                {
+                    from = Cursor::default();
+                }
                 stream(&mut writer, table, Request::only([table].into(), from, to), feed).await?
             }
         };

@@ -13,6 +13,7 @@ pub mod fuzz;
 mod lease;
 mod metrics;
 mod positions;
+mod proofs;
 mod protocol;
 mod reading;
 mod rights;

@@ -32,6 +32,8 @@ pub struct View {
     /// Those that `start` has behind. If one is not here, it is as the cut has it.
     pub laggards: BTreeMap<TableId, Laggard>,
     loaded: Mutex<BTreeMap<TableId, Arc<OnceCell<Arc<Snapshot>>>>>,
+    /// What stands for each table whose snapshot is [unproven](Snapshot::is_unproven), once that is known.
+    proven: Mutex<BTreeMap<TableId, Arc<OnceCell<Arc<Snapshot>>>>>,
     /// For as long as it is kept for the next statement.
     hold: Hold,
 }
@@ -62,7 +64,8 @@ impl View {
         let snapshots = laggards.values().map(|laggard| &laggard.rows).chain([&start]);
         let oldest = snapshots.filter_map(|snapshot| snapshot.oldest_cut()).min();
         let hold = holder.passing(oldest.unwrap_or(position));
-        View { position, catalog, is_known_safe, start, laggards, loaded: Mutex::default(), hold }
+        let (loaded, proven) = Default::default();
+        View { position, catalog, is_known_safe, start, laggards, loaded, proven, hold }
     }
 
     /// A later position, reached from where this one's tables are.
@@ -115,6 +118,19 @@ impl View {
 
     /// A snapshot that is good for this table, unless it has yet to be loaded.
     pub fn snapshot_for(&self, table: TableId) -> Option<Arc<Snapshot>> {
+        let reached = self.reached(table)?;
+        match reached.is_unproven(table) {
+            true => self.proven.lock().get(&table)?.get().cloned(),
+            false => Some(reached),
+        }
+    }
+
+    /// Whether only the comparison of an earlier release's rows is lacking.
+    pub fn awaits_proof(&self, table: TableId) -> bool {
+        self.reached(table).is_some() && self.snapshot_for(table).is_none()
+    }
+
+    fn reached(&self, table: TableId) -> Option<Arc<Snapshot>> {
         let nearest = match self.laggards.get(&table) {
             Some(laggard) => Some(laggard.furthest()),
             None => (!self.start.is_behind(table)).then(|| self.start.clone()),
@@ -124,13 +140,9 @@ impl View {
     }
 
     /// Brings the tables to the position, each once however many statements ask.
-    pub async fn load(
-        &self,
-        tables: &BTreeSet<TableId>,
-        feed: &FeedClient,
-        space: &Space,
-    ) -> Result<()> {
-        let missing = tables.iter().copied().filter(|table| self.snapshot_for(*table).is_none());
+    pub async fn load(&self, tables: &BTreeSet<TableId>, positions: &Positions) -> Result<()> {
+        let Positions { feed, space, .. } = positions;
+        let missing = tables.iter().copied().filter(|table| self.reached(*table).is_none());
         let (behind, level): (BTreeSet<_>, BTreeSet<_>) =
             missing.partition(|it| self.start.is_behind(*it) || self.laggards.contains_key(it));
         let together = async {
@@ -144,7 +156,26 @@ impl View {
         };
         let alone = |table| self.load_laggard(table, feed, space);
         let apart = futures::stream::iter(behind).map(alone).buffer_unordered(LOADS_AT_ONCE);
-        tokio::try_join!(together, apart.try_collect::<()>()).map(drop)
+        tokio::try_join!(together, apart.try_collect::<()>())?;
+        let proofs = futures::stream::iter(tables.clone()).map(|it| self.prove(it, positions));
+        proofs.buffer_unordered(LOADS_AT_ONCE).try_collect().await
+    }
+
+    /// A table whose files turn out to be wrong is read from its pages.
+    async fn prove(&self, table: TableId, positions: &Positions) -> Result<()> {
+        let Some(reached) = self.reached(table).filter(|it| it.is_unproven(table)) else {
+            return Ok(());
+        };
+        let Positions { feed, space, proofs, holder, .. } = positions;
+        let find = async {
+            if proofs.is_sound(reached.cut_of(table), table, holder).await? {
+                return Ok(reached.clone());
+            }
+            let nothing = Snapshot::of_one(Arc::default(), table).into();
+            self.bring(&nothing, [table].into(), feed, space).await
+        };
+        let cell = self.proven.lock().entry(table).or_default().clone();
+        cell.get_or_try_init(|| find).await.map(drop)
     }
 
     async fn load_laggard(&self, table: TableId, feed: &FeedClient, space: &Space) -> Result<()> {

@@ -129,6 +129,12 @@ impl Snapshot {
         self.changed.get(&table).and_then(|it| it.older_cut.as_ref()).unwrap_or(&self.cut)
     }
 
+    /// Whether a scan would read files that are [unproven](lake::Table::is_unproven).
+    pub fn is_unproven(&self, table: TableId) -> bool {
+        self.cut_of(table).tables.get(&table).is_some_and(|files| files.is_unproven)
+            && !self.tail(table).is_some_and(Tail::is_reset)
+    }
+
     /// The tables whose tails are since an older cut.
     pub fn on_older_cuts(&self) -> impl Iterator<Item = TableId> {
         self.changed.iter().filter(|(_, it)| it.older_cut.is_some()).map(|(table, _)| *table)

@@ -156,7 +156,8 @@ impl Export {
     pub fn adopted_by(&self, id: TableId, own: &Table) -> Option<Arc<Table>> {
         let (before, after) = (self.source.tables.get(&id)?, self.twin.tables.get(&id)?);
         if own.stamp() == after.stamp() {
-            return (own.snapshot.files != after.snapshot.files).then(|| after.clone());
+            let adopted = || Table { is_unproven: own.is_unproven, ..Table::clone(after) }.into();
+            return (own.snapshot.files != after.snapshot.files).then(adopted);
         }
         if own.is_exported() {
             return None;

@@ -28,6 +28,7 @@ use crate::head::{CUTS_PER_PAGE, Deposed, Entry, Head, StoredHead};
 use crate::iceberg::Warehouse;
 use crate::lost_metadata::LostMetadata;
 use crate::metrics::METRICS;
+use crate::proof::Prover;
 use crate::reader::Lake;
 use crate::scales::{Evidence, Scales};
 use crate::sealed::seal;
@@ -384,6 +385,7 @@ impl Draft<'_> {
             unfinished,
             shown,
             export_lag,
+            doubts_safety: false,
             parts,
         };
         let object = cut_object::write(cut, base, &touched);
@@ -409,6 +411,15 @@ impl TableWriter {
         let is_rescaled = |(column, decimal)| self.evidence[&column].decimal() != decimal;
         let base = self.base.as_ref();
         base.is_some_and(|it| !it.suits(&self.table.columns) || it.decimals().any(is_rescaled))
+    }
+
+    /// An [unproven](Table::is_unproven) base, which has the table at `position`, is compared with the
+    /// pages. Says whether it may be built on.
+    pub async fn prove(&mut self, prover: &Prover, position: Lsn) -> Result<bool> {
+        let Some(base) = self.base.as_mut().filter(|it| it.is_unproven) else { return Ok(true) };
+        let is_sound = prover.is_sound(self.table.id, base, position).await?;
+        Arc::make_mut(base).is_unproven = !is_sound;
+        Ok(is_sound)
     }
 
     /// What the cuts that are published before it is done must say of it.

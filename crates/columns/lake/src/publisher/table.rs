@@ -260,8 +260,17 @@ impl TableDraft {
         let files = || groups.iter().flat_map(|group| group.files.iter());
         let digits = |(column, _)| Some((column, Digits::in_files(files(), column)?));
         let digits = forms.decimals().filter_map(digits).collect();
+        let is_unproven = !self.is_reset && base.as_ref().is_some_and(|it| it.is_unproven);
         let rewritten = base.filter(|_| !self.is_reset).map_or(output.stamp, |it| it.rewritten);
-        let table = Table { columns: self.columns, groups, snapshot, forms, digits, rewritten };
+        let table = Table {
+            columns: self.columns,
+            groups,
+            snapshot,
+            forms,
+            digits,
+            rewritten,
+            is_unproven,
+        };
         Ok(Arc::new(match output.defers_export {
             true => table,
             false => iceberg::export(table, output.position, output).await?,

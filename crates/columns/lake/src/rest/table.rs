@@ -32,8 +32,8 @@ const REDEFINED: &str = "it is still being written, and its last snapshot is fro
     renamed, altered or rewritten; try again";
 const LACKS_A_PART: &str = "it is still being written, and its last snapshot may lack its part of a \
     transaction that other tables show; try again";
-const MISREAD: &str = "an older version wrote it in a form that other engines misread; it is being \
-    written anew, and `tidemark checkpoint` waits for that";
+const MISREAD: &str = "an older version wrote it, and other engines might misread it; it is being \
+    checked or written anew, and `tidemark checkpoint` waits for that";
 const NOT_EXPORTED: &str = "its snapshot is still being written; try again";
 const NO_STAND_IN: &str = "is not served under its name, and this engine could take another table's \
     column for it; add a text column to the table and VACUUM FULL it, or read it on the analytic endpoint";

@@ -10,7 +10,7 @@ use std::time::Duration;
 use base::{Lsn, OtherHistory};
 use feed::FeedClient;
 use futures::TryFutureExt;
-use lake::{Cut, Lake};
+use lake::{Cut, Lake, Prover};
 use logclient::CommitRounds;
 use node::{ClusterConfig, State, Status};
 use pageclient::{Holder, PageClient};
@@ -24,6 +24,7 @@ use types::{Error, Result, SqlState};
 use crate::choice::Choice;
 use crate::lease::Lease;
 use crate::metrics::METRICS;
+use crate::proofs::Proofs;
 use crate::reading::{Reading, View};
 use crate::snapshot::Snapshot;
 use crate::tail::Space;
@@ -82,6 +83,7 @@ pub struct Positions {
     times: Mutex<VecDeque<(Timestamp, Lsn)>>,
     health: Mutex<Health>,
     pub vouched: Vouched,
+    pub proofs: Proofs,
 }
 
 #[derive(Default)]
@@ -101,6 +103,7 @@ impl Positions {
         let (feed, rounds) = (FeedClient::new(cluster), Arc::new(CommitRounds::start(cluster)));
         let vouched = Vouched::open(dir, feed.clone(), rounds.clone());
         Positions {
+            proofs: Proofs::new(Prover::new(lake.clone(), feed.clone())),
             lake,
             space,
             feed,
@@ -223,7 +226,7 @@ impl Positions {
         began: Instant,
         deadline: Instant,
     ) -> Result<()> {
-        let attempt = || reading.view.load(tables, &self.feed, &self.space);
+        let attempt = || reading.view.load(tables, self);
         let load = async {
             match attempt().await {
                 // What is kept only for later statements gives way.
@@ -251,8 +254,13 @@ impl Positions {
     ) -> Error {
         let late = tables.iter().find(|table| view.snapshot_for(**table).is_none());
         let name = late.or(tables.first()).map(|id| view.catalog.name_of(*id)).unwrap_or_default();
-        let why =
-            error.map_or("it is still taking in a large change".into(), |it| format!("{it:#}"));
+        let why = match error {
+            Some(error) => format!("{error:#}"),
+            None if late.is_some_and(|table| view.awaits_proof(*table)) => {
+                "its rows from before the upgrade are still being checked".into()
+            }
+            None => "it is still taking in a large change".into(),
+        };
         not_now(format!(
             "cannot read {name} at {} yet: {why}; other tables are not affected",
             view.position

@@ -122,7 +122,7 @@ impl Positions {
     }
 
     /// What a client is told when a position in the past cannot be read.
-    pub(super) fn explain(&self, position: Lsn, error: anyhow::Error) -> Error {
+    pub fn explain(&self, position: Lsn, error: anyhow::Error) -> Error {
         match error.downcast_ref() {
             Some(feed::Error::OutsideRetention { oldest, .. }) => SqlState::SNAPSHOT_TOO_OLD.error(
                 format!("position {position} is not retained; {}", self.range(Some(*oldest))),
