@@ -22,10 +22,11 @@
 **Sums and filters of sizes** passed over the null, and gave a wrong number or too few rows. The null is now given only to a query in which each size is a column or a key of the order. Any other is refused, and told to leave such tables out.
 `analysts/sum_of_sizes_lacks_an_unlogged_table` fails at 0d2f2c1.
 
+**The null in a plain list** is now refused too ([272](../272-sizes-and-nans-that-are-not-known.md)). The test is `query/list_of_sizes_lacks_an_unlogged_table`.
+
 ## What stays open
 
-**The null in a plain list** (`analysts/list_of_sizes_lacks_an_unlogged_table`). The log has no trace of these sizes, so no position has a right answer. Asking the primary would serve `latest` alone.
-Refusing the list too is one line, and would take `\dt+` from every analyst of a database that has one unlogged table.
+A third fix of these two was built, and broke `verify`. Entry 272 has its patch, and what it still needs.
 
 **A NaN that the row store cannot send** (`analysts/nan_loses_its_sign_without_the_row_store`). Refusing it was built twice, and undone twice.
 The first went by the letters `NaN`, in a text field too ([B234](B234-an-ordinary-nan-was-refused.md)). The second took the value apart, and refused only a float that was held as text. The script then passed.
