@@ -343,7 +343,8 @@ impl Session {
 
     fn report_settings(&mut self) {
         self.output.encoding = self.settings.zone().style.encoding;
-        for (name, value) in self.settings.reported() {
+        let after_error = self.transaction.as_ref().and_then(Transaction::settings_after_error);
+        for (name, value) in after_error.unwrap_or(&self.settings).reported() {
             if self.reported.get(name).is_none_or(|known| known != value) {
                 self.output.parameter_status(name, value);
                 self.reported.insert(name, value.to_owned());

@@ -53,6 +53,12 @@ struct Savepoint {
 }
 
 impl Transaction {
+    /// If it has failed, those that PostgreSQL has gone back to, without waiting for the rollback.
+    pub fn settings_after_error(&self) -> Option<&Settings> {
+        let undone = self.savepoints.last().map_or(&self.settings_before, |it| &it.settings);
+        (self.status == TransactionStatus::Failed).then_some(undone)
+    }
+
     fn check_level_may_change(&self) -> Result<()> {
         let rule = match () {
             _ if self.progress > Progress::Nothing => "must be called before any query",

@@ -13,7 +13,8 @@ pub(super) enum Kind {
     /// Or this word.
     SwitchOr(&'static str),
     Text,
-    Count,
+    /// At least this.
+    Count(i32),
     Names,
     Time,
     Zone,
@@ -56,7 +57,7 @@ pub(super) static KNOWN: &[(&str, &str, Kind)] = &[
     (DEFAULT_ISOLATION, READ_COMMITTED, Kind::Isolation),
     ("default_transaction_read_only", "on", Kind::Exceeded),
     ("extra_float_digits", "1", Kind::Style),
-    ("gin_fuzzy_search_limit", "0", Kind::Count),
+    ("gin_fuzzy_search_limit", "0", Kind::Count(0)),
     ("in_hot_standby", "on", Kind::Fixed),
     ("integer_datetimes", "on", Kind::Fixed),
     ("IntervalStyle", "postgres", Kind::Style),
@@ -74,6 +75,7 @@ pub(super) static KNOWN: &[(&str, &str, Kind)] = &[
     ("restrict_nonsystem_relation_kind", "", Kind::Only(&[""])),
     (ROLE, NO_ROLE, Kind::Text),
     ("row_security", "on", Kind::Switch),
+    (SCRAM_ITERATIONS, "4096", Kind::Count(1)),
     ("server_encoding", "UTF8", Kind::Fixed),
     ("server_version", "", Kind::Fixed),
     ("server_version_num", "", Kind::Fixed),
@@ -88,8 +90,21 @@ pub(super) static KNOWN: &[(&str, &str, Kind)] = &[
     ("xmloption", "content", Kind::Text),
 ];
 
-/// Those that a client is told of whenever they change.
-pub(super) const REPORTED: [&str; 13] = [
+/// Whether that version of PostgreSQL lacks one of those.
+pub(super) fn is_absent(name: &str, version: Version) -> bool {
+    match version >= Version::V18 {
+        true => ["lc_collate", "lc_ctype"].contains(&name),
+        false => name == SCRAM_ITERATIONS,
+    }
+}
+
+/// Those that a client is told of whenever they change. A pooler keeps its clients' settings apart by these reports.
+pub(super) fn reported(version: Version) -> impl Iterator<Item = &'static str> {
+    let newer = [SCRAM_ITERATIONS, SEARCH_PATH].into_iter();
+    ALWAYS_REPORTED.into_iter().chain(newer.filter(move |_| version >= Version::V18))
+}
+
+const ALWAYS_REPORTED: [&str; 13] = [
     "application_name",
     "client_encoding",
     "DateStyle",
@@ -182,8 +197,8 @@ pub(super) fn checked(
             truth.map(|spellings| spellings[0].to_owned()).ok_or_else(invalid)
         }
         Kind::Text | Kind::Style => Ok(value.to_owned()),
-        Kind::Count => {
-            let count = value.trim().parse().ok().filter(|it: &i32| *it >= 0);
+        Kind::Count(least) => {
+            let count = value.trim().parse().ok().filter(|it: &i32| it >= least);
             count.map(|it| it.to_string()).ok_or_else(invalid)
         }
         Kind::Time => parse_milliseconds(value).map(print_milliseconds).ok_or_else(invalid),

@@ -39,6 +39,7 @@ const IDLE_SESSION_TIMEOUT: &str = "idle_session_timeout";
 const TRANSACTION_TIMEOUT: &str = "transaction_timeout";
 pub const READ_ONLY: &str = "transaction_read_only";
 pub const SEARCH_PATH: &str = "search_path";
+const SCRAM_ITERATIONS: &str = "scram_iterations";
 const TIME_ZONE: &str = "timezone";
 
 pub const IDENTIFIER_BYTES_MAX: usize = 63;
@@ -114,9 +115,7 @@ impl Settings {
             ("lc_ctype", ctype),
             ("server_version_num", &version_number),
         ]);
-        let is_gone =
-            |name| major_version >= Version::V18 && ["lc_collate", "lc_ctype"].contains(&name);
-        let values = values.filter(|(name, _)| !is_gone(*name));
+        let values = values.filter(|(name, _)| !is_absent(name, major_version));
         let values = Arc::new(
             values.map(|(name, value)| (name.to_ascii_lowercase(), value.into())).collect(),
         );
@@ -240,6 +239,9 @@ impl Settings {
     /// `None` resets it.
     pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
         let key = name.to_ascii_lowercase();
+        if is_absent(&key, self.zone.style.version) {
+            return Err(unrecognized(name));
+        }
         let is_never_reset = self.zone.style.version >= Version::V18
             && [ISOLATION, READ_ONLY, "transaction_deferrable"].contains(&&*key);
         if value.is_none() && is_never_reset {
@@ -348,7 +350,7 @@ impl Settings {
     }
 
     pub fn reported(&self) -> impl Iterator<Item = (&'static str, &str)> {
-        REPORTED.into_iter().filter_map(|name| Some((name, self.get(name).ok()?)))
+        reported(self.zone.style.version).filter_map(|name| Some((name, self.get(name).ok()?)))
     }
 
     pub fn zone(&self) -> &Zone {
