@@ -166,16 +166,19 @@ impl<'a> Binder<'a> {
         if let Some(collation) = domain.collation.clone() {
             value = value.collate(collation.into(), false);
         }
-        // The checks go by the domain's collation, also if that is the default and the value has another.
-        let tested = match domain.collation {
-            Some(_) => value.clone(),
-            None => value.clone().collated_as(&[]),
+        // A check goes by the collation of the type under its domain, and names it unless that is the default.
+        let tested = match value.is_collatable() {
+            true => value.clone().collate(Collated::Default, false),
+            false => value.clone(),
         };
         let mut violations = vec![];
-        for check in &domain.checks {
+        for (place, check) in domain.checks.iter().enumerate() {
             let refusal =
                 |construct| Error::unsupported(format!("{construct}, in the domain {},", to.name));
             let sql = format!("SELECT WHERE {}", check.as_ref().map_err(refusal)?);
+            if !sql.contains("VALUE COLLATE") && self.may_inherit_collation(to, domain, place) {
+                return Err(refusal(&"a check under an unknown collation".to_owned()));
+            }
             let query = Query::parse(&sql)?;
             let mut inside = self.for_stored_sql(self.catalog);
             let fields = vec![Field { name: "value".to_owned(), value: tested.clone() }];
@@ -187,6 +190,18 @@ impl<'a> Binder<'a> {
         let arguments = vec![value, name, Scalar::bool(domain.is_not_null), Scalar::or(violations)];
         let checked = Scalar::call("domain", check_domain, arguments, to.ty.clone());
         Ok(checked.of_domain(Some(to.oid)))
+    }
+
+    /// Whether the type under the check at that place may have the domain's collation. An older cut's check does not say.
+    fn may_inherit_collation(&self, to: &UserType, domain: &Domain, place: usize) -> bool {
+        let others =
+            self.definitions.types.values().filter(|it| it.oid != to.oid && it.ty == to.ty);
+        let is_under = |it: &Domain| {
+            it.collation == domain.collation && domain.checks[..place].starts_with(&it.checks)
+        };
+        domain.collation.is_some()
+            && (to.ty.has_part(&|it| *it == PgType::Name)
+                || others.flat_map(|it| &it.domain).any(is_under))
     }
 
     /// `pg_typeof`.

@@ -42,6 +42,8 @@ const VALUE_FUNCTIONS: [&str; 15] = [
     "CURRENT_SCHEMA",
 ];
 
+const DEFAULT_COLLATION: u32 = 100;
+
 impl Scope<'_> {
     pub(super) fn node(&self, node: &Node) -> Result {
         let argument = || self.expression(node.get("arg"));
@@ -98,7 +100,11 @@ impl Scope<'_> {
                     self.names.collation(node.number("collOid")?)?
                 )
             }
-            "COERCETODOMAINVALUE" => "VALUE".to_owned(),
+            // It has the collation of the domain's base type, which may be another domain.
+            "COERCETODOMAINVALUE" => match node.number("collation")? {
+                0 | DEFAULT_COLLATION => "VALUE".to_owned(),
+                own => format!("(VALUE COLLATE {})", self.names.collation(own)?),
+            },
             "RELABELTYPE" | "ARRAYCOERCEEXPR" | "COERCEVIAIO" | "COERCETODOMAIN" => {
                 let modifier = node.number("resulttypmod").unwrap_or(-1);
                 self.cast(argument()?, node.number("resulttype")?, modifier)?
