@@ -11,8 +11,8 @@
 The one function that spells a name by the path (`display_name`) now notes that the statement reads `search_path`, as `current_schema` does.
 In the row store a later `application_name` counts if the query names it (`prepared/cursor_in_the_row_store_keeps_its_application_name`).
 
-**Open,** where only a function or a view names `application_name` (`prepared/cursors_function_keeps_its_application_name`). Counting that setting for every cursor was built for W176, and undone:
-it refused each job that shows its progress there (B251). Counting it for every query with a user's function would refuse most of the same jobs, since such a function is the usual reason to be in the row store.
-PostgreSQL has no hook on the reading of a setting, and the row store computes ahead of the `FETCH`, so it can neither be asked nor told.
+**The rest,** where only a function or a view names `application_name` (`query/cursors_function_keeps_its_application_name`), is mended too. Counting that setting for every cursor was built for W176, and undone:
+it refused each job that shows its progress there (B251). It was then thought that the row store could not tell, since PostgreSQL has no hook on the reading of a setting. But the shim already replaces `current_setting`.
+It now sends a notice for each setting that it is asked for, ahead of the row that goes by it, and the node counts that setting as read. So `statement_timeout` and `client_min_messages` count too.
 
 **Test.** `tests/bugs/prepared/held_cursor_forgets_a_setting_at_commit.sh`. 0d2f2c1 has the bug too. 2422e60 shows it too.

@@ -7,8 +7,7 @@ With a table, the run in Tokyo is refused, and back in UTC analysts count 21 row
 
 **Cause.** `LastAnalysis::next` (`crates/olap/sql/src/prepared.rs:95`, and line 129) watches only the relations of a statement that was bound to its end. PostgreSQL's cache of plans also goes by schemas, operators, and the functions and domains that a statement uses.
 
-**Open,** and nothing was built. Two of the script's changes leave the definitions as they were, and the engine sees only definitions, so watching schemas and functions would not mend it.
-Refusing each statement without a table whose literal now reads otherwise would mend the half that has no table, but those get PostgreSQL's answer today whenever nothing has changed.
-What analysts get is PostgreSQL's answer without the change.
+**Fix.** [Any run may be an analysis](../265-a-kept-literal-is-proven-or-refused.md), so a statement is refused unless all its runs read it alike. Watching schemas and functions would not have done:
+two of the script's changes leave the definitions as they were. The script's control changed the zone and nothing else. That is now refused, so the control stays in one zone, and the old one is a case.
 
 **Test.** `tests/bugs/overloads/literal_misses_a_change_beside_the_tables.sh`.

@@ -6,6 +6,6 @@ A SQL function's body is the string `SELECT '2024-01-01'::timestamptz`. A statem
 
 **Cause,** by reading. A body is bound by a binder of its own, which has no `session_at_prepare` (`crates/olap/sql/src/bind/mod.rs:132`). No limit says so.
 
-**Open,** and not tried, for lack of time.
+**Fix.** The statement [remembers the values](../265-a-kept-literal-is-proven-or-refused.md) of its functions' literals, and is refused once one has had two.
 
 **Test.** `tests/bugs/overloads/literal_of_an_inlined_function_is_reread.sh`.

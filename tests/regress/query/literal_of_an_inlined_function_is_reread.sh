@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: W203
-# State: open
+# State: mended
 # Analysts get PostgreSQL's answer or a clear error (P34). PostgreSQL inlines a function into the plan that it keeps for a prepared statement, so a literal
 # in its body keeps the zone of the first run. Analysts get it read anew. Control: the zone stays.
 . "$(dirname "$0")/../lib.sh"; . "$HERE/lib/same.sh"

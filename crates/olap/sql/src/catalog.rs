@@ -53,11 +53,6 @@ pub trait Catalog: Send + Sync {
         None
     }
 
-    /// No change of it is a sure one.
-    fn revision_of_all(&self) -> Revision {
-        Revision::default()
-    }
-
     /// The oid, schema and name of each relation, in the order of the oids.
     fn relation_names(&self) -> Vec<(u32, &str, &str)> {
         vec![]

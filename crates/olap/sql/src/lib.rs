@@ -13,6 +13,7 @@ mod encode;
 mod error;
 mod functions;
 mod introspection;
+mod literals;
 mod lower;
 mod parser;
 mod physical;
@@ -35,6 +36,9 @@ pub use encode::{Format, decode, encode};
 pub use error::from_datafusion;
 pub use functions::signature::{Signature, signatures};
 pub use introspection::Introspection;
+pub use literals::{
+    FunctionLiteral, FunctionLiterals, Occasion, Readings, changed_meaning, is_changed_meaning,
+};
 pub use parser::constants;
 pub use physical::{EXACT_CONSUMER, Sieve, explained, passing, planner, with_nulls};
 pub use prepared::Revision;

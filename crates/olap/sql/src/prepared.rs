@@ -1,30 +1,26 @@
-//! Which time zone and `DateStyle` a prepared statement's literals are read under, and what its enums' labels mean.
+//! The occasions that a prepared statement's literals may have been read on, and what its enums' labels mean.
 //!
-//! PostgreSQL reads them when it analyses the statement: at first, and at the next run after some changes.
-//! We cannot always tell which changes those are. So a statement keeps each zone that it *may* have been
-//! analysed in, and is answered only if they all read it alike. A change that surely has it analysed
-//! leaves only the present zone. Any other change that might do so adds the present zone.
+//! PostgreSQL reads them when it analyses the statement: at first, and at the next run after some changes. Many of
+//! those leave no trace here, so any run may be such a one. A statement therefore keeps the occasion of each run since
+//! the last change that *surely* had it analysed, and is answered only if they all read it alike.
+//!
+//! Most drivers prepare a statement in one transaction and run it in the next. So the first run keeps the clock
+//! that the statement was prepared by, or no query with `'now'` would ever be answered.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use types::{Error, Result, Zone};
+use types::{Error, Result};
 
+use crate::literals::{FunctionLiterals, Occasion, Readings};
 use crate::{Catalog, Session};
 
 /// What each literal with an enum's labels was read as, by its type and its text.
 pub type Labels = BTreeMap<(u32, String), String>;
 
-/// Tells whether a relation has changed.
-#[derive(Clone, Debug, Default)]
-pub struct Revision {
-    /// It changes only with what surely makes PostgreSQL analyse the relation's statements anew.
-    pub sure: u64,
-    /// It changes with all that might.
-    pub possible: u64,
-    /// If that is made of an address, this keeps it from being used again.
-    pub pinned: Option<Weak<dyn Send + Sync>>,
-}
+/// Of a relation. It changes only with what surely makes PostgreSQL analyse the relation's statements anew.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Revision(pub u64);
 
 /// The schemas that are searched, and whether the session has one for temporary tables.
 type Path = (Vec<String>, bool);
@@ -35,42 +31,34 @@ pub struct LastAnalysis(Arc<Mutex<Analysis>>);
 
 #[derive(Clone, Debug, Default)]
 pub struct Analysis {
-    /// Empty until the statement is first described or run.
-    zones: Vec<Zone>,
+    /// The first and the last under each set of settings, since those between read no literal in a third way.
+    occasions: Vec<Occasion>,
+    /// When the transaction of its first run began.
+    first_run: Option<i64>,
+    /// Those of the functions that PostgreSQL may have put into its plan.
+    pub inlined: FunctionLiterals,
     path: Path,
-    schemas_after_temporary: Option<usize>,
     /// By schema and name. `None` if it is gone.
     relations: BTreeMap<(String, String), Option<Revision>>,
     /// Of the temporary table that it changes.
     target: Option<Revision>,
-    /// Of all relations, unless the binder has found all of the statement's.
-    others: Option<Revision>,
-    has_tables: bool,
     labels: Labels,
     /// At the last reading, some of those meant other values.
-    has_lost_labels: bool,
+    pub has_lost_labels: bool,
 }
 
 impl LastAnalysis {
-    fn lock(&self) -> MutexGuard<'_, Analysis> {
+    pub fn lock(&self) -> MutexGuard<'_, Analysis> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Those that its literals may be of, besides the session's.
-    pub fn earlier_zones(&self, session: &Session) -> Vec<Zone> {
-        self.lock().earlier_zones(session)
-    }
-
-    pub fn has_lost_labels(&self) -> bool {
-        self.lock().has_lost_labels
-    }
-
-    /// What is known if the statement is run now. It counts once it is [kept](LastAnalysis::keep).
+    /// What is known if the statement is described or run now. It counts once it is [kept](LastAnalysis::keep).
     pub fn next(
         &self,
         catalog: &dyn Catalog,
         session: &Session,
-        target: Option<&Revision>,
+        target: Option<Revision>,
+        is_run: bool,
     ) -> Analysis {
         let mut it = self.lock().clone();
         let path = (session.search_path.clone(), session.has_temporary_schema);
@@ -78,28 +66,26 @@ impl LastAnalysis {
             it = Analysis { path, ..Analysis::default() };
         }
         let mut is_sure = false;
-        let mut is_possible = it.schemas_after_temporary != session.schemas_after_temporary;
-        it.schemas_after_temporary = session.schemas_after_temporary;
         let mut renew = |known: &mut Option<Revision>, now: Option<Revision>| {
-            let [then, later] = [&*known, &now].map(Option::as_ref);
-            is_sure |= then.map(|it| it.sure) != later.map(|it| it.sure);
-            is_possible |= then.map(|it| it.possible) != later.map(|it| it.possible);
-            *known = now;
+            is_sure |= std::mem::replace(known, now) != now;
         };
         for ((schema, name), known) in &mut it.relations {
             renew(known, catalog.revision(schema, name));
         }
         if target.is_some() {
-            renew(&mut it.target, target.cloned());
-        }
-        if it.others.is_some() {
-            renew(&mut it.others, Some(catalog.revision_of_all()));
+            renew(&mut it.target, target);
         }
         if is_sure {
-            it.zones.clear();
+            (it.occasions, it.first_run, it.inlined) = Default::default();
         }
-        if it.zones.is_empty() || is_possible && !it.zones.contains(&session.zone) {
-            it.zones.push(session.zone.clone());
+        it.first_run = it.first_run.or(is_run.then_some(session.transaction_start));
+        let present = it.present(session);
+        let is_known = it.occasions.contains(&present);
+        let mut alike = it.occasions.iter_mut().filter(|it| it.has_settings_of(&present));
+        match alike.nth(1) {
+            _ if is_known => {}
+            Some(last) => *last = present,
+            None => it.occasions.push(present),
         }
         it
     }
@@ -110,8 +96,16 @@ impl LastAnalysis {
 }
 
 impl Analysis {
-    pub fn earlier_zones(&self, session: &Session) -> Vec<Zone> {
-        self.zones.iter().filter(|it| **it != session.zone).cloned().collect()
+    fn present(&self, session: &Session) -> Occasion {
+        let now = session.transaction_start;
+        let prepared = self.occasions.first().filter(|_| self.first_run.is_none_or(|it| it == now));
+        Occasion::new(session, prepared.map_or(now, |it| it.clock))
+    }
+
+    pub fn readings(&self, session: &Session) -> Readings {
+        let present = self.present(session);
+        let earlier = self.occasions.iter().filter(|it| **it != present).cloned().collect();
+        Readings { present, earlier }
     }
 
     /// After the statement has been bound, to its end or not.
@@ -119,38 +113,24 @@ impl Analysis {
         if are_all {
             self.relations.clear();
         }
-        let found = catalog.looked_up();
-        self.has_tables = !found.is_empty() || self.target.is_some();
         // PostgreSQL analyses a function's body apart from the statement that calls it.
-        for ((schema, name), _) in found.into_iter().filter(|(_, is_own)| *is_own) {
+        for ((schema, name), _) in catalog.looked_up().into_iter().filter(|(_, is_own)| *is_own) {
             let revision = catalog.revision(&schema, &name);
             self.relations.insert((schema, name), revision);
         }
-        self.others = (!are_all).then(|| catalog.revision_of_all());
     }
 
-    /// After it has been bound in each earlier zone, with some literal `read_otherwise` than it would be now.
-    pub fn confirm(&mut self, read_otherwise: bool, labels: &Labels) -> Result<()> {
+    /// After it has been bound to its end.
+    pub fn confirm(&mut self, labels: &Labels) -> Result<()> {
         self.has_lost_labels =
             labels.iter().any(|(it, now)| self.labels.get(it).is_some_and(|then| then != now));
         // It is refused only once, since a driver never prepares it again. PostgreSQL too goes on with the new ones after an `ANALYZE`.
         self.labels.clone_from(labels);
-        if self.has_lost_labels {
-            return Err(Error::unsupported(
+        match self.has_lost_labels {
+            true => Err(Error::unsupported(
                 "an enum's label that has passed to another value since its statement was prepared (run it again),",
-            ));
-        }
-        // An `ANALYZE` on the primary is a change too, but one that we do not see.
-        match read_otherwise && (self.has_tables || self.zones.len() > 1) {
-            true => Err(changed_meaning()),
+            )),
             false => Ok(()),
         }
     }
-}
-
-pub fn changed_meaning() -> Error {
-    Error::unsupported(
-        "a literal that has changed its meaning since its statement was prepared, under \
-         another time zone or DateStyle (prepare it again),",
-    )
 }

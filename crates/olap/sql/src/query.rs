@@ -15,9 +15,10 @@ use crate::bind::{Assignment, Binder, Bound, UNKNOWN_DOMAIN, check_ends, may_not
 use crate::error::from_planning;
 use crate::functions::aggregate::is_row;
 use crate::introspection::has_system_schema;
+use crate::literals::{FunctionLiteral, Occasion, Readings, changed_meaning, may_name_the_clock};
 use crate::lower::{Lowering, OwnPlanner};
 use crate::plan::{Collated, Named, Optimized, Rel, Scalar, bounds, totals};
-use crate::prepared::{LastAnalysis, changed_meaning};
+use crate::prepared::LastAnalysis;
 use crate::{Catalog, Scatter, Session};
 
 /// What turning a tree into text needs, for each byte of the encoded tree. The library copies it.
@@ -221,7 +222,9 @@ impl Query {
             _ => PgType::builtin(*oid, -1)
                 .ok_or_else(|| Error::unsupported(format!("a parameter of type {oid}"))),
         });
-        let mut binder = Binder::new(catalog, session, types.collect::<Result<_>>()?, None);
+        let types = types.collect::<Result<_>>();
+        let types = types.inspect_err(|_| self.note_unbound(catalog, session, false))?;
+        let mut binder = Binder::new(catalog, session, types, None);
         binder.infers_types = true;
         let mut bound = bounds::enforced(|| self.bind(&mut binder))?;
         binder.check_parameters()?;
@@ -242,6 +245,7 @@ impl Query {
     ) -> Result<Resolved> {
         let (types, values): (Vec<_>, Vec<_>) = parameters.iter().cloned().unzip();
         if let Some(ty) = types.iter().find(|ty| matches!(ty, PgType::Opaque(_))) {
+            self.note_unbound(catalog, session, true);
             return Err(Error::unsupported(format!("a parameter of type {ty}")));
         }
         bounds::enforced(|| {
@@ -259,46 +263,38 @@ impl Query {
         })
     }
 
-    fn bind(&self, binder: &mut Binder) -> Result<Bound> {
-        let (catalog, session) = (binder.catalog, binder.session);
-        if let (Some(lender), Purpose::Stored(_)) = (&self.0.lender, &self.1) {
-            let bound = self.bind_in(&lender.earlier_zones(session), binder)?;
-            return if binder.has_read_otherwise { Err(changed_meaning()) } else { Ok(bound) };
-        }
-        let Some(last) = &self.2 else { return self.bind_in(&[], binder) };
-        let target = if let Purpose::Stored(to) = &self.1 { Some(&to.target) } else { None };
-        let mut analysis = last.next(catalog, session, target);
-        let bound = self.bind_in(&analysis.earlier_zones(session), binder);
-        // PostgreSQL does not keep an analysis that has failed for a bad value.
-        if bound.as_ref().is_err_and(|error| error.code.as_str().starts_with("22")) {
-            return bound;
-        }
-        analysis.note_relations(catalog, bound.is_ok());
-        let bound = bound.and_then(|bound| {
-            analysis.confirm(binder.has_read_otherwise, &binder.labels).map(|()| bound)
-        });
-        last.keep(analysis);
-        bound
+    fn target(&self) -> Option<crate::Revision> {
+        if let Purpose::Stored(to) = &self.1 { Some(to.target) } else { None }
     }
 
-    /// Reads its literals in each of these zones, until one reads some otherwise than the session's does.
-    fn bind_in(&self, zones: &[types::Zone], binder: &mut Binder) -> Result<Bound> {
+    /// PostgreSQL may read a statement's literals also on an occasion when the binder does not get to them.
+    fn note_unbound(&self, catalog: &dyn Catalog, session: &Session, is_run: bool) {
+        self.2.iter().for_each(|it| it.keep(it.next(catalog, session, self.target(), is_run)));
+    }
+
+    fn bind(&self, binder: &mut Binder) -> Result<Bound> {
+        let (catalog, session, is_run) = (binder.catalog, binder.session, binder.is_for_run());
+        let own = self.2.as_ref().map(|last| last.next(catalog, session, self.target(), is_run));
+        let lent = self.0.lender.as_ref().filter(|_| self.is_stored()).map(|it| it.lock().clone());
+        let known = lent.as_ref().or(own.as_ref());
+        binder.kept.readings = known.map(|it| it.readings(session));
+        binder.kept.inlined =
+            is_run.then(|| known.map(|it| it.inlined.clone()).unwrap_or_default());
+        let mut bound = self.bind_tree(binder);
+        // PostgreSQL does not keep an analysis that has failed for a bad value.
+        let has_bad_value = bound.as_ref().is_err_and(|it| it.code.as_str().starts_with("22"));
+        if let (Some(last), Some(mut analysis), None, false) = (&self.2, own, lent, has_bad_value) {
+            analysis.note_relations(catalog, bound.is_ok());
+            bound = bound.and_then(|bound| analysis.confirm(&binder.labels).map(|()| bound));
+            last.keep(analysis);
+        }
+        bound.and_then(|bound| binder.kept.check().map(|()| bound))
+    }
+
+    fn bind_tree(&self, binder: &mut Binder) -> Result<Bound> {
         if let Some(refusal) = self.0.refusal.get() {
             return Err(refusal.clone());
         }
-        let [zone, rest @ ..] = zones else { return self.bind_once(binder) };
-        let fresh = binder.restarted();
-        binder.read_literals_in(zone);
-        let bound = self.bind_once(binder)?;
-        if binder.has_read_otherwise || rest.is_empty() {
-            return Ok(bound);
-        }
-        drop(bound);
-        *binder = fresh;
-        self.bind_in(rest, binder)
-    }
-
-    fn bind_once(&self, binder: &mut Binder) -> Result<Bound> {
         let is_qualified =
             matches!(self.1, Purpose::WithSystemType | Purpose::SetConfig { may_be_users: false });
         binder.check_system_schema().or_else(|denial| {
@@ -364,12 +360,31 @@ impl Query {
     /// Whether that text says all that it means.
     pub fn is_as_its_text(&self) -> bool {
         !matches!(self.1, Purpose::SetConfig { may_be_users: true } | Purpose::Stored(_))
-            && self.2.as_ref().is_none_or(|last| !last.has_lost_labels())
+            && self.2.as_ref().is_none_or(|last| !last.lock().has_lost_labels)
     }
 
-    /// Those that its literals may still be read in, besides the session's.
-    pub fn earlier_zones(&self, session: &Session) -> Vec<types::Zone> {
-        self.2.iter().flat_map(|it| it.earlier_zones(session)).collect()
+    /// For the row store. Occasions that differ only in the clock count as one, unless a literal may name it.
+    pub fn readings(&self, session: &Session) -> Readings {
+        let now = Occasion::new(session, session.transaction_start);
+        let Some(last) = &self.2 else { return Readings { present: now, earlier: vec![] } };
+        let all = last.lock().readings(session);
+        let literals = self.strings(|part| part["Sval"]["sval"].as_str());
+        if literals.iter().any(|it| may_name_the_clock(it)) {
+            return all;
+        }
+        let mut earlier: Vec<Occasion> = vec![];
+        for then in all.earlier {
+            if !earlier.iter().chain([&now]).any(|it| it.has_settings_of(&then)) {
+                earlier.push(then);
+            }
+        }
+        Readings { present: now, earlier }
+    }
+
+    /// For a literal of a function that PostgreSQL has put into the statement's plan.
+    pub fn note_inlined_literal(&self, literal: &FunctionLiteral) -> Result<()> {
+        let agrees = self.2.as_ref().is_none_or(|last| last.lock().inlined.agree_with(literal));
+        agrees.then_some(()).ok_or_else(changed_meaning)
     }
 
     /// The names that it writes as columns, without a table's.

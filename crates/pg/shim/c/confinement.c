@@ -32,6 +32,7 @@
 #include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
+#include "utils/formatting.h"
 #include "utils/guc.h"
 #include "utils/guc_tables.h"
 #include "utils/lsyscache.h"
@@ -151,6 +152,7 @@ static void check_users_function(Oid function)
     if (row) {
         Oid language = ((Form_pg_proc) GETSTRUCT(row))->prolang;
 
+        literals_note_language(language);
         check_not_withdrawn(function, get_func_name);
         if (!is_safe(row) || (!is_open && language != ClanguageId && language != INTERNALlanguageId))
             refuse("function", get_func_name(function));
@@ -244,6 +246,25 @@ static void on_planning(PlannerInfo *root, Oid relation, bool is_parent pg_attri
     }
 }
 
+/* The node refuses a cursor if one that it has read is changed. A made-up one counts for every cursor. */
+static void tell_of_setting(const char *name)
+{
+    static List *told;
+    MemoryContext outer;
+    ListCell *cell;
+
+    foreach (cell, told) {
+        if (pg_strcasecmp(lfirst(cell), name) == 0)
+            return;
+    }
+    if (strchr(name, '.') != NULL || GetConfigOption(name, true, false) == NULL)
+        return;
+    outer = MemoryContextSwitchTo(TopMemoryContext);
+    told = lappend(told, asc_tolower(name, strlen(name)));
+    MemoryContextSwitchTo(outer);
+    ereport(INFO, errhint("tidemark.setting"), errmsg("%s", (char *) llast(told)));
+}
+
 /* The node passes on the settings that bear on answers. The others are this server's own. */
 static Datum passed_setting(PG_FUNCTION_ARGS)
 {
@@ -258,6 +279,7 @@ static Datum passed_setting(PG_FUNCTION_ARGS)
                 refuse("in this query, the setting", name);
         }
     }
+    tell_of_setting(name);
     return PG_NARGS() == 1 ? show_config_by_name(fcinfo) : show_config_by_name_missing_ok(fcinfo);
 }
 
@@ -303,6 +325,8 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
         open_up(ExtractSetVariableArgs(set));
     else if (strcmp(name, "tidemark.times") == 0)
         take_times(ExtractSetVariableArgs(set));
+    else if (strcmp(name, "tidemark.clock") == 0)
+        SetParallelStartTimestamps(strtoll(ExtractSetVariableArgs(set), NULL, 10), GetCurrentStatementStartTimestamp());
     else if (strcmp(name, "tidemark.stored") == 0)
         visitors_replace_stored(set->args);
     else if (strcmp(name, "tidemark.makes_table") == 0)
@@ -358,6 +382,7 @@ void confinement_init(void)
     if (!is_confined)
         return;
     visitors_init();
+    literals_init();
     replace_builtin(F_CURRENT_SETTING_TEXT, passed_setting);
     replace_builtin(F_CURRENT_SETTING_TEXT_BOOL, passed_setting);
     replace_builtin(F_STATEMENT_TIMESTAMP, clients_statement_start);

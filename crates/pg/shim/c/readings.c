@@ -33,8 +33,8 @@
 
 static const char *const FIXED_MOMENTS[] = {"infinity", "+infinity", "-infinity", "epoch"};
 
-/* The parser has this on the stack of error contexts while it reads a constant. Set only in a gateway's backends. */
-static void (*constants_context)(void *);
+/* Set only in a gateway's backends. */
+static bool is_watching;
 
 static bool is_preparing, has_read;
 static uint64 read_count;
@@ -58,6 +58,23 @@ static void note_reading(const ParseState *state)
         caches_keep_what_follows();
 }
 
+/* NULL unless the parser is reading a constant, which shows on the stack of error contexts. */
+ParseState *readings_parser_of_constant(void)
+{
+    static void (*constants_context)(void *);
+
+    if (constants_context == NULL) {
+        ParseCallbackState sample;
+
+        setup_parser_errposition_callback(&sample, NULL, 0);
+        constants_context = error_context_stack->callback;
+        cancel_parser_errposition_callback(&sample);
+    }
+    if (error_context_stack == NULL || error_context_stack->callback != constants_context)
+        return NULL;
+    return ((ParseCallbackState *) error_context_stack->arg)->pstate;
+}
+
 static void note_constant(void)
 {
     note_reading(((ParseCallbackState *) error_context_stack->arg)->pstate);
@@ -65,7 +82,7 @@ static void note_constant(void)
 
 static bool is_constant(void)
 {
-    return error_context_stack != NULL && constants_context != NULL && error_context_stack->callback == constants_context;
+    return is_watching && readings_parser_of_constant() != NULL;
 }
 
 /* In ISO's digits, and with its offset if it needs one. */
@@ -281,7 +298,7 @@ void readings_note_plan(const char *text)
 /* Likewise when it has printed a constant by a setting. Not so with parameters, whose values it prints in the same way. */
 void readings_note_printed_plan(const char *text)
 {
-    const CachedPlanSource *plan = constants_context != NULL ? lasting_plan_of(text) : NULL;
+    const CachedPlanSource *plan = is_watching ? lasting_plan_of(text) : NULL;
 
     if (plan != NULL && plan->num_custom_plans == 0)
         readings_note_plan(text);
@@ -392,12 +409,9 @@ void readings_begin(void)
 {
     static PLpgSQL_plugin plugin = {.func_setup = on_function};
     void **place = find_rendezvous_variable("PLpgSQL_plugin");
-    ParseCallbackState sample;
 
     /* Another is from a library that keeps every session anyway. */
     if (*place == NULL)
         *place = &plugin;
-    setup_parser_errposition_callback(&sample, NULL, 0);
-    constants_context = error_context_stack->callback;
-    cancel_parser_errposition_callback(&sample);
+    is_watching = true;
 }

@@ -329,6 +329,13 @@ void visitors_compare_readings(void);
 struct Query;
 void visitors_note_reading(struct Query *query);
 void visitors_leave_time_to_node(void);
+
+/* literals.c */
+void literals_init(void);
+void literals_note_language(Oid language);
+
+/* readings.c */
+struct ParseState *readings_parser_of_constant(void);
 void visitors_init(void);
 
 /* unlisted.c */

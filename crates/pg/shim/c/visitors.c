@@ -275,8 +275,8 @@ void visitors_note_reading(Query *query)
         return;
     if (first_reading != NULL && !equal(first_reading, query))
         ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-                errmsg("a literal has changed its meaning since its statement was prepared, under another time zone or "
-                       "DateStyle: prepare it again"));
+                errmsg("a literal that has changed its meaning since its statement was prepared, as under another time zone "
+                       "(prepare it again, or write its offset, now() or current_date), is not supported on the analytic endpoint"));
     reads_twice = first_reading == NULL;
     outer = MemoryContextSwitchTo(TopMemoryContext);
     first_reading = reads_twice ? copyObject(query) : NULL;

@@ -122,7 +122,7 @@ SELECT count(DISTINCT u) FROM (SELECT gen_random_uuid() u, unnest(ARRAY[1, 2]) F
 SELECT count(DISTINCT u) FROM (SELECT random() u, unnest(ARRAY[1, 2]) FROM (SELECT * FROM a ORDER BY k) s) t;
 SELECT '2020-01-01 03:00 PM+02'::timestamptz, '2020-01-01 03:00 BC-02'::timestamptz, interval 'PT', 1::numeric('5');
 PREPARE p (int, text, numeric, date) AS SELECT $1, $2, $3, $4; EXECUTE p (2.0, true, 1.50, '2020-01-02');
-PREPARE p AS SELECT date '01/02/2020'; SET DateStyle = 'ISO, DMY'; EXECUTE p;
+PREPARE p AS SELECT date 'Jan 2 2020'; SET DateStyle = 'ISO, DMY'; EXECUTE p;
 SELECT '03:00 PM-02'::timetz, '2020-01-01 03:00 UTC+02'::timestamptz;
 SELECT set_config('a.b', '1', false), set_config('a.c', 2::text, false);
 SET app.tenant = '7'; SELECT current_setting('app.tenant', true) FROM pg_catalog.pg_am LIMIT 1;

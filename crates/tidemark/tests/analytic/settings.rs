@@ -15,7 +15,7 @@ const SESSIONS: &str = "
     PREPARE p AS SELECT count(*) FROM e WHERE at >= '2024-01-02 00:00Z' | SET timezone = 'Asia/Tokyo' | EXECUTE p
     PREPARE p AS SELECT count(*) FROM e WHERE at >= '2024-01-02' | SET timezone = 'Asia/Tokyo' | SET search_path = public, other | EXECUTE p | EXECUTE p
     PREPARE p AS SELECT count(*) FROM v WHERE at >= '2024-01-02' | SET timezone = 'Asia/Tokyo' | ALTER | EXECUTE p | EXECUTE p
-    PREPARE p AS SELECT date '01/02/2024' | SET datestyle = dmy | EXECUTE p | SET search_path = other | EXECUTE p | RESET ALL | EXECUTE p
+    PREPARE p AS SELECT date '01/02/2024' | SET datestyle = dmy | !EXECUTE p | SET search_path = other | EXECUTE p | RESET ALL | EXECUTE p
     BEGIN | DECLARE c CURSOR FOR SELECT at::date, at FROM e | SET timezone = 'Asia/Tokyo' | !FETCH c
     DECLARE c CURSOR WITH HOLD FOR SELECT at::date, at FROM e | SET timezone = 'Asia/Tokyo' | FETCH c
     BEGIN | DECLARE c CURSOR FOR SELECT 1 | SAVEPOINT a | CLOSE c | DECLARE c CURSOR FOR SELECT 2 | ROLLBACK TO a | FETCH c

@@ -138,7 +138,8 @@ impl Output {
             (b'M', &error.message),
         ];
         // Drivers know by this field that they must prepare the statement again.
-        let routine = (*error == Field::changed()).then_some((b'R', "RevalidateCachedQuery"));
+        let is_stale = *error == Field::changed() || sql::is_changed_meaning(error);
+        let routine = is_stale.then_some((b'R', "RevalidateCachedQuery"));
         let encoding = self.encoding;
         self.message(tag, |body| {
             for (field, text) in fields.into_iter().chain(routine) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::{BufMut, Bytes, BytesMut};
 use postgres_protocol::IsNull;
 use postgres_protocol::message::frontend;
-use sql::{Description, Field, Format};
+use sql::{Description, Field, Format, FunctionLiteral};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
@@ -19,6 +19,10 @@ use crate::protocol::frontend::{Body, Input, MESSAGE_BYTES_MAX};
 
 /// The hint of a notice by which the shim says that the answer would not be the primary's.
 const CAUGHT: &str = "tidemark.caught";
+/// Those of the notices that tell what the query goes by.
+const READS_SETTING: &str = "tidemark.setting";
+const PLANS_LITERAL: &str = "tidemark.planned";
+const KEEPS_LITERAL: &str = "tidemark.kept";
 const STATEMENT: &str = "query";
 
 pub struct Connection {
@@ -47,7 +51,17 @@ impl Drop for Backend {
 pub enum Reply {
     Row(Body),
     Notice(Bytes),
+    Read(Read),
     End,
+}
+
+/// What the query has read, apart from tables. The shim tells of it before any row that goes by it.
+pub enum Read {
+    Setting(String),
+    /// PostgreSQL would keep its value with the statement's plan.
+    PlannedLiteral(FunctionLiteral),
+    /// The same, but with its function, for the whole session.
+    KeptLiteral(FunctionLiteral),
 }
 
 impl Connection {
@@ -132,6 +146,15 @@ impl Connection {
                     let fields = fields.rest();
                     match report(Body::new(fields.clone()).encoded(self.encoding))? {
                         (error, hint) if hint == CAUGHT => Err(error),
+                        (told, hint) if hint == READS_SETTING => {
+                            Ok(Reply::Read(Read::Setting(told.message)))
+                        }
+                        (told, hint) if hint == PLANS_LITERAL => {
+                            Ok(Reply::Read(Read::PlannedLiteral(literal(&told.message))))
+                        }
+                        (told, hint) if hint == KEEPS_LITERAL => {
+                            Ok(Reply::Read(Read::KeptLiteral(literal(&told.message))))
+                        }
                         _ => Ok(Reply::Notice(fields)),
                     }
                 }
@@ -195,6 +218,11 @@ fn ty(oid: u32, size: i16, modifier: i32, known: &Definitions) -> PgType {
         let kind = Kind::Described { size, modifier };
         PgType::Opaque(NamedType { oid, array_oid: 0, name, kind }.into())
     })
+}
+
+fn literal(told: &str) -> FunctionLiteral {
+    let (value, written) = told.split_once(' ').unwrap_or_default();
+    FunctionLiteral { written: written.to_owned(), value: value.to_owned() }
 }
 
 /// An error or a notice, and its hint.

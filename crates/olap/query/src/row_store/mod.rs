@@ -24,7 +24,7 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 use primary::PrivateRows;
 use quota::Holder;
 use rows::Catalog;
-use sql::{Description, Query};
+use sql::{Description, Query, Readings};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -247,26 +247,36 @@ impl Request {
         let mut connection = self.connect(&server, turn).await?;
         connection.command(&beginning).await??;
         let known = sql::Catalog::definitions(&self.tables);
-        let zones = self.query.earlier_zones(&self.session);
-        for (index, then) in zones.iter().filter(|_| will_run).enumerate() {
+        let (query, session) = (self.query.clone(), self.session.clone());
+        let Readings { present, earlier } =
+            apart(&self.memory, move || Ok(query.readings(&session))).await?;
+        let at = |clock: i64| format!("SET tidemark.clock = '{clock}'");
+        let (now, at_present) = (self.session.transaction_start, at(present.clock));
+        if present.clock != now {
+            connection.command(&at_present).await??;
+        }
+        for (index, then) in earlier.iter().filter(|_| will_run).enumerate() {
             // The shim refuses the second reading unless it has the literals of the first.
             if index > 0 {
                 connection.prepare(&sql, declared, known).await?;
                 connection.command("DEALLOCATE ALL").await??;
             }
-            let values = [
-                then.name().to_owned(),
-                then.style.dates.to_string(),
-                then.style.intervals.to_string(),
-            ];
-            let [zone, dates, intervals] = values.map(|it| escape_literal(&it));
-            let before = format!(
-                "SAVEPOINT present; SET timezone = {zone}; SET datestyle = {dates}; \
-                 SET intervalstyle = {intervals}; SET tidemark.reads_twice = on"
-            );
-            connection.command(&before).await??;
-            connection.prepare(&sql, declared, known).await?;
-            connection.command("ROLLBACK TO present; RELEASE present; DEALLOCATE ALL").await??;
+            let set =
+                |(name, value): (_, String)| format!("SET {name} = {}", escape_literal(&value));
+            let (settings, clock) = (then.settings().map(set).join("; "), at(then.clock));
+            let before =
+                format!("SAVEPOINT present; {settings}; {clock}; SET tidemark.reads_twice = on");
+            let read = async {
+                connection.command(&before).await??;
+                connection.prepare(&sql, declared, known).await
+            };
+            read.await.map_err(|error| match error.code.as_str().starts_with("22") {
+                true => sql::changed_meaning(),
+                false => error,
+            })?;
+            let after =
+                format!("ROLLBACK TO present; RELEASE present; DEALLOCATE ALL; {at_present}");
+            connection.command(&after).await??;
         }
         let description = connection.prepare(&sql, declared, known).await.map_err(|error| {
             match has_enclosed && blames_query(&error) {
@@ -275,6 +285,9 @@ impl Request {
                 false => error,
             }
         });
+        if present.clock != now && description.is_ok() {
+            connection.command(&at(now)).await??;
+        }
         Ok(description.map(|description| Visit { connection, description, _server: server }))
     }
 

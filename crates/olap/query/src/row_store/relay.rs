@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 use types::text::Encoding;
 use types::{Error, PgType, Result, SqlState, Value, text};
 
-use super::connection::Reply;
+use super::connection::{Read, Reply};
 use super::{Reach, Request};
 use crate::engine::work::{fault, in_place};
 use crate::metrics::METRICS;
@@ -88,7 +88,7 @@ impl Request {
             visit.connection.execute(&self.all_sent(parameters, encoding)?, &[], encoding).await?;
             let list = loop {
                 match visit.connection.reply().await {
-                    Ok(Reply::Notice(_)) => {}
+                    Ok(Reply::Notice(_) | Reply::Read(_)) => {}
                     Ok(_) => return Err(Error::internal("the row store has told of no plan")),
                     Err(told) if told.code == MODIFIERS => break told.message,
                     Err(error) => return Err(error),
@@ -136,6 +136,9 @@ impl Request {
                     (batch.rows, batch.bytes) = (batch.rows + 1, batch.bytes + 1);
                 }
                 Reply::Notice(fields) => _ = give.send(Relayed::Notice(fields)).await,
+                Reply::Read(Read::Setting(name)) => _ = self.session.read_settings().insert(name),
+                Reply::Read(Read::PlannedLiteral(it)) => self.query.note_inlined_literal(&it)?,
+                Reply::Read(Read::KeptLiteral(it)) => self.session.note_function_literal(&it)?,
                 Reply::End => break,
             }
         }

@@ -94,9 +94,6 @@ impl Session {
             tag = format!("SELECT {count}");
         }
         for (name, mut table) in targets {
-            if is_definition || matches!(action, Action::Analyze) {
-                std::sync::Arc::make_mut(&mut table.shape).revise(false);
-            }
             match action {
                 Action::Insert(it) => {
                     tag += &format!(" 0 {}", self.insert(&name, table, it, parameters).await?)
@@ -122,7 +119,7 @@ impl Session {
                         continue;
                     }
                     let shape = std::sync::Arc::make_mut(&mut table.shape);
-                    shape.revise(true);
+                    shape.revise();
                     let all = [&columns[..], included].concat();
                     shape.taken_names.insert(match own.is_empty() {
                         true => sql::choose_name(&name, &all, "idx", |it| {

@@ -228,7 +228,7 @@ impl Session {
         }
         self.portals.clear();
         self.statements.clear();
-        (self.last_read, self.seen) = Default::default();
+        (self.last_read, self.seen, self.function_literals) = Default::default();
         self.temporaries.clear();
         self.set(ROLE, None, false)?;
         self.change_settings(false, Settings::reset_all)?;

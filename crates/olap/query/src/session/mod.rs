@@ -72,6 +72,7 @@ pub struct Session {
     /// From a transaction's first message to its end, whether or not it had a `BEGIN`.
     transaction: Option<Transaction>,
     statements: HashMap<String, Arc<Prepared>>,
+    function_literals: sql::FunctionLiterals,
     /// Cursors too.
     portals: HashMap<String, Portal>,
     temporaries: Temporaries,
@@ -106,6 +107,7 @@ impl Session {
             reported: BTreeMap::new(),
             transaction: None,
             statements: HashMap::new(),
+            function_literals: Default::default(),
             portals: HashMap::new(),
             statement_start: None,
             last_read: None,

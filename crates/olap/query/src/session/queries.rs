@@ -469,6 +469,7 @@ impl Session {
             has_temporary_schema: self.temporaries.has_schema,
             falls_back: self.settings.falls_back(),
             settings: self.all_settings(),
+            function_literals: self.function_literals.clone(),
             ..Default::default()
         };
         let session =

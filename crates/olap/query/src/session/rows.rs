@@ -23,7 +23,7 @@ use crate::protocol::backend::{Output, Signal};
 use crate::protocol::frontend::Formats;
 use crate::row_store::{Form, Reach, Relayed, Request, bears_on_rows};
 
-/// Programs show their progress in it, so it counts only for a query that names it.
+/// Programs show their progress in it, so it counts only for a query that names it or turns out to read it.
 const APPLICATION: &str = "application_name";
 
 const HELD_BYTES_MAX: usize = 16 << 20;

@@ -424,12 +424,8 @@ impl sql::Catalog for Tables {
     fn revision(&self, schema: &str, name: &str) -> Option<sql::Revision> {
         match schema {
             TEMPORARY_SCHEMA => self.temporaries.get(name).map(|it| it.shape.revision()),
-            _ => self.database.table(schema, name).map(revisions::of_table),
+            _ => self.database.table(schema, name).map(|it| revisions::of_table(it)),
         }
-    }
-
-    fn revision_of_all(&self) -> sql::Revision {
-        revisions::of_all(&self.database, &self.temporaries)
     }
 
     fn denies_table_oid(&self, schema: &str, name: &str) -> bool {

@@ -6,7 +6,7 @@ use types::{Error, PgType, Result, SqlState, Value};
 use super::domain::{common_domain, has_domains_modifier, is_array_of_domain};
 use super::{Binder, Bound, pb};
 use crate::functions::{cast, decimal};
-use crate::plan::{Collated, Op, Scalar, fold::fold};
+use crate::plan::{Collated, Op, Scalar};
 
 /// PostgreSQL's `typcategory`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -118,18 +118,16 @@ impl Binder<'_> {
             Op::Constant(_) => {
                 let is_label = to.has_part(&|it| matches!(it, PgType::Enum(_)));
                 let label = is_label.then(|| (to.oid(), format!("{:?}", value.value())));
+                let text = match value.value() {
+                    Some(Value::Text(text)) => text.clone(),
+                    _ => String::new(),
+                };
                 value = cast::convert(value, to)?;
                 if let PgType::Interval(Some(_)) = to {
                     value = cast::convert(value.relabel(PgType::INTERVAL), to)?;
                 }
-                let now = self.session_at_prepare.is_some().then(|| value.clone());
-                fold(&mut value, self.session_at_prepare.as_ref().unwrap_or(self.session))?;
+                value = self.read_literal(&text, value)?;
                 self.labels.extend(label.map(|it| (it, format!("{:?}", value.value()))));
-                if let Some(mut now) = now {
-                    // As values, no two NaNs are equal.
-                    self.has_read_otherwise |= fold(&mut now, self.session).is_err()
-                        || format!("{:?}", now.value()) != format!("{:?}", value.value());
-                }
                 Ok(value.value().map_or(value.clone(), |constant| literal(constant.clone(), to)))
             }
             _ => cast::convert(value, to),

@@ -14,6 +14,7 @@ mod frame;
 mod from;
 mod from_function;
 mod group;
+mod literal;
 mod loan;
 mod naming;
 mod operator;
@@ -39,7 +40,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::{self as pb, Node as AstNode};
-use types::{Definitions, Error, PgType, Result, SqlState, Value, Zone};
+use types::{Definitions, Error, PgType, Result, SqlState, Value};
 
 pub use assignment::{Assignment, is_bare_values};
 pub use branch_order::{check_ends, may_not_end};
@@ -58,10 +59,7 @@ pub struct Binder<'a> {
     pub catalog: &'a dyn Catalog,
     definitions: &'a Definitions,
     pub session: &'a Session,
-    /// What literals are read under, if it is not the session as it is now.
-    session_at_prepare: Option<Session>,
-    /// Whether that has made a difference.
-    pub has_read_otherwise: bool,
+    pub kept: literal::Kept,
     pub labels: crate::prepared::Labels,
     /// The types of `$1` and on, `Unknown` until a use settles them.
     pub parameter_types: Vec<PgType>,
@@ -129,8 +127,7 @@ impl<'a> Binder<'a> {
             untraced_rows: vec![],
             mixes_literal_rows: false.into(),
             subquery_names: Default::default(),
-            session_at_prepare: None,
-            has_read_otherwise: false,
+            kept: Default::default(),
             labels: Default::default(),
             is_in_view: false,
             names_default_collation: false,
@@ -142,16 +139,9 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Of one that has not begun: another like it.
-    pub fn restarted(&self) -> Binder<'a> {
-        let types = self.parameter_types.clone();
-        let fresh = Binder::new(self.catalog, self.session, types, self.parameter_values);
-        Binder { infers_types: self.infers_types, ..fresh }
-    }
-
-    pub fn read_literals_in(&mut self, zone: &Zone) {
-        let then = || Session { zone: zone.clone(), ..self.session.clone() };
-        self.session_at_prepare = (*zone != self.session.zone).then(then);
+    /// Whether the statement is to be run, and not just described.
+    pub fn is_for_run(&self) -> bool {
+        self.parameter_values.is_some()
     }
 
     fn for_stored_sql<'b>(&self, catalog: &'b dyn Catalog) -> Binder<'b>
@@ -162,6 +152,7 @@ impl<'a> Binder<'a> {
         Binder {
             depth: self.depth,
             is_in_view: true,
+            kept: self.kept.inside(),
             callers: self.callers.clone(),
             has_own_session: self.has_own_session,
             ..fresh

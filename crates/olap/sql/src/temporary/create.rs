@@ -119,7 +119,7 @@ impl Creation {
                 return Err(error);
             }
         }
-        let mut shape = Shape { columns, touched: Default::default(), ..self.shape.clone() };
+        let mut shape = Shape { columns, ..self.shape.clone() };
         shape.places(&Vec::from_iter(shape.columns.iter().map(|it| it.name.clone())))?;
         shape.keys.iter().try_for_each(|key| shape.places(key).map(drop))?;
         shape.taken_names = self.names_of_parts(is_taken)?;

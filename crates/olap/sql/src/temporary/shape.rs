@@ -21,10 +21,8 @@ pub struct Shape {
     /// Those of its indexes and sequences.
     pub taken_names: BTreeSet<String>,
     pub on_commit: OnCommit,
-    /// See [`Revision::sure`].
+    /// See [`Revision`].
     pub(super) version: u64,
-    /// See [`Revision::possible`]. No rollback takes it back.
-    pub(super) touched: Arc<AtomicU64>,
     /// The start of the transaction that gave it its file.
     pub(super) filed_at: i64,
     pub(super) defaults: BTreeMap<String, AstNode>,
@@ -63,24 +61,21 @@ pub struct Edit {
 
 impl Shape {
     pub fn revision(&self) -> Revision {
-        let possible = self.touched.load(Ordering::Relaxed);
-        Revision { sure: self.version, possible, pinned: None }
+        Revision(self.version)
     }
 
-    /// After what may have PostgreSQL analyse its prepared statements anew, or surely does.
-    pub fn revise(&mut self, is_sure: bool) {
+    /// After what surely has PostgreSQL analyse its prepared statements anew.
+    pub fn revise(&mut self) {
         static NEXT: AtomicU64 = AtomicU64::new(1);
-        let fresh = NEXT.fetch_add(1, Ordering::Relaxed);
-        self.touched.store(fresh, Ordering::Relaxed);
-        if is_sure {
-            self.version = fresh;
-        }
+        self.version = NEXT.fetch_add(1, Ordering::Relaxed);
     }
 
     /// After it is made or truncated. PostgreSQL may empty a file of the same transaction in place, and tell nobody.
     pub fn give_file(&mut self, transaction_start: i64) {
         let before = std::mem::replace(&mut self.filed_at, transaction_start);
-        self.revise(before != transaction_start);
+        if before != transaction_start {
+            self.revise();
+        }
     }
 
     pub fn places(&self, names: &[String]) -> Result<Vec<usize>> {
