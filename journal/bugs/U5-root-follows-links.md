@@ -20,6 +20,8 @@ already is below a directory of `postgres` is still started.
 
 **Cost.** One more directory for each private row store.
 
-**Checked independently.** The script passes. By reading, `up`, `deploy` and a restore to a new cluster all look at the directory's real path. A parent
-that anyone may write to, without the sticky bit, is still accepted, as docs/security.md warns.
-Refusing it was not tried: a container's volume often has mode 0777, and the program there often runs as root.
+**Checked independently.** The script passes. By reading, `up`, `deploy` and a restore to a new cluster all look at the directory's real path.
+
+**A parent that anyone may write to** was still accepted. Now no user makes a cluster in or below one, unless it is sticky and the entry in it is that user's or root's.
+A container's volume often has mode 0777, so `TIDEMARK_ALLOW_SHARED_DIR=1` lifts the rule. A variable serves `up`, `deploy` and `restore` alike. A cluster that is there already is still started.
+The test is `no_cluster_is_made_below_a_directory_that_anyone_may_write_to`.

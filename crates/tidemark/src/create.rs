@@ -65,6 +65,7 @@ pub async fn create(
 /// Only reads. For a directory that has no `cluster.toml`.
 pub fn check_vacancy(dir: &ClusterDir) -> Result<()> {
     node::postgres::require_beyond_reach(dir.root())?;
+    node::postgres::require_unshared(dir.root())?;
     let is_vacant = match dir.creating().is_dir() {
         true => is_left_by_an_attempt(dir)?,
         false => dir.homes().iter().chain([&dir.bucket()]).all(|path| names_in(path).is_empty()),

@@ -243,6 +243,29 @@ async fn creation_follows_no_link_that_postgresqls_user_has_made() {
 }
 
 #[tokio::test]
+async fn no_cluster_is_made_below_a_directory_that_anyone_may_write_to() {
+    let cluster = Cluster::prepare().await;
+    let (shared, port) = (cluster.dir().join("shared"), cluster.port().to_string());
+    let inner = shared.join("inner");
+    fs::create_dir_all(&inner).unwrap();
+    // Data that belongs to no cluster is the next thing that is refused.
+    fs::create_dir_all(inner.join("cluster/bucket/data")).unwrap();
+    let up = async |mode: u32, is_allowed: &str| {
+        fs::set_permissions(&shared, Permissions::from_mode(mode)).unwrap();
+        let mut up = Command::new(Cluster::binary());
+        up.args(["up", "--detach", "--port", &port, "--dir"]).arg(inner.join("cluster"));
+        patiently("up", testkit::try_run(up.env("TIDEMARK_ALLOW_SHARED_DIR", is_allowed))).await
+    };
+    assert_fails(up(0o777, "").await, "anyone may write to");
+    assert_fails(up(0o777, "1").await, "holds data but no cluster.toml");
+    assert_fails(up(0o1777, "").await, "holds data but no cluster.toml");
+    if Uid::effective().is_root() {
+        std::os::unix::fs::chown(&inner, Some(54321), None).unwrap();
+        assert_fails(up(0o1777, "").await, "another user has made");
+    }
+}
+
+#[tokio::test]
 async fn each_node_comes_back_from_a_deleted_directory() {
     let cluster = Cluster::start().await;
     cluster.psql("CREATE TABLE visited (name text)").await;

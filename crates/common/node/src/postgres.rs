@@ -7,7 +7,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use base::ClusterId;
 use installed::{BIN_DIR_VARIABLE, Installation};
 use nix::fcntl::{OFlag, open, openat};
@@ -17,6 +17,9 @@ use pgformat::Version;
 
 /// Names the version for a new cluster. Any test can be run on another version with it.
 pub const VERSION_VARIABLE: &str = "TIDEMARK_POSTGRES";
+
+/// If 1, a cluster may be made below a directory that anyone may write to, such as a container's volume.
+const SHARED_VARIABLE: &str = "TIDEMARK_ALLOW_SHARED_DIR";
 
 pub struct Postgres {
     built_for: &'static Installation,
@@ -119,11 +122,44 @@ pub fn require_beyond_reach(path: &Path) -> Result<()> {
     let Some(user) = stand_in()? else { return Ok(()) };
     let is_theirs = |dir: &&Path| dir.metadata().is_ok_and(|it| it.uid() == user.uid.as_raw());
     let Some(theirs) = path.ancestors().find(is_theirs) else { return Ok(()) };
-    anyhow::bail!(
+    bail!(
         "root cannot work safely in {}, which belongs to {}; choose another directory, or run as that user",
         theirs.display(),
         user.name
     )
+}
+
+/// Fails if any user could put a directory of their own in the place of `path`, or of something in it.
+///
+/// In a sticky directory, such as `/tmp`, only an entry's owner can. That may be anyone who came first.
+pub fn require_unshared(path: &Path) -> Result<()> {
+    const ANYONE_WRITES: u32 = 0o002;
+    const STICKY: u32 = 0o1000;
+    if std::env::var_os(SHARED_VARIABLE).is_some_and(|it| it == "1") {
+        return Ok(());
+    }
+    let advice = format!(
+        "choose another directory, or set {SHARED_VARIABLE}=1 if you trust all the machine's users"
+    );
+    let mut strangers: Option<&Path> = None;
+    for dir in path.ancestors() {
+        let Ok(found) = dir.metadata() else { continue };
+        if found.mode() & ANYONE_WRITES != 0 {
+            let name = dir.display();
+            ensure!(
+                found.mode() & STICKY != 0,
+                "anyone may write to {name}, and so replace the cluster's files; run chmod o-w or chmod +t on it, {advice}"
+            );
+            if let Some(theirs) = strangers {
+                bail!(
+                    "another user has made {}, as anyone may in {name}; {advice}",
+                    theirs.display()
+                );
+            }
+        }
+        strangers = Some(dir).filter(|_| ![0, Uid::effective().as_raw()].contains(&found.uid()));
+    }
+    Ok(())
 }
 
 /// Opens a file or a directory in `data`, which PostgreSQL's user can write to, and whose parent it cannot.

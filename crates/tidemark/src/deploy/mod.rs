@@ -71,6 +71,7 @@ fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
             (cluster, members)
         }
         None => {
+            node::postgres::require_unshared(dir.root())?;
             ensure_dir(&dir.machines(), PRIVATE)?;
             ensure_dir(&dir.creating(), PRIVATE)?;
             let (password, genesis) = create::make_or_reuse_genesis(dir, &options)?;
