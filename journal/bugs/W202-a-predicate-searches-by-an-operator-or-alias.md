@@ -6,6 +6,11 @@
 
 **Cause.** `takes_configuration` and `has_search` (`indexes/texts.rs:38`, `:40`) need `to_tsvector(` or `@@` in a function's text, and `reached` (`:26`) follows no operator. So the other languages are not tried.
 
-**Open.** No fix was tried: it was found too late for one to be tested against sound sources. `reached` would have to follow operators, and know a function in `internal` by its symbol.
+**Fix.** No text decides it any more. The index is computed once under a configuration that does not exist, and all languages are tried unless nothing asked for that. It costs one more reading of the table.
+
+| Option | Why not |
+|---|---|
+| Follow operators and `internal` symbols in the texts | One more special case |
+| A configuration without a parser, which fails when it is used | Misses `get_current_ts_config`, and a function that catches the error. So the configuration is deleted, and lookups of its name are counted |
 
 **Test.** `tests/bugs/import/predicate_searches_by_an_operator_or_alias.sh`, which fails on cba823a5. 2422e60 shows it too.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: W202
-# State: open
+# State: mended
 # A partial index was written under French. If its function calls `to_tsvector` itself, `import` names it, which is the control.
 # If it does so through a user's operator, or is an alias of it in `internal`, the index comes over without its row.
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/moving.sh"
@@ -15,4 +15,8 @@ WORDS="CREATE FUNCTION words(text) RETURNS tsvector IMMUTABLE STRICT"
 try control "$WORDS LANGUAGE plpgsql AS 'BEGIN RETURN to_tsvector(\$1); END'"
 try alias "$WORDS LANGUAGE internal AS 'to_tsvector'"
 try operator "CREATE OPERATOR ## (rightarg = text, function = to_tsvector); $WORDS LANGUAGE plpgsql AS 'BEGIN RETURN OPERATOR(public.##) \$1; END'"
+try caught "CREATE OPERATOR ## (rightarg = text, function = to_tsvector);
+    $WORDS LANGUAGE plpgsql AS 'BEGIN RETURN OPERATOR(public.##) \$1; EXCEPTION WHEN OTHERS THEN RETURN NULL; END'"
+try by_name "CREATE FUNCTION own() RETURNS regconfig IMMUTABLE LANGUAGE internal AS 'get_current_ts_config';
+    $WORDS LANGUAGE plpgsql AS 'BEGIN RETURN CASE public.own()::text WHEN ''french'' THEN ''cheval''::tsvector END; END'"
 exit "$FAILED"

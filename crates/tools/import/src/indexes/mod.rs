@@ -17,7 +17,7 @@ use crate::Name;
 use crate::server::{Server, literal};
 use crate::snapshot::{Snapshot, Table, decide_as};
 use surroundings::Surroundings;
-use texts::{Reading, reading};
+use texts::{READING, Reading};
 
 /// The lookup has a branch for each way in which the keys can be null.
 const NULLABLE_KEYS_MAX: usize = 6;
@@ -65,15 +65,12 @@ pub fn listing() -> String {
             FROM generate_subscripts(indclass, 1) place JOIN pg_opclass class ON class.oid = indclass[place]
             JOIN pg_am method ON method.oid = opcmethod WHERE indkey[place] = 0 OR indnatts = 1
             HAVING bool_and(class.oid < 16384 AND (amname, opcname) = ('gin', 'tsvector_ops'))) AS words,
-           (SELECT to_jsonb(reading) FROM {}) AS reading,
-           (SELECT takes_configuration OR has_search FROM {}) AS predicate_may_search
+           (SELECT to_jsonb(reading) FROM {READING}) AS reading
     FROM pg_index JOIN pg_class c ON c.oid = indrelid
     WHERE indisvalid AND (indclass::oid[] && array(TABLE users_classes) OR EXISTS (
         SELECT FROM regexp_matches(concat(indexprs, indpred), ':(?:op)?funcid (\d+)', 'g') called
         WHERE called[1]::oid IN (TABLE users_functions)))
-    ORDER BY name",
-        reading("indexprs, indpred"),
-        reading("indpred")
+    ORDER BY name"
     )
 }
 
@@ -110,7 +107,6 @@ pub struct Index {
     /// The computed keys of a GIN index, if each is a `tsvector`.
     words: Option<Vec<String>>,
     reading: Reading,
-    predicate_may_search: bool,
     /// It has the words that the copy's text search configuration gives.
     #[serde(skip)]
     has_right_words: bool,
@@ -224,7 +220,14 @@ impl Index {
                 return Ok(false);
             }
         }
-        if !self.may_search() {
+        if self.has_right_words {
+            return Ok(true);
+        }
+        let (enter_without, settings, query_without) =
+            surroundings.without_configuration(&enter, IN_ORDER, &query);
+        let without =
+            decide_as(Some(&self.owner), copy, &enter_without, &settings, &query_without).await;
+        if without.is_ok_and(|it| it == format!("unused{built}")) {
             return Ok(true);
         }
         // A search can be false without words and without stems alike, and true under just one language's.
@@ -238,14 +241,6 @@ impl Index {
             }
         }
         Ok(true)
-    }
-
-    fn may_search(&self) -> bool {
-        match self.expressions {
-            _ if self.has_right_words => false,
-            Some(_) => self.reading.takes_configuration || self.reading.has_search,
-            None => self.predicate_may_search,
-        }
     }
 
     /// A query for a digest of its entries, as they would be computed now.

@@ -78,16 +78,47 @@ impl Surroundings {
     ///
     /// Real configurations agree on a language that none of them knows, so one trial has that of [`make_stand_ins`].
     pub fn of_clients(&self, table: &str, varies_words: bool) -> Vec<String> {
-        let wordless = format!(
-            "SELECT WHERE set_config('default_text_search_config', {STAND_INS} || '.wordless', false) IS NULL;"
-        );
-        let configurations = [set_configuration(self.other_configuration), wordless];
+        let configurations = [set_configuration(self.other_configuration), set_wordless()];
         let configurations = configurations.map(|it| if varies_words { it } else { String::new() });
         // These run as the superuser, so the path comes last.
         let trials =
             extremes_of_libraries().into_iter().zip(configurations).zip(other_conventions(table));
         trials.map(|((libraries, words), conventions)| libraries + &words + &conventions).collect()
     }
+
+    /// Turns the three parts of a trial into those of one whose text search configuration does not exist.
+    ///
+    /// Its answer is `unused` and the `query`'s if nothing has asked for that, by whatever way. A function may catch the error,
+    /// so lookups of names are counted too, once all that exist are cached.
+    pub fn without_configuration(
+        &self,
+        enter: &str,
+        settings: &str,
+        query: &str,
+    ) -> (String, String, String) {
+        let lookups = "pg_catalog.pg_stat_get_xact_numscans('pg_catalog.pg_ts_config_cfgname_index'::pg_catalog.regclass)::pg_catalog.text";
+        (
+            format!(
+                "{enter} {} {} DELETE FROM pg_ts_config WHERE cfgnamespace = {STAND_INS}::regnamespace",
+                self.of_restore,
+                set_wordless()
+            ),
+            format!(
+                "{settings} SELECT FROM pg_ts_config WHERE oid::regconfig::text::regconfig IS NULL;
+                 SELECT WHERE set_config('import.lookups', {lookups}, false) IS NULL;"
+            ),
+            format!(
+                "SELECT CASE {lookups} WHEN pg_catalog.current_setting('import.lookups') THEN pg_catalog.concat('unused', answer) END
+                 FROM ({query}) trial (answer)"
+            ),
+        )
+    }
+}
+
+fn set_wordless() -> String {
+    format!(
+        "SELECT WHERE set_config('default_text_search_config', {STAND_INS} || '.wordless', false) IS NULL;"
+    )
 }
 
 pub fn set_configuration(name: &str) -> String {
