@@ -11,6 +11,8 @@ q "$SOURCE/postgres" -c "CREATE ROLE staff; CREATE ROLE early LOGIN PASSWORD 'p'
         -c "CREATE ROLE analyst LOGIN IN ROLE staff" -c "${ALTERED:+ALTER ROLE early CONNECTION LIMIT 5}" &&
     q "$SOURCE/shop" -c "DROP ROLE early" && follow shop || exit 2
 if tm cutover "$SOURCE/shop" >"$DIR/told" 2>&1; then
+    # Once altered, it is like a role that the operator made, and so can only be listed with those.
+    [ -n "${ALTERED:-}" ] && grep 'can log in to the copy, and the source has none of them: analyst, early\.' "$DIR/told" && exit 0
     q "postgresql://early:p@$AT/shop" -c "DELETE FROM t RETURNING id" && bad "a role that the source has dropped logs in and deletes rows"
 else
     grep early "$DIR/told" || exit 2

@@ -79,6 +79,10 @@ pub async fn of_source(sides: &Sides, version: Version) -> Result<Rights> {
 }
 
 impl Side {
+    fn operators(&self) -> BTreeSet<&Option<String>> {
+        self.facts.iter().filter(|it| it.is_operators).map(|it| &it.subject.role).collect()
+    }
+
     async fn read(session: Child, facts: &str, reads_passwords: bool) -> Result<(Child, Side)> {
         let (session, facts) = ask(session, &format!("SET jit = off; {}", as_json(facts))).await?;
         let (session, roles) =
@@ -155,7 +159,21 @@ impl Rights {
         let changed = without_details(changed)
             .into_iter()
             .map(|it| format!("This is now as at the source: {it}."));
-        Ok((session, changed.chain(kept).collect()))
+        Ok((session, changed.chain(kept).chain(self.strangers(&after)).collect()))
+    }
+
+    /// One of them may have come with an import that left no note, and have been dropped at the source since.
+    fn strangers(&self, cluster: &Side) -> Option<String> {
+        let operators = cluster.operators();
+        let strangers = cluster.roles.values().filter(|it| {
+            it.connects
+                && !self.source.roles.contains_key(&it.role)
+                && !operators.contains(&Some(it.role.clone()))
+        });
+        let names = Vec::from_iter(strangers.map(|it| &*it.role)).join(", ");
+        (!names.is_empty()).then(|| {
+            format!("These roles can log in to the copy, and the source has none of them: {names}. Drop any that should not.")
+        })
     }
 
     fn compare<'a>(&'a self, cluster: &'a Side, baseline: Option<&Baseline>) -> Changes<'a> {
@@ -168,9 +186,7 @@ impl Rights {
                     digests.into_iter().flatten().map(|(subject, digest)| (subject, digest)),
                 )
             });
-        let operators = BTreeSet::from_iter(
-            cluster.facts.iter().filter(|it| it.is_operators).map(|it| &it.subject.role),
-        );
+        let operators = cluster.operators();
         let copied =
             BTreeSet::from_iter(theirs.keys().chain(theirs_before.keys()).map(|it| &it.role));
         let reach = |role: &Option<String>| cluster.roles.get(role.as_ref()?);

@@ -17,6 +17,8 @@ pub struct Reach {
     pub is_elsewhere: bool,
     /// It can log in to another, and nothing shows that it was made for this one.
     pub may_be_elsewhere: bool,
+    /// It can log in to this database.
+    pub connects: bool,
     is_superuser: bool,
     has_password: bool,
     /// It can log in, and its transactions are not read-only.
@@ -89,7 +91,7 @@ pub fn query(reads_passwords: bool) -> String {
                 is_elsewhere, rolcanlogin AND (reaches_all_data OR NOT is_named_here) AND EXISTS (
                     SELECT FROM pg_database d WHERE d.oid >= 16384 AND d.oid <> own.oid
                     AND has_database_privilege(r.oid, d.oid, 'CONNECT')) AS may_be_elsewhere,
-                rolsuper AS is_superuser, rolpassword IS NOT NULL AS has_password,
+                connects, rolsuper AS is_superuser, rolpassword IS NOT NULL AS has_password,
                 connects AND (rolsuper OR rolconnlimit <> 0) AND coalesce(rolvaliduntil > clock_timestamp(), true)
                 AND (SELECT split_part(entry, '=', 2)::bool FROM pg_db_role_setting, unnest(setconfig) entry
                      WHERE setrole IN (0, r.oid) AND setdatabase IN (0, own.oid) AND entry ^@ 'default_transaction_read_only='
