@@ -49,8 +49,6 @@ That left three things behind: a change to one of PostgreSQL's own functions or 
 
 **Undone.** Copying members' owners broke `cutover` (B270), the trial of indexes (B271) and `citext` in the columnar engine (B273). All three took it that members are a superuser's. So owners are left behind again, and a `SECURITY DEFINER` member of another role is refused.
 
-**Open.** With another version of the extension or of PostgreSQL, a changed view, default or check of an extension passes, and so does a body if the cluster has no script for the source's version.
-Those are stored as trees, which each major version prints otherwise, so no script's text can vouch for them. Installing the source's version in a scratch database would, for the same major version. That was not built.
-From another major version, a built-in function that has grants, or may only have got another cost (B272), can pass too: the grant has renewed its row, and releases rewrite bodies.
+**Mended** by comparing with [a twin](../260-the-import-compares-with-a-twin.md), which replaced the search for bodies. Members that get another owner are named in the output.
 
-**Tests.** `changed_builtin_is_left_behind.sh`, `extensions_members_lose_their_owners.sh` and `replaced_function_of_an_older_extension_is_reset.sh` in `tests/bugs/import` failed before. The second is expected to fail, and so is `replaced_view_of_an_older_extension_is_reset.sh`.
+**Tests.** `changed_builtin_is_left_behind.sh`, `extensions_members_lose_their_owners.sh` and `replaced_function_of_an_older_extension_is_reset.sh` in `tests/bugs/import` failed before. The second is expected to fail, as `pg_dump` does. `replaced_view_of_an_older_extension_is_reset.sh` fails on e56d42f9.

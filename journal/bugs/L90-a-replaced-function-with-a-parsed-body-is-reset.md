@@ -6,6 +6,6 @@
 
 **Cause.** For a parsed body, `may_be_scripted` (`members.rs:193`) only seeks a statement with the function's name and `RETURN`, in the scripts of any version. The update to 1.2 has one, as has citext's to 1.7 for each of its SQL functions.
 
-**Open.** No fix was tried: it was found too late for one to be tested against sound sources. A parsed body is printed otherwise than it was written, so it takes installing the source's version in a scratch database to compare it.
+**Fix.** The source's version is installed in [a twin](../260-the-import-compares-with-a-twin.md), and the bodies are compared as the server prints them.
 
 **Test.** `tests/bugs/import/replaced_function_with_a_parsed_body_is_reset.sh`, which fails on cba823a5. 2422e60 shows it too.

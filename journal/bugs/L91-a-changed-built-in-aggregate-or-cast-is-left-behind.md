@@ -6,6 +6,6 @@
 
 **Cause.** `builtins::listing` (`builtins.rs:24`) has nothing of `pg_aggregate`, and no listing reads `pg_cast`. The members' listing leaves out aggregates' definitions too.
 
-**Open.** No fix was tried: it was found too late for one to be tested against sound sources. It takes listings of `pg_aggregate` and `pg_cast`, whose rows differ between major versions.
+**Fix.** Every catalog that defines behaviour is compared with that of [a twin](../260-the-import-compares-with-a-twin.md).
 
 **Test.** `tests/bugs/import/changed_builtin_cast_or_aggregate_is_left_behind.sh`, which fails on cba823a5. 2422e60 shows it too.

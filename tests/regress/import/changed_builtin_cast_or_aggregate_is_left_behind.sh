@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: L91
-# State: open
+# State: mended
 # `import` brings a database in whole or names what it cannot (P97). A changed built-in function is named, which is the control.
 # A built-in aggregate that was replaced, or a built-in cast that was made implicit, is left behind without a word.
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/moving.sh"

@@ -1,12 +1,13 @@
 #!/bin/bash
 # Bug: L83
 # State: mended
+# Cases: TO=15, TO=18, TO=18 AS_ROLE=reader
 # L83's check must refuse no extension that is as its scripts made it: the newest version, the oldest, or the oldest after its updates.
 # What a user has added to one, or changed in one, must be named, also if the copy has another version.
-# FROM and TO are the versions of PostgreSQL. STEPS="0 1 2 ..." takes each extension's later versions too.
+# FROM and TO are the versions of PostgreSQL. STEPS="0 1 2 ..." takes each extension's later versions too. `reader` may only read.
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/moving.sh"
 stock "${FROM:-15}"; up --query-nodes 0 --postgres "${TO:-15}"
-OFFERED=$(q "$OLTP" -c "SELECT array_agg(name) FROM pg_available_extensions WHERE name !~ '^(adminpack|pg_walinspect|plp|plt|tidemark)|_pl'") || exit 2
+OFFERED=$(q "$OLTP" -c "SELECT array_agg(name) FROM pg_available_extensions WHERE name !~ '^(address_|adminpack|pg_walinspect|plp|plt|postgis|tidemark)|_pl'") || exit 2
 # install DATABASE STEP: each extension in its version of that number.
 install() { q "$SOURCE/postgres" -c "CREATE DATABASE $1" && q "$SOURCE/$1" <<SQL || exit 2
 SET client_min_messages = error;
@@ -15,7 +16,8 @@ SELECT format('CREATE EXTENSION IF NOT EXISTS %I VERSION %L CASCADE', name, vers
     FROM pg_available_extension_versions WHERE name = ANY ('$OFFERED') GROUP BY name) offered ORDER BY needs_another \gexec
 SQL
     [ "$(q "$SOURCE/$1" -c "SELECT count(*) FROM pg_extension")" -gt 30 ] || exit 2; }
-comes() { tm import "$SOURCE/$1" >"$DIR/told" 2>&1 || bad "$1 is refused: $(tail -n 3 "$DIR/told")"; }
+q "$SOURCE/postgres" -c "CREATE ROLE reader LOGIN IN ROLE pg_read_all_data" || exit 2; READ=${SOURCE/postgres@/${AS_ROLE:-postgres}@}
+comes() { tm import "$READ/$1" >"$DIR/told" 2>&1 || bad "$1 is refused: $(tail -n 3 "$DIR/told")"; }
 for step in ${STEPS:-0}; do install "old$step" "$step"; comes "old$step"; done
 install newest 99; q "$SOURCE/newest" -c "GRANT ALL ON FUNCTION similarity TO PUBLIC; CREATE TABLE json (n int);
     CREATE COLLATION pg_catalog.\"de-XY-x-icu\" (provider = icu, locale = 'de-XY')" || exit 2
@@ -31,12 +33,9 @@ ALTER EXTENSION pg_trgm ADD TYPE mood; ALTER EXTENSION pg_trgm ADD AGGREGATE tot
 ALTER FUNCTION similarity_op SET pg_trgm.similarity_threshold = 0.9; ALTER DOMAIN lo ADD CONSTRAINT positive CHECK (VALUE > 0);
 CREATE FUNCTION plus(int, int) RETURNS int LANGUAGE internal AS 'int4pl'; ALTER EXTENSION pg_trgm ADD FUNCTION plus;
 CREATE EXTENSION dblink; CREATE ROLE lesser; ALTER FUNCTION dblink_connect_u(text) OWNER TO lesser;
-CREATE RULE quiet AS ON DELETE TO pg_buffercache DO INSTEAD NOTHING;
+CREATE RULE quiet AS ON DELETE TO pg_buffercache DO INSTEAD NOTHING; CREATE OR REPLACE FUNCTION lo_oid(lo) RETURNS oid RETURN 0;
 SQL
-names="invoices report rate mood total own similarity_op positive plus dblink_connect_u quiet"
-if [ "${FROM:-15}" = "${TO:-15}" ]; then
-    q "$SOURCE/added" -c "CREATE OR REPLACE FUNCTION lo_oid(lo) RETURNS oid RETURN 0" || exit 2; names+=" lo_oid"
-fi
-tm import "$SOURCE/added" >"$DIR/told" 2>&1; tail -n 1 "$DIR/told"
+names="invoices report rate mood total own similarity_op positive plus dblink_connect_u quiet lo_oid"
+tm import "$READ/added" >"$DIR/told" 2>&1; tail -n 1 "$DIR/told"
 for name in $names; do grep 'no dump has' "$DIR/told" | grep -qw "$name" || bad "$name is not named"; done
 exit "$FAILED"

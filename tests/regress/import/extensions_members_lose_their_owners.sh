@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/moving.sh"
 stock "${FROM:-15}"; up --postgres "${TO:-15}"
 NAMES='{citext,dblink,hstore,lo,pg_buffercache,pg_trgm,postgres_fdw,unaccent}'
-[ -z "${ALL:-}" ] || NAMES=$(q "$OLTP" -c "SELECT array_agg(name) FROM pg_available_extensions WHERE name !~ '^(adminpack|pg_walinspect|plp|plt|tidemark)|_pl'")
+[ -z "${ALL:-}" ] || NAMES=$(q "$OLTP" -c "SELECT array_agg(name) FROM pg_available_extensions WHERE name !~ '^(address_|adminpack|pg_walinspect|plp|plt|postgis|tidemark)|_pl'")
 q "$SOURCE/postgres" -c "CREATE ROLE app LOGIN SUPERUSER PASSWORD 'p'; CREATE ROLE \"an other\"" -c "CREATE DATABASE shop OWNER app" && q "$SOURCE/shop" <<SQL || exit 2
 SET ROLE app; SET client_min_messages = error;
 SELECT format('CREATE EXTENSION IF NOT EXISTS %I CASCADE', name) FROM pg_available_extensions WHERE name = ANY ('$NAMES') \gexec

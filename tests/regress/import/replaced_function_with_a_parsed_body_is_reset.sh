@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: L90
-# State: open
+# State: mended
 # `import` brings a database in whole or names what it cannot (P97). earthdistance's manual has one change `earth()` for other units.
 # With a body in quotes that is named. With `RETURN`, the copy in 18 has the extension's body again, and gives metres for miles.
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/moving.sh"

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: L83
-# State: open
+# State: mended
 # What is left of L83. A view of an extension was replaced, and the copy gets a later version of that extension. A refusal that names it would pass.
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/moving.sh"
 stock 15; up --query-nodes 0

@@ -1,37 +1,40 @@
-//! Finds PostgreSQL's own functions and views that were changed at the source. No dump has them.
+//! Finds PostgreSQL's own objects that were changed at the source. No dump has them.
 //!
-//! Releases differ in these, and a minor update leaves them as they were. So only those that were written after `initdb` are compared.
+//! A minor update leaves them as they were, so only those that were written after `initdb` can be held to a newer twin's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
 use serde::Deserialize;
 
-use crate::members::{BODY, NAME};
-use crate::server::Server;
+use crate::catalogs::{NAME, ROWS, portable};
 
-/// `initdb` makes its last type after all functions and views. Freezing keeps a row's `xmin`.
-/// Release notes have had administrators replace the views that are left out.
-pub const IS_RENEWED: &str = "
-    written::text::bigint > (SELECT xmin::text::bigint FROM pg_type WHERE oid < 16384 ORDER BY oid DESC LIMIT 1)
-    AND word NOT IN ('pg_stats_ext', 'pg_stats_ext_exprs', 'pg_user_mappings')";
-
-/// Of those that meet the `condition`. What only the planner goes by, such as a cost, is no part of a definition.
-pub fn listing(condition: &str) -> String {
+/// `initdb` makes its last type after all else. Freezing keeps a row's `xmin`. Release notes have had administrators
+/// replace the views that are left out, and make `information_schema` anew.
+pub fn listing() -> String {
     format!(
-        "SELECT {NAME} AS name, current_setting('server_version_num')::int / 10000 AS major,
-                proacl IS NOT NULL AND lanname IN ('internal', 'c', 'sql') AND NOT prosecdef AND proconfig IS NULL AS may_be_as_made,
-                (lanname = 'internal' OR lanname IN ('c', 'sql') AND (proleakproof OR procost NOT IN (1, 100)))
-                    AND NOT prosecdef AND proconfig IS NULL AND p.oid IS NOT NULL AS may_be_tuned,
-                md5(CASE WHEN p.oid IS NULL THEN pg_get_viewdef(object)
-                         ELSE concat_ws(' ', lanname, {BODY}, prosecdef, proconfig, proisstrict, provolatile, pg_get_expr(proargdefaults, 0)) END) AS definition
-         FROM (SELECT tableoid, oid, proname, xmin FROM pg_proc WHERE oid < 16384
-               UNION ALL SELECT c.tableoid, c.oid, relname, r.xmin FROM pg_class c JOIN pg_rewrite r ON ev_class = c.oid AND rulename = '_RETURN'
-               WHERE relkind = 'v' AND relnamespace IN (to_regnamespace('pg_catalog'), to_regnamespace('information_schema'))
-                 AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))
-         ) objects (class, object, word, written)
-         LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (class, object) LEFT JOIN pg_language l ON l.oid = prolang,
-         pg_identify_object(class, object, 0) named WHERE {condition}"
+        "WITH last AS (SELECT xmin::text::bigint FROM pg_type WHERE oid < 16384 ORDER BY oid DESC LIMIT 1),
+         relations AS (SELECT oid FROM pg_class WHERE relnamespace IN (to_regnamespace('pg_catalog'), to_regnamespace('information_schema'))
+                       AND (oid < 16384 OR relkind = 'v') AND (tableoid, oid) NOT IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e')),
+         added AS (SELECT oid FROM pg_rewrite WHERE ev_class IN (TABLE relations) UNION SELECT oid FROM pg_trigger WHERE tgrelid IN (TABLE relations)
+                   UNION SELECT oid FROM pg_policy WHERE polrelid IN (TABLE relations) UNION SELECT oid FROM pg_attrdef WHERE adrelid IN (TABLE relations)
+                   UNION SELECT oid FROM pg_constraint WHERE contypid BETWEEN 1 AND 16383)
+         SELECT replace({NAME}, 'rule _RETURN on', 'query of the view') AS name, current_setting('server_version_num')::int / 10000 AS major,
+                md5(string_agg(content, '' ORDER BY content COLLATE \"C\")) AS definition,
+                md5(string_agg({}, '' ORDER BY content COLLATE \"C\")) AS portable,
+                bool_or(written::text::bigint > (TABLE last)) AS is_renewed,
+                bool_and(catalog = 'pg_collation'::regclass OR id >= 16384) AS is_optional,
+                bool_and(written::text::bigint <= (TABLE last) OR catalog = 'pg_class'::regclass AND content !~ ',t,' OR EXISTS (
+                    SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+                    WHERE (p.tableoid, p.oid) = (catalog, id)
+                      AND NOT EXISTS (SELECT FROM pg_aggregate a WHERE aggfnoid = p.oid AND a.xmin::text::bigint > (TABLE last))
+                      AND NOT prosecdef AND proconfig IS NULL AND lanname IN ('internal', 'c', 'sql')
+                      AND (proacl IS NOT NULL OR proleakproof OR procost NOT IN (1, 100)))) AS may_be_as_made
+         FROM {ROWS}, pg_identify_object(catalog, id, 0) named
+         WHERE (id < 16384 OR id = ANY (array(TABLE added)) AND catalog::regclass::text ~ 'rewrite|trigger|policy|attrdef|constraint')
+           AND (catalog, id) NOT IN (SELECT tableoid, unnest(ARRAY[oid, typarray]) FROM pg_type WHERE typrelid <> 0)
+           AND identity !~ 'pg_catalog._?pg_(stats_ext|stats_ext_exprs|user_mappings)\\M|plpgsql'
+         GROUP BY 1",
+        portable("content")
     )
 }
 
@@ -39,27 +42,40 @@ pub fn listing(condition: &str) -> String {
 pub struct Builtin {
     name: String,
     major: u32,
-    /// A grant writes a function's row anew too, so only the same major version can tell more.
-    may_be_as_made: bool,
-    /// So does a cost or `LEAKPROOF`.
-    may_be_tuned: bool,
     definition: String,
+    portable: String,
+    is_renewed: bool,
+    /// Machines differ in their collations.
+    is_optional: bool,
+    /// A grant, a cost or `LEAKPROOF` may be all that has renewed it.
+    may_be_as_made: bool,
 }
 
-/// The names of those that the copy lacks, or has otherwise.
-pub async fn changed(renewed: &[Builtin], copy: &Server) -> Result<Vec<String>> {
-    if renewed.is_empty() {
-        return Ok(Vec::new());
-    }
-    let kept = copy.query::<Builtin>(&listing("true")).await?;
-    let major = kept.first().map(|it| it.major);
-    let kept = BTreeMap::from_iter(kept.iter().map(|it| (&it.name, it)));
-    let is_changed = |it: &&Builtin| match kept.get(&it.name) {
-        _ if it.may_be_tuned && major != Some(it.major) => false,
-        Some(twin) if twin.major == it.major || !it.may_be_as_made => {
-            twin.definition != it.definition
-        }
-        _ => !it.may_be_as_made,
-    };
-    Ok(renewed.iter().filter(is_changed).map(|it| it.name.clone()).collect())
+/// The names of those that the source has otherwise than the `twin`, or lacks. None if that is of another major version.
+pub fn changed(source: &[Builtin], twin: &[Builtin]) -> Option<BTreeSet<String>> {
+    let names = BTreeSet::from_iter(source.iter().map(|it| &it.name));
+    let dropped = twin.iter().filter(|it| !it.is_optional && !names.contains(&it.name));
+    let changed = renewed(source, twin, |it| &it.definition).chain(dropped);
+    (source.first()?.major == twin.first()?.major)
+        .then(|| changed.map(|it| it.name.clone()).collect())
+}
+
+/// For a `copy` of another major version: those that were changed, and those of which that cannot be told.
+pub fn doubtful(source: &[Builtin], copy: &[Builtin]) -> [BTreeSet<String>; 2] {
+    [false, true].map(|may_be_as_made| {
+        let differing = renewed(source, copy, |it| &it.portable);
+        differing
+            .filter(|it| it.may_be_as_made == may_be_as_made)
+            .map(|it| it.name.clone())
+            .collect()
+    })
+}
+
+fn renewed<'a>(
+    source: &'a [Builtin],
+    other: &'a [Builtin],
+    form: fn(&Builtin) -> &String,
+) -> impl Iterator<Item = &'a Builtin> {
+    let other = BTreeMap::from_iter(other.iter().map(|it| (&it.name, form(it))));
+    source.iter().filter(move |it| it.is_renewed && other.get(&it.name) != Some(&form(it)))
 }

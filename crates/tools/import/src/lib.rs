@@ -5,6 +5,7 @@
 //! that are small transactions, and leaving a digest against which the copy is read back.
 
 mod builtins;
+mod catalogs;
 mod definitions;
 mod draft;
 mod extensions;
@@ -22,6 +23,7 @@ mod sequences;
 mod server;
 mod settings;
 mod snapshot;
+mod twin;
 mod undumped;
 mod values;
 
@@ -36,6 +38,7 @@ use serde::Deserialize;
 
 use crate::draft::{Draft, Properties, require_empty};
 use crate::locks::{GiveWay, giving_way};
+use crate::omissions::Omissions;
 use crate::precautions::Precautions;
 use crate::server::{Server, finish, quoted};
 use crate::settings::Inherited;
@@ -182,6 +185,9 @@ impl Import<'_> {
                 .await?;
         let properties = properties.context("the source does not list its own database")?;
         draft.discard_abandoned(self.tell).await?;
+        for server in [&source.server, cluster] {
+            twin::discard_abandoned(server, self.tell).await;
+        }
         let precautions = Precautions::take(draft.create(&properties).await?, &draft.name).await?;
         let target = cluster.database(&draft.name).with_encoding_of(&source.server);
         draft.adopt_conventions([Some(&properties), replaced.as_ref()]).await?;
@@ -194,6 +200,7 @@ impl Import<'_> {
         let folder = tempfile::Builder::new().permissions(private).tempdir_in(self.scratch)?;
         let dump = &folder.path().join("dump");
         source.dump_all_but_rows(dump).await?;
+        let omissions = Omissions::of(&source).await?;
         let constants = definitions::Constants::of(&source.server).await?;
         let set_sequences = sequences::read(&source.server, &source.sequences).await?;
         roles::copy(&source.server, cluster, self.tell).await?;
@@ -230,9 +237,6 @@ impl Import<'_> {
         let (early, late): (Vec<_>, Vec<_>) = source.tables.iter().cloned().partition(exists);
         let mut copies = vec![rows::copy(&source, early, &target, None, self.jobs).await?];
         let heirs = std::mem::take(&mut source.heirs);
-        let traits = std::mem::take(&mut source.traits);
-        let members = std::mem::take(&mut source.members);
-        let builtins = std::mem::take(&mut source.builtins);
         // Dropping it lets the source vacuum, and change its tables, again.
         let source = Some(source).filter(|_| !late.is_empty());
         (self.tell)("Building indexes and constraints.");
@@ -243,7 +247,7 @@ impl Import<'_> {
         if let Some(source) = source {
             copies.push(rows::copy(&source, late, &target, None, self.jobs).await?);
         }
-        omissions::require_none(&traits, &members, &builtins, &target).await?;
+        omissions.require_none(&target, self.tell).await?;
         constants.require_in(&target).await?;
         heirs::require_same_columns(&heirs, &target).await?;
         unproven.require_steady(&target, self.jobs).await?;

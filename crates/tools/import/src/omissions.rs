@@ -1,17 +1,20 @@
 //! Finds what `pg_dump` leaves out without a word, by asking the source and the copy the same questions.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use crate::builtins::{self, Builtin};
-use crate::members::{self, Member};
-use crate::server::Server;
+use crate::members::{Extension, by_extension};
+use crate::server::{Server, as_json, ask, run};
+use crate::snapshot::{BEGIN, Snapshot};
+use crate::twin::{self, Contents};
+use crate::{Name, builtins};
 
 const NAMED_MAX: usize = 20;
 
-/// The members of extensions have [a list of their own](members::listing). The collations that PostgreSQL takes from the machine are no user's.
+/// The members of extensions have [a list of their own](crate::members::listing). The collations that PostgreSQL takes from the machine are no user's.
 /// Names are not quoted, since a later PostgreSQL has more keywords.
 pub const LISTING: &str = r"
     WITH members AS (SELECT classid, objid FROM pg_depend WHERE deptype = 'e'),
@@ -51,29 +54,144 @@ pub const LISTING: &str = r"
     WHERE tgisinternal AND contype <> 't' AND tgenabled <> 'O'";
 
 #[derive(Clone, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Trait {
+struct Trait {
     name: String,
     value: String,
 }
 
-pub async fn require_none(
-    source: &[Trait],
-    members: &[Member],
-    builtins: &[Builtin],
-    copy: &Server,
-) -> Result<()> {
-    let kept = BTreeSet::from_iter(copy.query::<Trait>(LISTING).await?);
-    let mut omitted = BTreeSet::from_iter(
-        source.iter().filter(|it| !kept.contains(it)).map(|it| it.name.clone()),
-    );
-    omitted.extend(members::omitted(members, copy).await?);
-    omitted.extend(builtins::changed(builtins, copy).await?);
-    ensure!(
-        omitted.is_empty(),
-        "no dump has these as the source has them: {}. Finish or undo what is half done there. Give what is built in, \
-         or an extension's, its first definition again. Keep your own objects in a schema of your own, and take them out of \
-         an extension with ALTER EXTENSION ... DROP. An extension's SECURITY DEFINER function needs a superuser as its owner",
-        Vec::from_iter(omitted.into_iter().take(NAMED_MAX)).join(", ")
-    );
-    Ok(())
+/// What the source has that no dump has.
+pub struct Omissions {
+    source: Server,
+    encoding: String,
+    traits: Vec<Trait>,
+    contents: Contents,
+    recipe: Vec<Name>,
+}
+
+/// The names of what the source has changed, by extension, or under `None` for what is built in. What has met no twin has no entry.
+type Changes<'a> = BTreeMap<Option<&'a str>, BTreeSet<String>>;
+
+impl Omissions {
+    pub async fn of(source: &Snapshot) -> Result<Omissions> {
+        let (session, traits) = ask(source.session().await?, &as_json(LISTING)).await?;
+        let (session, recipe) = ask(session, &as_json(twin::RECIPE)).await?;
+        let (_, contents) = Contents::read(session).await?;
+        let (source, encoding) = (source.server.clone(), source.encoding.clone());
+        Ok(Omissions { source, encoding, traits, contents, recipe })
+    }
+
+    /// Fails unless the `copy` has it too, or it is as PostgreSQL or an extension made it.
+    pub async fn require_none(&self, copy: &Server, tell: &dyn Fn(&str)) -> Result<()> {
+        let kept = BTreeSet::from_iter(copy.query::<Trait>(LISTING).await?);
+        let lost = self.traits.iter().filter(|it| !kept.contains(it));
+        let mut omitted = BTreeSet::from_iter(lost.map(|it| it.name.clone()));
+        let session = run(copy.psql(&[])?, &format!("{BEGIN};")).await?;
+        let (_, kept) = Contents::read(session).await?;
+        omitted.extend(self.changes(copy, &kept, tell).await?.into_values().flatten());
+        let kept = by_extension(&kept.members);
+        let extensions = by_extension(&self.contents.members);
+        omitted.extend(extensions.iter().flat_map(|(name, it)| it.unguarded(kept.get(name))));
+        ensure!(
+            omitted.is_empty(),
+            "no dump has these as the source has them: {}. Finish or undo what is half done there. Give what is built in, \
+             or an extension's, its first definition again. Keep your own objects in a schema of your own, and take them out of \
+             an extension with ALTER EXTENSION ... DROP. An extension's SECURITY DEFINER function needs a superuser as its owner",
+            listed(&omitted)
+        );
+        for (name, extension) in &extensions {
+            for (owner, members) in kept.get(name).into_iter().flat_map(|it| extension.disowned(it))
+            {
+                tell(&format!(
+                    "These members of {name} belong to {owner} at the source, and to the superuser in the copy: {}.",
+                    listed(&members)
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// The copy is a twin too, as far as it has the source's versions. The source is written only if the cluster cannot vouch for it.
+    async fn changes(
+        &self,
+        copy: &Server,
+        kept: &Contents,
+        tell: &dyn Fn(&str),
+    ) -> Result<Changes<'_>> {
+        let extensions = by_extension(&self.contents.members);
+        let lacks_twin = |changes: &Changes| changes.len() <= extensions.len();
+        let mut changes = Changes::new();
+        self.compare(kept, &mut changes);
+        let is_same_major = changes.contains_key(&None);
+        let mut made = None;
+        let make = async || {
+            let made = twin::contents(copy, &self.recipe, &self.encoding, tell).await;
+            made.context("cannot make the source's extensions in the cluster")
+        };
+        if is_same_major && lacks_twin(&changes) {
+            self.compare(made.insert(make().await?), &mut changes);
+        }
+        if lacks_twin(&changes) || changes.values().any(|it| !it.is_empty()) {
+            match twin::contents(&self.source, &self.recipe, &self.encoding, tell).await {
+                Ok(twin) => self.compare(&twin, &mut changes),
+                Err(error) => tell(&format!(
+                    "The source cannot show what its built-in objects and extensions were like at first: {error:#}."
+                )),
+            }
+        }
+
+        if let Entry::Vacant(built_in) = changes.entry(None) {
+            let [changed, doubtful] = builtins::doubtful(&self.contents.builtins, &kept.builtins);
+            built_in.insert(changed);
+            if !doubtful.is_empty() {
+                tell(&format!(
+                    "The copy has these as its PostgreSQL defines them. If the source has changed more than a grant or a cost, repeat that: {}.",
+                    listed(&doubtful)
+                ));
+            }
+        }
+        let kept = by_extension(&kept.members);
+        for (name, extension) in &extensions {
+            if changes.contains_key(&Some(name)) {
+                continue;
+            }
+            let is_alike = |it: &&Extension| it.version() == extension.version();
+            if made.is_none() && kept.get(name).filter(is_alike).is_none() {
+                made = Some(make().await?);
+            }
+            let made = by_extension(made.as_ref().map_or(&[], |it| &it.members));
+            let alike = made.get(name).or(kept.get(name)).filter(is_alike);
+            if alike.is_none() {
+                tell(&format!(
+                    "Neither server can install {name} {}. If the source has redefined one of its members, repeat that in the copy.",
+                    extension.version()
+                ));
+            }
+            changes
+                .insert(Some(name), extension.unexplained(alike.or(kept.get(name)), copy).await?);
+        }
+        Ok(changes)
+    }
+
+    /// Two builds of one version may differ, so what equals any twin is as it was made.
+    fn compare<'a>(&'a self, twin: &Contents, changes: &mut Changes<'a>) {
+        let made = by_extension(&twin.members);
+        let of_extensions = by_extension(&self.contents.members)
+            .into_iter()
+            .filter_map(|(name, it)| Some((Some(name), it.changed(made.get(name)?)?)));
+        let built_in = builtins::changed(&self.contents.builtins, &twin.builtins);
+        for (key, changed) in of_extensions.chain(built_in.map(|it| (None, it))) {
+            changes
+                .entry(key)
+                .and_modify(|it| it.retain(|it| changed.contains(it)))
+                .or_insert(changed);
+        }
+    }
+}
+
+fn listed(names: &BTreeSet<String>) -> String {
+    let first = Vec::from_iter(names.iter().take(NAMED_MAX).map(String::as_str)).join(", ");
+    match names.len().saturating_sub(NAMED_MAX) {
+        0 => first,
+        more => format!("{first} and {more} more"),
+    }
 }

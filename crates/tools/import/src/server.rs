@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use nix::sys::prctl;
-use nix::sys::signal::Signal;
+use nix::sys::signal::{SigSet, Signal};
 use node::postgres::Postgres;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use pgformat::Version;
@@ -36,12 +36,15 @@ pub const AS_STORED: &str = "RESET TimeZone; RESET DateStyle; RESET IntervalStyl
     RESET extra_float_digits; RESET bytea_output;";
 
 const SESSION: &str = "SET xmloption = content; SET row_security = off; \
-    SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; \
+    SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0; \
     SET default_transaction_read_only = off; SET client_min_messages = warning; \
     SET standard_conforming_strings = on; SET array_nulls = on; SET transform_null_equals = off; \
     SET constraint_exclusion = off; \
     SELECT FROM unnest('{transaction_timeout,idle_session_timeout,jit}'::text[]) name \
     WHERE CASE WHEN current_setting(name, true) <> '0' THEN set_config(name, '0', false) = '' END";
+
+const PSQL: [&str; 6] =
+    ["--no-psqlrc", "--quiet", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=1", "--command"];
 
 #[derive(Clone)]
 pub struct Server {
@@ -146,7 +149,20 @@ impl Server {
         Server { encoding: other.encoding, ..self }
     }
 
+    /// It ends with this process.
     pub fn command(&self, program: &str) -> Command {
+        let mut command = self.lasting_command(program);
+        command.kill_on_drop(true);
+        // Or it would finish its script after this process was killed.
+        // SAFETY: this makes one system call, and touches no memory.
+        #[expect(unsafe_code)]
+        unsafe {
+            command.pre_exec(|| Ok(prctl::set_pdeathsig(Signal::SIGKILL)?))
+        };
+        command
+    }
+
+    fn lasting_command(&self, program: &str) -> Command {
         let mut command = Command::new(self.programs.join(program));
         command.args(["--no-password", "--dbname", self.url.as_str()]);
         command.env("PGCLIENTENCODING", self.encoding).env("PGCONNECT_TIMEOUT", "30");
@@ -159,23 +175,29 @@ impl Server {
             command.env("PGSERVICE", "tidemark").env("PGSERVICEFILE", path(file));
         }
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-        command.kill_on_drop(true);
-        // Or it would finish its script after this process was killed.
-        // SAFETY: this makes one system call, and touches no memory.
-        #[expect(unsafe_code)]
-        unsafe {
-            command.pre_exec(|| Ok(prctl::set_pdeathsig(Signal::SIGKILL)?))
-        };
         command
     }
 
     /// A session that runs these statements and ends. With none, it runs its standard input.
     pub fn psql(&self, statements: &[&str]) -> Result<Child> {
         let mut psql = self.command("psql");
-        psql.args(["--no-psqlrc", "--quiet", "--no-align", "--tuples-only"]);
-        psql.args(["--set=ON_ERROR_STOP=1", "--command", &(printing() + SESSION)]);
+        psql.args(PSQL).arg(printing() + SESSION);
         psql.args(statements.iter().flat_map(|statement| ["--command", statement]));
         psql.args(statements.is_empty().then_some("--file=-")).spawn().context("cannot run psql")
+    }
+
+    /// A session that runs `first`, its standard input, and then `last`, even if this process was killed meanwhile.
+    pub fn psql_with_last_word(&self, first: &str, last: &str) -> Result<Child> {
+        let mut psql = self.lasting_command("psql");
+        psql.args(PSQL).arg(printing() + SESSION).process_group(0);
+        psql.args(["--command", first, "--file=-", "--command", last]);
+        let ignored = SigSet::from_iter([Signal::SIGPIPE, Signal::SIGTERM, Signal::SIGHUP]);
+        // SAFETY: this makes one system call, and touches only its own memory.
+        #[expect(unsafe_code)]
+        unsafe {
+            psql.pre_exec(move || Ok(ignored.thread_block()?))
+        };
+        psql.spawn().context("cannot run psql")
     }
 
     /// The script goes through a pipe, and so may hold secrets.

@@ -7,14 +7,11 @@ use serde::Deserialize;
 use tokio::process::Child;
 
 use crate::Name;
-use crate::builtins::{self, Builtin};
 use crate::extensions::{self, ExtensionTable};
 use crate::heirs::{self, Heir, Mould};
 use crate::indexes::{self, Index};
-use crate::members::{self, Member};
-use crate::omissions::{self, Trait};
 use crate::sequences::{self, Sequence};
-use crate::server::{Server, as_json, ask, finish, literal};
+use crate::server::{Server, as_json, ask, finish, literal, run};
 use crate::values::{self, EXACT_CAST, Part};
 
 pub const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
@@ -226,9 +223,6 @@ pub struct Snapshot {
     pub indexes: Vec<Index>,
     pub parts: Vec<Part>,
     pub heirs: Vec<Heir>,
-    pub traits: Vec<Trait>,
-    pub members: Vec<Member>,
-    pub builtins: Vec<Builtin>,
     pub with_row_security: Vec<Name>,
     pub scans_page_ranges: bool,
     /// Rows stay in it, since a conversion may merge characters.
@@ -267,13 +261,6 @@ impl Snapshot {
         let (holder, indexes) = ask(holder, &as_json(&indexes::listing())).await?;
         let (holder, parts) = ask(holder, &as_json(&values::listing(version))).await?;
         let (holder, heirs) = ask(holder, &as_json(heirs::LISTING)).await?;
-        let (holder, traits) = ask(holder, &as_json(omissions::LISTING)).await?;
-        // Printing a definition locks the tables that it names, which extensions' jobs may need.
-        let unlocking =
-            |query: &str| format!("SAVEPOINT it; {} ROLLBACK TO it; RELEASE it;\n", as_json(query));
-        let (holder, members) = ask(holder, &unlocking(&members::listing())).await?;
-        let renewed = builtins::listing(builtins::IS_RENEWED);
-        let (holder, builtins) = ask(holder, &unlocking(&renewed)).await?;
         let (holder, moulds) = ask(holder, &as_json(&heirs::moulds(version, cluster))).await?;
         let (holder, of_extensions) = ask(holder, &as_json(&extensions::listing())).await?;
         let (holder, not_dumped) = ask(holder, &as_json(NOT_DUMPED)).await?;
@@ -306,9 +293,6 @@ impl Snapshot {
             indexes,
             parts,
             heirs,
-            traits,
-            members,
-            builtins,
             with_row_security,
             scans_page_ranges: version >= 140000,
             encoding,
@@ -318,6 +302,12 @@ impl Snapshot {
             id,
             _holder: holder,
         })
+    }
+
+    /// A session that reads in the snapshot, and stays open.
+    pub async fn session(&self) -> Result<Child> {
+        run(self.server.psql(&[])?, &format!("{BEGIN}; SET TRANSACTION SNAPSHOT '{}';", self.id))
+            .await
     }
 
     /// A session that gives all of a table's rows in the snapshot. It plans nothing, and so runs nobody's code.

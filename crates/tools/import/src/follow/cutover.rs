@@ -9,9 +9,10 @@ use tokio::process::Child;
 use super::progress::{AS_REPLICA, Comparison, Origin, Progress, WHILE_READ_ONLY};
 use super::unfollowed::{self, Digests};
 use super::{Sides, Stopped, rights, tables};
+use crate::omissions::Omissions;
 use crate::server::run;
 use crate::snapshot::Snapshot;
-use crate::{Import, Imported, Name, heirs, indexes, omissions, rows, sequences, undumped, values};
+use crate::{Import, Imported, Name, heirs, indexes, rows, sequences, twin, undumped, values};
 
 const POLL_EVERY: Duration = Duration::from_millis(50);
 /// The source's writers are waiting.
@@ -54,6 +55,7 @@ impl Import<'_> {
     async fn compare(&self, sides: &Sides, origin: &Origin) -> Result<String> {
         let Sides { slot, copy, database, .. } = sides;
         (self.tell)("Applying the source's last changes.");
+        twin::discard_abandoned(&slot.source, self.tell).await;
         let before = sides.at_rest().await?;
         // What is quickly seen must not keep the writers waiting for the rows' comparison.
         // It takes no guard, with which a command that is suspended would hold up another.
@@ -104,7 +106,7 @@ impl Import<'_> {
         let followed = Vec::from_iter(source.tables.iter().filter(|it| !it.is_view).cloned());
         let tables = followed.len();
         heirs::require_same_columns(&source.heirs, copy).await?;
-        omissions::require_none(&source.traits, &source.members, &source.builtins, copy).await?;
+        Omissions::of(&source).await?.require_none(copy, self.tell).await?;
         let rows = rows::read(&source, followed, rows::Key::random(), self.jobs)
             .await?
             .check(copy, self.jobs)
