@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: W145
-# State: open
+# State: mended
 # W114 rest. docs/iceberg.md: "With its default settings, an engine gets PostgreSQL's rows or an error."
 # A `numeric` with no precision that has only whole numbers is served with scale 0. DuckDB's sum of it is decimal(38, 0), beside which
 # another sum is rounded. A quoted literal is rounded to that scale too. The control has the same numbers, with 10 written as 10.00.
@@ -19,8 +19,7 @@ QUERIES = ["SELECT sum(price) FROM {0} UNION ALL SELECT sum(offer) FROM {0} ORDE
            "SELECT greatest(sum(price), sum(sizes[1])), least(-sum(price), sum(debt)) FROM {0}",
            "SELECT count(*) FROM {0} WHERE offer >= '10.4'"]
 if not all([it.duckdb(sql.format("control")) for sql in QUERIES]): sys.exit(2)
-for sql in QUERIES: it.duckdb(sql.format("item"))
-sys.exit(10 if it.wrong else 0)
+sys.exit(0 if all([it.duckdb(sql.format("item")) for sql in QUERIES]) else 10)
 PYTHON
 case $? in 0) ;; 10) FAILED=1 ;; *) exit 2 ;; esac
 exit $FAILED

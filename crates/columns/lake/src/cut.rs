@@ -21,7 +21,7 @@ use crate::cut_object::Parts;
 use crate::data_file::{DecimalType, FileIndex, Forms};
 use crate::extent::{Blob, Extent};
 use crate::iceberg::{Manifest, Schema, Snapshot, puffin};
-use crate::scales::{Digits, Scales};
+use crate::scales::{Digits, SCALE_MIN, Scales};
 use crate::statistics::Statistics;
 
 /// Names a cut: when it was begun, in milliseconds since 1970, but always later than the cut before.
@@ -144,6 +144,14 @@ impl Cut {
             self.untidy.contains(id) && table.is_misread() || scales.would_change(**id, table)
         };
         self.tables.iter().filter(is_outdated).map(|(id, _)| *id).collect()
+    }
+
+    /// Whether the table is about to be written anew, and has so few places meanwhile that DuckDB rounds sums.
+    pub(crate) fn awaits_more_places(&self, id: TableId) -> bool {
+        self.tables.get(&id).is_some_and(|table| {
+            table.decimals().any(|(_, decimal)| decimal.scale < SCALE_MIN)
+                && Scales::new(&self.catalog, &self.tables).would_change(id, table)
+        })
     }
 
     /// Those that are at the cut's own position.

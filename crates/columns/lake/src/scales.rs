@@ -21,8 +21,11 @@ use types::{Numeric, PgType, Value};
 use crate::cut::{DataFile, Table};
 use crate::data_file::{DECIMAL_DIGITS, DecimalType};
 
-/// A scale that replaces another is a multiple of this, so that a table is seldom written anew. It is
-/// also the scale of a column that has no value yet.
+/// Where two sums meet, DuckDB rounds both to the smaller scale, and it rounds a quoted literal to its
+/// column's. So even whole numbers get so many places, unless their whole digits leave no room.
+pub(crate) const SCALE_MIN: u8 = 8;
+
+/// A scale that replaces another is a multiple of this, so that a table is seldom written anew.
 const SCALE_STEP: u8 = 4;
 
 /// That of most quotients. Only digits other than zero get more.
@@ -131,14 +134,16 @@ impl Evidence {
     }
 
     fn scale(&self) -> u8 {
-        let scales = || self.decimals.iter().rev().map(|it| it.scale);
+        let room = DECIMAL_DIGITS.saturating_sub(self.digits.map_or(0, |it| it.whole));
+        let least = SCALE_MIN.min(room);
+        let scales = || self.decimals.iter().rev().map(|it| it.scale).filter(|it| *it >= least);
         let in_use = scales().next();
-        let Some(digits) = self.digits else { return in_use.unwrap_or(SCALE_STEP) };
+        let Some(digits) = self.digits else { return in_use.unwrap_or(SCALE_MIN) };
         let tight = digits.shown.min(ORDINARY_SCALE_MAX).max(digits.fraction);
         let roomy = if in_use.is_some() { tight.next_multiple_of(SCALE_STEP) } else { tight };
-        let new = roomy.min(DECIMAL_DIGITS.saturating_sub(digits.whole));
+        let new = roomy.max(least).min(room);
         let fitting = scales().chain([new]).find(|it| digits.fit(*it));
-        fitting.or(in_use).unwrap_or(digits.fraction.min(ORDINARY_SCALE_MAX))
+        fitting.or(in_use).unwrap_or(digits.fraction.clamp(least, ORDINARY_SCALE_MAX))
     }
 }
 
@@ -230,14 +235,18 @@ mod tests {
     }
 
     #[test]
-    fn a_scale_is_as_tight_as_the_values_and_changes_only_to_hold_them_all() {
+    fn a_scale_has_eight_places_or_more_and_changes_only_to_hold_all_values() {
         for (scales, numbers, expected) in [
-            (&[][..], "900.00 12000.00 NaN 1e50", 2),
+            (&[][..], "900.00 12000.00 NaN 1e50", 8),
             (&[], "1.0000000000000000000000000000000000000000", 20),
-            (&[2], "1.500 7", 2),
-            (&[2], "1.505", 4),
-            (&[2, 6], "1.5", 6),
-            (&[20], "1e30 0.5", 4),
+            (&[], "7", 8),
+            (&[2], "1.500 7", 8),
+            (&[4], "NaN", 8),
+            (&[8], "1.5000000000 7", 8),
+            (&[8], "1.000000005", 12),
+            (&[2, 10], "1.5", 10),
+            (&[20], "1e30 0.5", 7),
+            (&[0], "1e37", 0),
             (&[12], "1e30 0.000000000001", 12),
         ] {
             let parsed = Vec::from_iter(numbers.split(' ').map(|it| it.parse().unwrap()));
@@ -248,15 +257,15 @@ mod tests {
     #[test]
     fn whole_digits_follow_the_values_up_and_down_and_seldom_change() {
         for (in_use, number, expected) in [
-            (None, "9.99", 16),
-            (None, "100", 18),
+            (None, "9.99", 10),
+            (None, "100", 10),
             (None, "0.000000001", 18),
             (None, "1e37", 38),
-            (Some(4), "9999", 18),
+            (Some(4), "9999", 10),
             (Some(17), "100000000000000000.5", 18),
-            (Some(12), "0.5", 12),
+            (Some(18), "1000000.5", 18),
             (Some(24), "1e19", 24),
-            (Some(38), "10", 18),
+            (Some(30), "10", 10),
         ] {
             let found = evidence(&[], &[number.parse().unwrap()]);
             let in_use = in_use.map(|whole| DecimalType { scale: found.scale(), whole });

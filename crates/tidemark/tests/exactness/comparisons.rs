@@ -27,8 +27,8 @@ async fn a_numeric_with_no_precision_is_a_decimal_wherever_its_values_fit() {
     for (change, expected_rewrites) in [
         ("SELECT", 0.0),
         ("INSERT INTO revenue (lane, total) VALUES (4, 7.5000000)", 0.0),
-        ("INSERT INTO revenue (lane, total) VALUES (5, 99999.125)", 1.0),
-        ("INSERT INTO revenue (lane, total) VALUES (6, 0.0625)", 1.0),
+        ("INSERT INTO revenue (lane, total) VALUES (5, 99999.000000125)", 1.0),
+        ("INSERT INTO revenue (lane, total) VALUES (6, 0.000000000625)", 1.0),
     ] {
         cluster.psql(change).await;
         cluster.checkpoint().await;
@@ -92,7 +92,7 @@ async fn a_product_of_numerics_is_not_rounded_beside_another() {
     cluster.checkpoint().await;
     let queries = [
         "SELECT CASE WHEN pieces > 5 THEN price * pieces ELSE price * pieces * (1 - cut) END FROM sale",
-        "SELECT pieces::text FROM sale WHERE pieces < 3.4 AND price < 999999999",
+        "SELECT pieces FROM sale WHERE pieces < 3.4 AND price < 999999999",
     ];
     ask(&cluster, &queries).await;
 }

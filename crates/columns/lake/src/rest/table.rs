@@ -40,7 +40,7 @@ const NO_STAND_IN: &str = "is not served under its name, and this engine could t
 const MISFIT: &str = "its partitions or heirs cannot be one Iceberg table; read each of them";
 
 #[derive(Clone, Copy, PartialEq)]
-enum Client {
+pub(super) enum Client {
     DuckDb,
     PyIceberg,
     /// Iceberg's own library, which Spark uses.
@@ -158,7 +158,9 @@ async fn load(
         _ if is_held_back => missing("its first snapshot is still being written"),
         _ => missing(MISFIT),
     })?;
-    if members.iter().filter_map(|it| source.tables.get(&it.id)).any(|it| it.is_misread()) {
+    if members.iter().filter_map(|it| source.tables.get(&it.id)).any(|it| it.is_misread())
+        || client == Client::DuckDb && members.iter().any(|it| source.awaits_more_places(it.id))
+    {
         return Err(unavailable(anyhow!("{schema}.{name}: {MISREAD}")));
     }
     let files = snapshot.files.as_ref();
@@ -188,7 +190,7 @@ async fn load(
             let written = members.iter().filter_map(|it| source.tables.get(&it.id));
             let digits = written.map(|it| it.digits.get(&column.number).copied());
             let digits = digits.fold(None, Digits::of_both);
-            field.kind = decimals::narrowed(&field.kind, digits);
+            field.kind = decimals::fitted(&field.kind, digits, client);
         }
     }
     let mut metadata =
