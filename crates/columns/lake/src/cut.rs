@@ -20,7 +20,7 @@ use types::PgType;
 use crate::cut_object::Parts;
 use crate::data_file::{DecimalType, FileIndex, Forms};
 use crate::extent::{Blob, Extent};
-use crate::iceberg::{Manifest, Schema, Snapshot, puffin};
+use crate::iceberg::{Currency, Manifest, Schema, Snapshot, puffin};
 use crate::scales::{Digits, SCALE_MIN, Scales};
 use crate::statistics::Statistics;
 
@@ -246,6 +246,11 @@ impl Table {
         Schema::can_evolve(&self.columns, columns)
             && columns.iter().all(|it| (self.forms.suit(it) || is_new(it)) && !is_lacking(it))
             && !self.files().any(|file| file.may_hide_nan(columns))
+    }
+
+    /// Whether its metadata file has the right names for its `money` columns.
+    pub(crate) fn suits_currency(&self, currency: Currency) -> bool {
+        self.snapshot.schema.suits_currency(&self.columns, currency)
     }
 
     /// Only a table that an older version wrote is.

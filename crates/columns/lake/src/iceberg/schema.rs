@@ -2,10 +2,11 @@
 
 use std::collections::{HashMap, HashSet};
 
-use rows::Column;
+use rows::{Catalog, Column, TableId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use types::PgType;
+use types::named::Money;
 use types::time::{UNIX_EPOCH_DAYS, UNIX_EPOCH_MICROS};
 
 use crate::cut::Table;
@@ -190,9 +191,10 @@ impl Schema {
         columns: &[Column],
         forms: &Forms,
         overflowed: &[i16],
+        currency: Currency,
         previous: Option<&Schema>,
     ) -> Schema {
-        Schema::after(previous, fields(columns, forms, overflowed, &[]))
+        Schema::after(previous, fields(columns, forms, overflowed, &[], currency))
     }
 
     /// For the files of all `members` as one table with these columns. PostgreSQL matches columns by
@@ -200,6 +202,7 @@ impl Schema {
     pub fn of_family(
         columns: &[Column],
         members: &[&Table],
+        currency: Currency,
         previous: Option<&Schema>,
     ) -> Option<Schema> {
         let (mut forms, mut overflowed, mut pending) = (Vec::new(), Vec::new(), Vec::new());
@@ -220,21 +223,23 @@ impl Schema {
             }
         }
         let forms = Forms::from_iter(forms);
-        Some(Schema::after(previous, fields(columns, &forms, &overflowed, &pending)))
+        Some(Schema::after(previous, fields(columns, &forms, &overflowed, &pending, currency)))
     }
 
     fn after(previous: Option<&Schema>, fields: Vec<Field>) -> Schema {
         Schema { id: previous.map_or(0, |it| it.id + i32::from(it.fields != fields)), fields }
     }
 
-    /// For a database in whose currency `money` may not have two decimals.
-    pub fn rename_money(&mut self, columns: &[Column]) {
-        let mut names = Names::new(self.fields.iter().map(|field| &field.name));
-        for column in columns.iter().filter(|it| Form::of(it, Default::default) == Form::Cents) {
-            if let Some(field) = self.fields.iter_mut().find(|it| it.id == i32::from(column.number))
-            {
-                field.name = names.unused(format!("{}{DOLLARS}", column.name));
-            }
+    /// Gives each `money` column the name that it has in that currency, whichever it had.
+    pub fn name_money(&mut self, columns: &[Column], currency: Currency) {
+        name_money(&mut self.fields, columns, currency);
+    }
+
+    pub fn suits_currency(&self, columns: &[Column], currency: Currency) -> bool {
+        money_columns(columns).next().is_none() || {
+            let mut fields = self.fields.clone();
+            name_money(&mut fields, columns, currency);
+            fields == self.fields
         }
     }
 
@@ -290,7 +295,13 @@ fn common_form(one: Form, other: Form) -> Option<Form> {
 
 /// A column is `pending` while a family's members are written anew to agree on its form. No reader may
 /// take their files for one type meanwhile, so a field that no file has stands in its place.
-fn fields(columns: &[Column], forms: &Forms, overflowed: &[i16], pending: &[i16]) -> Vec<Field> {
+fn fields(
+    columns: &[Column],
+    forms: &Forms,
+    overflowed: &[i16],
+    pending: &[i16],
+    currency: Currency,
+) -> Vec<Field> {
     let mut names = Names::new(columns.iter().map(|column| &column.name));
     let (mut fields, mut overflows) = (Vec::new(), Vec::new());
     for (Column { number, name, .. }, own) in columns.iter().zip(Field::of_file(columns, forms).0) {
@@ -306,7 +317,45 @@ fn fields(columns: &[Column], forms: &Forms, overflowed: &[i16], pending: &[i16]
         overflows.extend(own.overflow.filter(|_| overflowed.contains(number)));
     }
     fields.extend(overflows);
+    name_money(&mut fields, columns, currency);
     fields
+}
+
+/// A file holds `money` with two decimals, whatever its database's currency has.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Currency {
+    Dollars,
+    /// It may have another number of decimals, so `money` does not go by its column's name.
+    Other,
+}
+
+impl Currency {
+    /// In the table's database, for a role with no settings of its own.
+    pub fn of(catalog: &Catalog, table: TableId) -> Currency {
+        let is_dollars = catalog.roles.settings(0, table.database).is_ok_and(|settings| {
+            let last = settings.iter().flatten().rfind(|(name, _)| *name == "lc_monetary");
+            last.is_none_or(|(_, locale)| Money::is_as_in(locale))
+        });
+        if is_dollars { Currency::Dollars } else { Currency::Other }
+    }
+}
+
+fn money_columns(columns: &[Column]) -> impl Iterator<Item = &Column> {
+    columns.iter().filter(|it| Form::of(it, Default::default) == Form::Cents)
+}
+
+fn name_money(fields: &mut [Field], columns: &[Column], currency: Currency) {
+    let place = |column: &Column| fields.iter().position(|it| it.id == i32::from(column.number));
+    let money = Vec::from_iter(money_columns(columns).filter_map(|it| Some((place(it)?, it))));
+    for (at, column) in &money {
+        fields[*at].name.clone_from(&column.name);
+    }
+    if currency == Currency::Other {
+        let mut names = Names::new(fields.iter().map(|field| &field.name));
+        for (at, column) in money {
+            fields[at].name = names.unused(format!("{}{DOLLARS}", column.name));
+        }
+    }
 }
 
 /// Those that are taken, whatever their case, as most engines see them.

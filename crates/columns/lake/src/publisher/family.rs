@@ -12,7 +12,7 @@ use super::Output;
 use super::iceberg::write_snapshot;
 use super::table::directory;
 use crate::cut::{Cut, Family, Table};
-use crate::iceberg::{Schema, Snapshot};
+use crate::iceberg::{Currency, Schema, Snapshot};
 
 /// What a cut in the making has, for its families to be written from.
 pub struct Families<'a> {
@@ -38,12 +38,15 @@ impl Families<'_> {
     pub async fn write(&mut self, id: TableId, output: &mut Output) -> Result<Option<Family>> {
         let Families { catalog, cursor, base, .. } = *self;
         let Some((parent, ids)) = members(catalog, id) else { return Ok(None) };
+        let currency = Currency::of(catalog, id);
         if !ids.iter().any(|id| cursor.behind().contains_key(id)) {
-            return write(parent, ids, self.tables, base, output).await;
+            return write(parent, ids, currency, self.tables, base, output).await;
         }
         if let Some((parent, ids)) = self.when_whole(id, &ids, output).await {
-            let (family, whole_at) =
-                (write(&parent, ids, self.tables, base, output).await?, Some(output.stamp));
+            let (family, whole_at) = (
+                write(&parent, ids, currency, self.tables, base, output).await?,
+                Some(output.stamp),
+            );
             return Ok(family.map(|family| Family { whole_at, ..family }));
         }
         let has_rows = |id| catalog.table(id).is_some_and(|it| it.file().is_some());
@@ -85,6 +88,7 @@ impl Families<'_> {
 async fn write(
     parent: &rows::Table,
     ids: Vec<TableId>,
+    currency: Currency,
     tables: &BTreeMap<TableId, Arc<Table>>,
     base: &Cut,
     output: &mut Output,
@@ -96,7 +100,8 @@ async fn write(
         return Ok(None);
     };
     let previous = before.map(|it| &it.snapshot).or(tables.get(&parent.id).map(|it| &it.snapshot));
-    let Some(schema) = Schema::of_family(&parent.columns, &members, previous.map(|it| &it.schema))
+    let Some(schema) =
+        Schema::of_family(&parent.columns, &members, currency, previous.map(|it| &it.schema))
     else {
         return Ok(None);
     };

@@ -25,7 +25,7 @@ use crate::bucket::{InFlight, Lost, Uploads};
 use crate::cut::{Cut, DataFile, Family, Shown, Stamp, Table, Unfinished};
 use crate::cut_object::{self, is_untidy};
 use crate::head::{CUTS_PER_PAGE, Deposed, Entry, Head, StoredHead};
-use crate::iceberg::Warehouse;
+use crate::iceberg::{Currency, Warehouse};
 use crate::lost_metadata::LostMetadata;
 use crate::metrics::METRICS;
 use crate::proof::Prover;
@@ -206,6 +206,7 @@ pub struct TableWriter {
     small_files: Vec<DataFile>,
     /// For the decimals of columns, by their numbers.
     evidence: BTreeMap<i16, Evidence>,
+    currency: Currency,
     draft: Option<TableDraft>,
     /// Of the objects that it brings, among which may be an export's.
     oldest_stamp: Stamp,
@@ -239,6 +240,12 @@ impl Draft<'_> {
         let is_rescaled =
             |(id, table): &(&TableId, &Arc<Table>)| self.scales.would_change(**id, table);
         ids.extend(tables.iter().filter(is_rescaled).map(|(id, _)| id));
+        let mut currencies = BTreeMap::new();
+        let is_misnamed = |(id, table): &(&TableId, &Arc<Table>)| {
+            let currency = currencies.entry(id.database);
+            !table.suits_currency(*currency.or_insert_with(|| Currency::of(&self.catalog, **id)))
+        };
+        ids.extend(tables.iter().filter(is_misnamed).map(|(id, _)| id));
         let lacking = self.publisher.newest.tables_that_lack(&self.publisher.lost_metadata);
         ids.extend(lacking.into_iter().filter(|id| both(id).is_some()));
         if !self.defers_export || self.publisher.has_new_export() {
@@ -271,6 +278,7 @@ impl Draft<'_> {
             images,
             small_files,
             evidence,
+            currency: Currency::of(&self.catalog, id),
             draft: None,
             oldest_stamp,
             output,
@@ -453,7 +461,8 @@ impl TableWriter {
     }
 
     pub async fn finish(mut self) -> Result<Written> {
-        let table = self.draft.context("it has not begun")?.finish(&mut self.output).await?;
+        let table =
+            self.draft.context("it has not begun")?.finish(self.currency, &mut self.output).await?;
         Ok(Written { id: self.table.id, table, output: self.output })
     }
 }

@@ -12,7 +12,7 @@ use super::files::{OlderFiles, Remains};
 use super::{Output, StripeImage, iceberg, images, merge};
 use crate::cut::{DataFile, Group, Stamp, Table};
 use crate::data_file::{FileWriter, Forms};
-use crate::iceberg::{Schema, Snapshot};
+use crate::iceberg::{Currency, Schema, Snapshot};
 use crate::metrics::METRICS;
 use crate::reader::Lake;
 use crate::scales::{Digits, Evidence};
@@ -205,12 +205,13 @@ impl TableDraft {
         Ok(file)
     }
 
-    pub async fn finish(mut self, output: &mut Output) -> Result<Arc<Table>> {
+    pub async fn finish(mut self, currency: Currency, output: &mut Output) -> Result<Arc<Table>> {
         self.delete_ended(&output.lake).await?;
         self.close_file(output).await?;
         let has_same_files = !self.is_reset && self.born.is_empty() && self.older.is_unchanged();
         let base = self.base.clone();
         if let Some(base) = base.as_ref().filter(|it| has_same_files && it.columns == self.columns)
+            && base.suits_currency(currency)
             && (output.defers_export && !base.is_exported() || !output.lacks_export(base))
         {
             return Ok(base.clone());
@@ -235,7 +236,7 @@ impl TableDraft {
             }
         }
         let forms = self.forms(None);
-        let schema = Schema::new(&self.columns, &forms, &overflowed, previous);
+        let schema = Schema::new(&self.columns, &forms, &overflowed, currency, previous);
 
         // Compaction empties old groups. Those that have dwindled join the new files.
         let last = kept.len().saturating_sub(1);

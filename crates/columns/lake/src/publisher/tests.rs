@@ -201,7 +201,7 @@ async fn a_vector_that_shares_its_file_is_written_again() {
     for (ended, born) in [(vec![], rows.clone()), (vec![address(2)], rows.slice(0, 0))] {
         let mut draft = TableDraft::new(id, columns.clone(), table, false, BTreeMap::new());
         draft.apply(Changes { table: id, ended, born }, &mut output).await.unwrap();
-        table = Some(draft.finish(&mut output).await.unwrap());
+        table = Some(draft.finish(Currency::Dollars, &mut output).await.unwrap());
         output.uploads.finish().await.unwrap();
     }
 
@@ -215,7 +215,7 @@ async fn a_vector_that_shares_its_file_is_written_again() {
     output.uploads.finish().await.unwrap();
 
     let draft = TableDraft::new(id, columns, Some(table.into()), false, BTreeMap::new());
-    let table = draft.finish(&mut output).await.unwrap();
+    let table = draft.finish(Currency::Dollars, &mut output).await.unwrap();
     output.uploads.finish().await.unwrap();
     let file = table.files().next().unwrap();
     assert_eq!(file.deleted.as_ref().unwrap().blob.range.start, 4);
@@ -242,7 +242,7 @@ async fn edits_give_the_files_that_a_whole_listing_would() {
         live.extend(new);
         let mut draft = TableDraft::new(id, columns.clone(), table, false, BTreeMap::new());
         draft.apply(Changes { table: id, ended, born }, &mut output).await.unwrap();
-        let written = draft.finish(&mut output).await.unwrap();
+        let written = draft.finish(Currency::Dollars, &mut output).await.unwrap();
 
         let files = Vec::from_iter(written.files().cloned());
         let edit = seal(&crate::listing::Edit::between(&listed, &files).unwrap());
@@ -268,7 +268,8 @@ async fn only_an_older_versions_floats_are_written_anew() {
         let born = Batch::new(columns.clone(), vec![values], addresses).unwrap();
         draft.apply(Changes { table: id, ended: vec![], born }, &mut output).await.unwrap();
     }
-    let mut file = draft.finish(&mut output).await.unwrap().files().next().unwrap().clone();
+    let mut file =
+        draft.finish(Currency::Dollars, &mut output).await.unwrap().files().next().unwrap().clone();
     assert!(!file.may_hide_nan(&columns));
     Arc::make_mut(&mut file.statistics).columns[0].lower = None;
     assert!(file.may_hide_nan(&columns));
@@ -311,7 +312,7 @@ impl SlowUploads {
         let changes =
             Changes { table: Self::TABLE, ended: ended.iter().map(address).collect(), born };
         draft.apply(changes, &mut self.output).await.unwrap();
-        draft.finish(&mut self.output).await.unwrap()
+        draft.finish(Currency::Dollars, &mut self.output).await.unwrap()
     }
 
     /// A draft that has just merged a file with rows 1 to 3, and entered these images.

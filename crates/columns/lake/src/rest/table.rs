@@ -9,13 +9,12 @@ use axum::http::{HeaderMap, StatusCode, header};
 use base::Lsn;
 use rows::{Database, TableId, TableKind};
 use serde_json::{Value, json};
-use types::named::Money;
 
 use super::served::Served;
 use super::{Answer, Catalog, Refusal, Shared, database, decimals, not_found, unavailable};
 use crate::cut::{Cut, Stamp};
 use crate::data_file::Form;
-use crate::iceberg::{History, with_stand_ins};
+use crate::iceberg::{Currency, History, Schema, with_stand_ins};
 use crate::scales::Digits;
 
 /// Marks a table that is older than the newest cut, with that cut's position.
@@ -37,6 +36,7 @@ const MISREAD: &str = "an older version wrote it, and other engines might misrea
 const NOT_EXPORTED: &str = "its snapshot is still being written; try again";
 const NO_STAND_IN: &str = "is not served under its name, and this engine could take another table's \
     column for it; add a text column to the table and VACUUM FULL it, or read it on the analytic endpoint";
+const NO_FILE: &str = "no-file-has-this-schema-so-use-the-metadata-in-the-catalogs-answer";
 const MISFIT: &str = "its partitions or heirs cannot be one Iceberg table; read each of them";
 
 #[derive(Clone, Copy, PartialEq)]
@@ -180,13 +180,14 @@ async fn load(
             return Err(unavailable(anyhow!("{schema}.{name}: {LACKS_A_PART}")));
         }
     }
-    let mut snapshot = snapshot.clone();
-    let in_dollars = counts_in_dollars(cut, database);
-    if !in_dollars {
-        snapshot.schema.rename_money(&found.columns);
-    }
+    let (stored, mut snapshot) = (&snapshot.schema, snapshot.clone());
+    let currency = Currency::of(&cut.catalog, found.id);
+    // The file has the same names, unless the table has not been written since the currency changed.
+    snapshot.schema.name_money(&found.columns, currency);
+    // These never read the file in place of the answer.
+    let is_fitted = matches!(client, Client::DuckDb | Client::Java);
     for (column, field) in found.columns.iter().zip(&mut snapshot.schema.fields) {
-        if client != Client::PyIceberg && Form::of(column, Default::default).decimal().is_some() {
+        if is_fitted && Form::of(column, Default::default).decimal().is_some() {
             let written = members.iter().filter_map(|it| source.tables.get(&it.id));
             let digits = written.map(|it| it.digits.get(&column.number).copied());
             let digits = digits.fold(None, Digits::of_both);
@@ -196,14 +197,14 @@ async fn load(
     let mut metadata =
         snapshot.metadata(&files.manifest_list, &groups, &catalog.warehouse, position);
     // Only these are known to fail on a stand-in. pyiceberg needs none, since it has no subqueries.
-    if matches!(client, Client::DuckDb | Client::Java) {
+    if is_fitted {
         let refuse = |column| {
             let why = format!("{schema}.{name}: column {column} {NO_STAND_IN}");
             Refusal(StatusCode::BAD_REQUEST, "BadRequestException", why)
         };
         let keeps_name = |column: &rows::Column| match Form::of(column, Default::default) {
             Form::Spelled | Form::Bytes => false,
-            Form::Cents => in_dollars,
+            Form::Cents => currency == Currency::Dollars,
             _ => true,
         };
         let published = database.tables.values().filter(|it| cut.is_published(it.id));
@@ -224,15 +225,24 @@ async fn load(
         mark(HELD_BACK, newest.position.to_string());
         mark(AS_OF, humantime::format_rfc3339_millis(as_of.time()).to_string());
     }
-    Ok(Loaded { metadata, location: catalog.warehouse.url(&files.metadata), held })
+    let location = catalog.warehouse.url(&location(stored, &files.metadata, &metadata));
+    Ok(Loaded { metadata, location, held })
 }
 
-/// For a role with no settings of its own.
-fn counts_in_dollars(cut: &Cut, database: &Database) -> bool {
-    cut.catalog.roles.settings(0, database.oid).is_ok_and(|settings| {
-        let last = settings.iter().flatten().rfind(|(name, _)| *name == "lc_monetary");
-        last.is_none_or(|(_, locale)| Money::is_as_in(locale))
-    })
+/// Clients may read the file that an answer names in its place, and Java's ignores a new answer that names the
+/// same file. So a file is named only if it has the answer's names for its fields. Otherwise the location is one
+/// that does not exist, whose name says why, and which changes with the file and with the names.
+fn location(stored: &Schema, key: &str, metadata: &Value) -> String {
+    let names = |schema: &Value| {
+        let fields = schema["fields"].as_array().into_iter().flatten();
+        Value::from_iter(fields.map(|field| field["name"].clone())).to_string()
+    };
+    let served = names(&metadata["schemas"][0]);
+    if served == names(&stored.to_json()) {
+        return key.to_owned();
+    }
+    let stem = key.strip_suffix(".metadata.json").unwrap_or(key);
+    format!("{stem}-{:08x}-{NO_FILE}.metadata.json", crc32c::crc32c(served.as_bytes()))
 }
 
 /// DuckDB and Spark keep the tables that they have loaded by their names, without regard to case.
