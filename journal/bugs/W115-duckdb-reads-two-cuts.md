@@ -19,7 +19,7 @@ Both now give the error.
 - One cut for each HTTP connection, which would need no clock. DuckDB keeps its connection across statements, as a proxy showed.
 - A margin for a client's clock that is ahead. Reads would then miss a checkpoint for as long.
 
-**Not mended.** A DuckDB whose clock is ahead of the node's can still take the new cut for its second table, if the cut is published within that lead of the transaction's first request.
+**The rest.** A DuckDB whose clock was ahead of the node's could still take the new cut for its second table. [That is mended too](#duckdb-with-any-clock).
 Spark and pyiceberg ask for no time, and a request does not name its statement. Spark also keeps tables in a cache of its own, which the catalog cannot see.
 The only default that would be right for them is one cut for the whole session, which would never show a new row.
 
@@ -39,7 +39,7 @@ A checkpoint waits until every table has reached *its* position. A table that ta
 With one table held for 25 s on 2422e60, `checkpoint` returned 0/200C060 with `wide` at that position and `narrow` at 0/200C458.
 So the test's set-up assumed more than is promised. It now holds the transcoder at a cut that holds no table back. Its checks are unchanged.
 
-## Why no catalog can mend the rest
+## Why no default can mend Spark and pyiceberg
 
 **Spark.** A proxy gave it `cache-enabled=false` and an expiry of 0 among the catalog's overrides, which are meant to win over a client's settings. Spark 3.5.7 with Iceberg 1.10.2 ignored both.
 For a statement on `debit` and `credit` it sent one request, for `credit`, and answered 1 and 2.
@@ -55,7 +55,7 @@ That request is also what it sends for a statement on `credit` alone. pyiceberg'
 Naming the session, by the prefix that the catalog hands out, would allow the last two, and would not tell the columns apart.
 Moving a session on when it asks for a table a second time is worse than today: a join of a new table and a known one would then mix cuts every time.
 
-**DuckDB with a clock that is ahead.** This was built, and not kept. Each answer had a failing snapshot for all times from 100 ms after its request, and a new cut counted only from 100 ms after the last request for the old.
+**DuckDB with a clock that is ahead.** A first version was built, and not kept. Each answer had a failing snapshot for all times from 100 ms after its request, and a new cut counted only from 100 ms after the last request for the old.
 That is exact for any clock. It was tried with DuckDB's clock moved, and with another client loading tables meanwhile:
 
 | DuckDB's clock | | Without | With |
@@ -65,6 +65,18 @@ That is exact for any clock. It was tried with DuckDB's clock moved, and with an
 | Right | A read just after `checkpoint` | 10 of 10 right | 6 of 10 have the cut before |
 
 The last could be mended by having `checkpoint` wait for the margin. The second cannot: any margin shuts out the clocks beyond it, and is added to the age of every read.
-`tests/bugs/outside/duckdb_whose_clock_is_ahead_mixes_cuts.sh` is expected to fail.
 
-`tests/bugs/outside/other_engines_mix_cuts.sh` is expected to fail. `ENGINE=spark` runs it on Spark.
+So `tests/regress/lake/other_engines_mix_cuts.sh`, which uses the default warehouse, is expected to fail. `ENGINE=spark` runs it on Spark. [The warehouse `DATABASE@now`](../256-one-position-for-any-engine.md) is the remedy.
+
+## DuckDB with any clock
+
+An error for a clock that is far off is better than half a transaction, so that rule is now in, with a margin of 1 s. Such a client can use `@now`.
+
+- **Only DuckDB's loads of a table start the margin.** Other clients choose by no time.
+- **`checkpoint` asks each query node** to answer once the margin of its last such load is over, and waits the whole second for one that does not. A plain sleep would have cost every checkpoint a second.
+- **The node saves the times that it has given out**, before it answers, and half a second ahead, so at most twice a second. A new process has no cut for those times.
+  One upper bound would be simpler, but a clock that was a year ahead for a moment would then shut DuckDB out for a year.
+
+**Cost.** While DuckDB reads, a cut reaches it up to a second later. In that second a table that is new or altered in that cut fails. Beside a writer and ten cuts, 353 of 353 statements on two tables were whole. A restart no longer ends the errors after a clock was set back.
+
+`duckdb_mixes_cuts_if_the_node_forgets_the_step.sh` passes as it was. `duckdb_whose_clock_is_ahead_mixes_cuts.sh` took any error for a failed set-up, and now accepts the one that names the clock, from the client that is ahead.

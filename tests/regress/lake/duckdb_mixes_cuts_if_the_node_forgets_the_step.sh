@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: W115
-# State: open
+# State: mended
 # W115 rest. A transaction of DuckDB's is open while the clock is set back and the query node restarts. To the new process it is one of a client whose
 # clock is ahead, and its second table comes from a later cut. The control restarts the node, and leaves the clock alone.
 export BACK=600

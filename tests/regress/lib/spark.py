@@ -49,7 +49,7 @@ def iceberg_runtime() -> str:
     return jar
 
 
-def spark(directory: str, status: dict[str, Any]) -> Callable[[str], list[tuple[Any, ...]]]:
+def spark(directory: str, status: dict[str, Any], warehouse: str = "postgres") -> Callable[[str], list[tuple[Any, ...]]]:
     jar, classes = iceberg_runtime(), f"{directory}/classes"
     http = ":".join(f"{os.environ.get('DEBIAN_JARS', '/usr/share/java')}/{it}.jar" for it in ["httpclient5", "httpcore5", "httpcore5-h2"])
     os.makedirs(classes, exist_ok=True)
@@ -64,6 +64,6 @@ def spark(directory: str, status: dict[str, Any]) -> Callable[[str], list[tuple[
         "spark.driver.port": port + 80, "spark.blockManager.port": port + 90, "spark.local.dir": directory, "spark.sql.warehouse.dir": f"{directory}/spark",
         "spark.sql.session.timeZone": "UTC", "spark.sql.shuffle.partitions": 4,
         lake: "org.apache.iceberg.spark.SparkCatalog", f"{lake}.type": "rest", f"{lake}.uri": status["catalog_url"],
-        f"{lake}.token": status["catalog_token"], f"{lake}.warehouse": "postgres", f"{lake}.io-impl": "LocalBucket"}).getOrCreate()
+        f"{lake}.token": status["catalog_token"], f"{lake}.warehouse": warehouse, f"{lake}.io-impl": "LocalBucket"}).getOrCreate()
     session.sql("USE lake.public")
     return lambda sql: [tuple(row) for row in session.sql(sql.replace('"', "`")).collect()]

@@ -5,6 +5,7 @@
 //! README beside this crate argues why `latest` is never stale, and why a tail is exact.
 
 mod account;
+mod catalog_host;
 mod choice;
 mod engine;
 mod follower;
@@ -39,6 +40,7 @@ use anyhow::{Context, Result};
 use lake::{CacheLimits, Lake};
 use node::{ClusterConfig, Member, NodeConfig};
 
+use crate::catalog_host::CatalogHost;
 use crate::engine::{Engine, Threads};
 use crate::metrics::METRICS;
 use crate::positions::Positions;
@@ -80,23 +82,17 @@ pub async fn run(config: NodeConfig) -> Result<()> {
             listed.available().map(|it| it.start.largest_tables(TABLES_LISTED)).unwrap_or_default(),
         )
     };
-    let (holding, grace) = (positions.clone(), limits.lake_grace);
-    let hold = move |cut| holding.holder.grace(cut, grace);
-    let judge = positions.clone();
-    let vouch: lake::rest::Vouch = Box::new(move |cut| {
-        let (judge, deadline) =
-            (judge.clone(), tokio::time::Instant::now() + vouched::CATALOG_WAIT);
-        Box::pin(async move { judge.vouched.check_until(&cut, deadline).await })
-    });
-    let catalog = lake::rest::router(lake, cluster, catalog_token(cluster), hold, vouch);
-    let routes = axum::Router::new().nest(CATALOG_PATH, catalog);
+    let host = Arc::new(CatalogHost::new(cluster, positions.clone()));
+    let iceberg = lake::rest::routes(lake, cluster, catalog_token(cluster), host, &config.dir);
+    let routes = axum::Router::new().nest(CATALOG_PATH, iceberg.catalog);
     let witness = positions.clone();
     let seen = move || witness.available().map(|it| it.position).unwrap_or_default();
     node::admin::serve_with_outsiders(
         &config,
         move || watched.status(),
         node::testimony::routes(cluster.epoch, seen)
-            .route("/tables", axum::routing::get(list_tables)),
+            .route("/tables", axum::routing::get(list_tables))
+            .merge(iceberg.admin),
         routes,
     )
     .await?;

@@ -7,9 +7,22 @@ use serde_json::{Value, json};
 use super::snapshot::{PAST_ID, PAST_LIST, PAST_SINCE_MS};
 use crate::cut::Stamp;
 
-/// Like the snapshot that stands for the past, for the times that the clock may show twice.
-const SPENT_ID: u64 = 2;
-const SPENT_LIST: &str = "the-query-nodes-clock-was-set-back-and-has-shown-this-time-before";
+/// A snapshot like the one that stands for the past. The error names its manifest list.
+struct Failing {
+    id: u64,
+    list: &'static str,
+}
+
+/// For the times that the clock may show twice.
+const SPENT: Failing =
+    Failing { id: 2, list: "the-query-nodes-clock-was-set-back-and-has-shown-this-time-before" };
+
+/// For the times at which a later cut may be served.
+const AHEAD: Failing =
+    Failing { id: 3, list: "this-clients-clock-is-ahead-so-set-it-or-attach-the-database-at-now" };
+
+/// The end of the year 9999.
+const END_OF_TIME: Stamp = Stamp(253_402_300_799_000);
 
 /// Made from the newest snapshot backwards. A reader that asks for any other time gets an error.
 pub struct History {
@@ -47,21 +60,24 @@ impl History {
         true
     }
 
-    /// No snapshot can be read at the `spent` times.
-    pub fn finish(mut self, spent: &[Range<Stamp>]) -> Value {
+    /// No snapshot can be read at the `spent` times, nor from `ahead` on.
+    pub fn finish(mut self, spent: &[Range<Stamp>], ahead: Option<Stamp>) -> Value {
         self.log.push(entry(self.oldest()["snapshot-id"].clone(), self.since.0));
         self.log.push(entry(PAST_ID, PAST_SINCE_MS));
         let past = self.metadata["snapshots"][1].take();
         // Those that were over before the oldest snapshot was served are in its past.
         let spent = Vec::from_iter(spent.iter().filter(|span| span.end > self.since));
-        if !spent.is_empty() {
-            let mut failing = past.clone();
-            let list = past["manifest-list"].as_str().unwrap_or_default();
-            failing["manifest-list"] = list.replace(PAST_LIST, SPENT_LIST).into();
-            failing["snapshot-id"] = SPENT_ID.into();
-            self.snapshots.push(failing);
+        let ahead = ahead.map(|from| from..END_OF_TIME);
+        for (Failing { id, list }, spans) in [(SPENT, spent), (AHEAD, Vec::from_iter(&ahead))] {
+            if !spans.is_empty() {
+                let mut failing = past.clone();
+                let path = past["manifest-list"].as_str().unwrap_or_default();
+                failing["manifest-list"] = path.replace(PAST_LIST, list).into();
+                failing["snapshot-id"] = id.into();
+                self.snapshots.push(failing);
+            }
+            spans.into_iter().for_each(|span| self.close(span, id));
         }
-        spent.into_iter().for_each(|span| self.close(span));
         self.snapshots.push(past);
         self.metadata["last-updated-ms"] = self.log[0]["timestamp-ms"].clone();
         self.metadata["snapshot-log"] = self.log.into_iter().rev().collect();
@@ -70,13 +86,13 @@ impl History {
     }
 
     /// The log must be complete.
-    fn close(&mut self, span: &Range<Stamp>) {
+    fn close(&mut self, span: &Range<Stamp>, failing: u64) {
         let place = |time: Stamp| {
             self.log.partition_point(|it| it["timestamp-ms"].as_i64() > Some(time.0 as i64))
         };
         let (at_end, before) = (place(span.end), place(Stamp(span.start.0.saturating_sub(1))));
         let resumed = entry(self.log[at_end]["snapshot-id"].clone(), span.end.0);
-        self.log.splice(at_end..before, [resumed, entry(SPENT_ID, span.start.0)]);
+        self.log.splice(at_end..before, [resumed, entry(failing, span.start.0)]);
     }
 
     fn oldest(&self) -> &Value {

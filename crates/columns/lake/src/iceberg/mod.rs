@@ -14,7 +14,7 @@ use node::config::StoreConfig;
 
 pub use history::History;
 pub use manifests::{Content, Manifest, ManifestWriter};
-pub use schema::{Currency, ColumnFields, Field, Schema, Type};
+pub use schema::{ColumnFields, Currency, Field, Schema, Type};
 pub use snapshot::{Snapshot, SnapshotFiles};
 pub use stand_ins::with_stand_ins;
 

@@ -5,9 +5,11 @@
 
 mod clock;
 mod decimals;
+mod pinned;
 mod served;
 mod table;
 
+use std::path::Path as FilePath;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +20,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use base::Lsn;
+use futures::future::BoxFuture;
 use node::ClusterConfig;
 use node::bucket::Address;
 use node::lobby::Visitor;
@@ -29,8 +32,9 @@ use subtle::ConstantTimeEq;
 use crate::cut::Cut;
 use crate::iceberg::Warehouse;
 use crate::reader::Lake;
+use pinned::Pin;
+pub use served::LEAD;
 use served::ServedCuts;
-pub use served::Vouch;
 use table::table;
 
 const NAMESPACES: &str = "/v1/{prefix}/namespaces";
@@ -38,13 +42,46 @@ const NAMESPACE: &str = "/v1/{prefix}/namespaces/{namespace}";
 const TABLES: &str = "/v1/{prefix}/namespaces/{namespace}/tables";
 const TABLE: &str = "/v1/{prefix}/namespaces/{namespace}/tables/{table}";
 
+const SCHEME: &[u8] = b"Bearer ";
+
 const DEFAULT_WAREHOUSE: &str = "postgres";
+
+/// pyiceberg's own is 3 s, and a slow store takes longer for every request.
+const REQUEST_TIMEOUT_SECONDS: &str = "60";
+
+/// Among a query node's routes for the cluster's own use. It answers, within [`LEAD`], once DuckDB
+/// gets the cut that was the newest when it was asked.
+pub const SETTLED_PATH: &str = "/catalog-settled";
+
+/// What the catalog needs of the node that serves it.
+pub trait Host: Send + Sync {
+    /// Keeps the cut at a position for as long as another engine may take to read it.
+    fn hold(&self, position: Lsn);
+
+    /// Whether the cut at a position is known to be no longer kept.
+    fn has_expired(&self, position: Lsn) -> BoxFuture<'_, bool>;
+
+    /// Fails unless the cut is known to be of this cluster's history.
+    fn vouch<'a>(&'a self, cut: &'a Cut) -> BoxFuture<'a, anyhow::Result<()>>;
+
+    /// A position that has every commit that was acknowledged before the call.
+    fn committed(&self) -> BoxFuture<'_, anyhow::Result<Lsn>>;
+
+    /// Returns once other engines can read all up to a position.
+    fn publish(&self, position: Lsn) -> BoxFuture<'_, anyhow::Result<()>>;
+}
+
+pub struct Routes {
+    /// For other engines, which bear the catalog's token.
+    pub catalog: Router,
+    /// For the cluster's own programs. These check no token.
+    pub admin: Router,
+}
 
 struct Catalog {
     lake: Arc<Lake>,
     served: Arc<ServedCuts>,
-    /// Keeps the cut at a position for as long as another engine may take to read it.
-    hold: Box<dyn Fn(Lsn) + Send + Sync>,
+    host: Arc<dyn Host>,
     warehouse: Warehouse,
     retention: Duration,
     token: String,
@@ -55,22 +92,25 @@ struct Catalog {
 type Shared = State<Arc<Catalog>>;
 type Answer = Result<Json<Value>, Refusal>;
 
-pub fn router(
+/// `dir` is the node's own.
+pub fn routes(
     lake: Arc<Lake>,
     &ClusterConfig { ref store, retention, .. }: &ClusterConfig,
     token: String,
-    hold: impl Fn(Lsn) + Send + Sync + 'static,
-    vouch: Vouch,
-) -> Router {
+    host: Arc<dyn Host>,
+    dir: &FilePath,
+) -> Routes {
     let Address { endpoint, region, is_path_style } = Address::of(store);
-    let mut defaults = json!({"s3.region": region});
+    let mut defaults = json!({"s3.region": region, "s3.request-timeout": REQUEST_TIMEOUT_SECONDS});
     if let Some(endpoint) = endpoint {
         defaults["s3.endpoint"] = endpoint.into();
         defaults["s3.path-style-access"] = is_path_style.to_string().into();
     }
-    let (hold, warehouse) = (Box::new(hold), Warehouse::new(store));
-    let served = ServedCuts::start(lake.clone(), vouch);
-    let catalog = Arc::new(Catalog { lake, served, hold, warehouse, retention, token, defaults });
+    let warehouse = Warehouse::new(store);
+    let served = ServedCuts::start(lake.clone(), host.clone(), dir);
+    let settle = async |State(served): State<Arc<ServedCuts>>| served.settle().await;
+    let admin = Router::new().route(SETTLED_PATH, get(settle)).with_state(served.clone());
+    let catalog = Arc::new(Catalog { lake, served, host, warehouse, retention, token, defaults });
     let exists = |answer: Answer| answer.map(|_| StatusCode::NO_CONTENT);
     let routes = Router::new()
         .route("/v1/config", get(config))
@@ -82,12 +122,16 @@ pub fn router(
         .route(TABLES, get(tables))
         .route(
             TABLE,
-            get(table).head(async move |it, path, headers| exists(table(it, path, headers).await)),
+            get(table).head(async move |it, path, query, headers| {
+                exists(table(it, path, query, headers).await)
+            }),
         )
         .fallback(async || not_found("NotFoundException", "this catalog has no such route".into()))
         .layer(middleware::from_fn_with_state(catalog.clone(), admit))
         .with_state(catalog);
-    Router::new().fallback_service(routes).layer(middleware::map_request(plus_as_space))
+    let catalog =
+        Router::new().fallback_service(routes).layer(middleware::map_request(plus_as_space));
+    Routes { catalog, admin }
 }
 
 /// Java's client sends a space in a path as `+`. Every client sends a `+` as `%2B`.
@@ -100,7 +144,8 @@ async fn plus_as_space(mut request: Request) -> Request {
 
 async fn admit(State(catalog): Shared, request: Request, next: Next) -> Result<Response, Refusal> {
     let given = request.headers().get(header::AUTHORIZATION).map(|value| value.as_bytes());
-    let token = given.and_then(|value| value.strip_prefix(b"Bearer ")).unwrap_or_default();
+    let parts = given.and_then(|value| value.split_at_checked(SCHEME.len()));
+    let token = parts.filter(|it| it.0.eq_ignore_ascii_case(SCHEME)).map_or(&[][..], |it| it.1);
     if !bool::from(token.ct_eq(catalog.token.as_bytes())) {
         let message = "send the catalog's token, which `tidemark status --json` shows".into();
         return Err(Refusal(StatusCode::UNAUTHORIZED, "NotAuthorizedException", message));
@@ -121,12 +166,21 @@ struct ConfigQuery {
 async fn config(State(catalog): Shared, Query(query): Query<ConfigQuery>) -> Answer {
     let name = query.warehouse.filter(|name| !name.is_empty());
     let name = name.as_deref().unwrap_or(DEFAULT_WAREHOUSE);
-    let cut = catalog.served_cut().await?;
+    // A database may have such a name itself.
+    let known = async || catalog.lake.cut_at_or_before(Lsn::MAX).await.map_err(unavailable);
+    let (name, pin) = match name.strip_suffix(pinned::SUFFIX) {
+        Some(own) if known().await?.catalog.database(name).is_none() => {
+            (own, Some(Pin::now(&catalog, own).await.map_err(unavailable)?))
+        }
+        _ => (name, None),
+    };
+    let cut = catalog.cut(pin).await?;
     let database = cut.catalog.database(name).ok_or_else(|| no_such_warehouse(&cut, name))?;
     let gets = [NAMESPACES, NAMESPACE, TABLES, TABLE].map(|route| format!("GET {route}"));
     let heads = [NAMESPACE, TABLE].map(|route| format!("HEAD {route}"));
     let endpoints = [&gets[..], &heads].concat();
-    let overrides = json!({"prefix": prefix_of(database)});
+    let pin = pin.map(|pin| pin.to_string()).unwrap_or_default();
+    let overrides = json!({"prefix": prefix_of(database) + &pin});
     Ok(Json(json!({"defaults": catalog.defaults, "overrides": overrides, "endpoints": endpoints})))
 }
 
@@ -140,23 +194,28 @@ async fn namespaces(
     Path(prefix): Path<String>,
     Query(query): Query<NamespacesQuery>,
 ) -> Answer {
-    let cut = catalog.served_cut().await?;
-    let is_top = query.parent.is_none_or(|parent| parent.is_empty());
-    let names = database(&cut, &prefix)?.schemas.values().map(|schema| &schema.name);
-    let is_listed =
-        |name: &&String| is_top && !name.starts_with("pg_") && *name != "information_schema";
+    let (prefix, pin) = Pin::split(&prefix)?;
+    let cut = catalog.cut(pin).await?;
+    if let Some(parent) = query.parent.filter(|parent| !parent.is_empty()) {
+        database_with_schema(&cut, prefix, &parent)?;
+        return Ok(Json(json!({"namespaces": []})));
+    }
+    let names = database(&cut, prefix)?.schemas.values().map(|schema| &schema.name);
+    let is_listed = |name: &&String| !name.starts_with("pg_") && *name != "information_schema";
     let names: Vec<_> = names.filter(is_listed).map(|name| [name]).collect();
     Ok(Json(json!({"namespaces": names})))
 }
 
 async fn namespace(State(catalog): Shared, Path((prefix, name)): Path<(String, String)>) -> Answer {
-    database_with_schema(&*catalog.served_cut().await?, &prefix, &name)?;
+    let (prefix, pin) = Pin::split(&prefix)?;
+    database_with_schema(&*catalog.cut(pin).await?, prefix, &name)?;
     Ok(Json(json!({"namespace": [name], "properties": {}})))
 }
 
 async fn tables(State(catalog): Shared, Path((prefix, schema)): Path<(String, String)>) -> Answer {
-    let cut = catalog.served_cut().await?;
-    let all = database_with_schema(&cut, &prefix, &schema)?.tables.values();
+    let (prefix, pin) = Pin::split(&prefix)?;
+    let cut = catalog.cut(pin).await?;
+    let all = database_with_schema(&cut, prefix, &schema)?.tables.values();
     let has_rows = |table: &rows::Table| {
         let is_published = cut.snapshot(table).is_some() || cut.families.contains_key(&table.id);
         is_published && !table.columns.is_empty() && cut.cursor.failure(table.id).is_none()
@@ -167,9 +226,16 @@ async fn tables(State(catalog): Shared, Path((prefix, schema)): Path<(String, St
 }
 
 impl Catalog {
-    async fn served_cut(&self) -> Result<Arc<Cut>, Refusal> {
-        Ok(self.served.for_request().await.map_err(unavailable)?.0[0].cut.clone())
+    async fn cut(&self, pin: Option<Pin>) -> Result<Arc<Cut>, Refusal> {
+        Ok(match pin {
+            Some(pin) => pin.open(self).await?.cut,
+            None => self.served.for_request(false).await.map_err(unavailable)?.0[0].cut.clone(),
+        })
     }
+}
+
+fn bad_request(message: String) -> Refusal {
+    Refusal(StatusCode::BAD_REQUEST, "BadRequestException", message)
 }
 
 fn unavailable(error: anyhow::Error) -> Refusal {
@@ -182,7 +248,7 @@ fn database<'a>(cut: &'a Cut, prefix: &str) -> Result<&'a Database, Refusal> {
     let found = found.ok_or_else(|| no_such_warehouse(cut, prefix))?;
     if prefix.contains('-') && prefix != prefix_of(found) {
         let why = format!("the database has been renamed to {}; attach it again", found.name);
-        return Err(Refusal(StatusCode::BAD_REQUEST, "BadRequestException", why));
+        return Err(bad_request(why));
     }
     Ok(found)
 }

@@ -3,24 +3,27 @@
 //! A request does not say which statement it is for. But DuckDB reads each table as of the time at which
 //! its transaction began, so it gets one cut if every answer names the same cut for that time.
 //!
-//! A cut's stamp will not do as its time, since its predecessor is served until it is published. So a cut
-//! counts from after the last request that got an earlier one. That request came before the cut was
-//! published, so a transaction that begins after a checkpoint still gets the checkpoint's cut.
+//! No answer can name the cut for all times to come, and DuckDB's clock may be ahead. So each is good for
+//! the times up to [`LEAD`] after its request, and has a snapshot that fails for later ones. A new cut counts
+//! only from the end of all the times for which an earlier one was named. That holds whatever DuckDB's clock
+//! shows. A checkpoint waits for that end, so a transaction that begins after it gets its cut.
 //!
 //! After the clock was set back, a time that it has already shown may be an open transaction's, which has
 //! an old cut, or a new one's, which must not get that. So such a time has no cut at all.
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::BoxFuture;
 use tokio::sync::Mutex;
+use tokio::time::Instant;
 
-use super::clock::Clock;
+use super::Host;
+use super::clock::{Clock, LEAD_MS, SAVED_AHEAD_MS};
 use crate::cut::{Cut, Stamp};
 use crate::reader::Lake;
 
@@ -33,8 +36,11 @@ const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(5);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Fails unless the cut is known to be of this cluster's history.
-pub type Vouch = Box<dyn Fn(Arc<Cut>) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+/// DuckDB gets a new cut at most so long after it is published. A few milliseconds are for rounding.
+pub const LEAD: Duration = Duration::from_millis(LEAD_MS + 10);
+
+/// Unless the clock was set back, no time that has been given out is further ahead.
+const AHEAD_MS_MAX: u64 = LEAD_MS + SAVED_AHEAD_MS;
 
 #[derive(Clone)]
 pub struct Served {
@@ -49,8 +55,18 @@ pub struct Served {
 
 pub struct ServedCuts {
     lake: Arc<Lake>,
-    vouch: Vouch,
+    host: Arc<dyn Host>,
     state: Mutex<State>,
+    /// When DuckDB last began to load a table.
+    last_timed: parking_lot::Mutex<Instant>,
+}
+
+/// The times for which an answer to DuckDB has no cut.
+pub struct Closed {
+    /// These may come twice.
+    pub spent: Vec<Range<Stamp>>,
+    /// From here on a later cut may count.
+    pub from: Stamp,
 }
 
 struct State {
@@ -58,11 +74,13 @@ struct State {
     cuts: VecDeque<Served>,
     /// When the last request came. An earlier process may have answered until this one started.
     asked: Stamp,
+    /// DuckDB may have been told the cut of any time up to here.
+    promised: Stamp,
     clock: Clock,
 }
 
 impl Served {
-    async fn new(lake: &Lake, newest: Arc<Cut>, since: Stamp) -> Result<Served> {
+    pub async fn new(lake: &Lake, newest: Arc<Cut>, since: Stamp) -> Result<Served> {
         let cut = match &newest.export_lag {
             Some(lag) => lake.cut(&lag.served).await?,
             None => newest.clone(),
@@ -72,31 +90,50 @@ impl Served {
 }
 
 impl ServedCuts {
-    pub fn start(lake: Arc<Lake>, vouch: Vouch) -> Arc<ServedCuts> {
-        let (clock, asked) = (Clock::new(), Stamp::ago(Duration::ZERO));
-        let state = Mutex::new(State { cuts: VecDeque::new(), asked, clock });
-        let cuts = Arc::new(ServedCuts { lake, vouch, state });
+    pub fn start(lake: Arc<Lake>, host: Arc<dyn Host>, dir: &Path) -> Arc<ServedCuts> {
+        let (clock, asked) = (Clock::open(dir), Stamp::ago(Duration::ZERO));
+        // What an earlier process promised further ahead stays among the spent times.
+        let ends = clock.spent.iter().map(|span| span.end);
+        let promised = ends.filter(|end| end.0 <= asked.0 + AHEAD_MS_MAX).fold(asked, Stamp::max);
+        let state = Mutex::new(State { cuts: VecDeque::new(), asked, promised, clock });
+        let last_timed = Instant::now().into();
+        let cuts = Arc::new(ServedCuts { lake, host, state, last_timed });
         tokio::spawn(follow(Arc::downgrade(&cuts)));
         cuts
     }
 
     /// Newest first, and never empty. Asks the store, so that whoever has waited for a checkpoint
-    /// finds its cut here. With them come the times that have no cut, since they may come twice.
-    pub async fn for_request(&self) -> Result<(Vec<Served>, Vec<Range<Stamp>>)> {
+    /// finds its cut here. A client that `is_timed` chooses among them by its clock.
+    pub async fn for_request(&self, is_timed: bool) -> Result<(Vec<Served>, Option<Closed>)> {
         let came = Stamp::ago(Duration::ZERO);
+        if is_timed {
+            *self.last_timed.lock() = Instant::now();
+        }
         self.lake.refresh().await?;
         let mut state = self.state.lock().await;
         state.advance(self).await?;
         state.asked = state.asked.max(came);
+        let mut closed = None;
+        if is_timed {
+            let from = Stamp(came.0 + LEAD_MS);
+            state.clock.save(from).await?;
+            state.promised = state.promised.max(from);
+            closed = Some(Closed { spent: state.clock.spent.clone(), from });
+        }
         let mut cuts = Vec::from_iter(state.cuts.iter().cloned());
-        let spent = state.clock.spent.clone();
         drop(state);
         if !cuts[0].is_vouched.load(Ordering::Relaxed) {
-            (self.vouch)(cuts[0].newest.clone()).await?;
+            self.host.vouch(&cuts[0].newest).await?;
             cuts[0].is_vouched.store(true, Ordering::Relaxed);
         }
         cuts.retain(|served| served.is_vouched.load(Ordering::Relaxed));
-        Ok((cuts, spent))
+        Ok((cuts, closed))
+    }
+
+    /// Once this returns, DuckDB's new transactions get no cut that was replaced before the call.
+    pub async fn settle(&self) {
+        let last = *self.last_timed.lock();
+        tokio::time::sleep_until(last + LEAD).await;
     }
 }
 
@@ -122,15 +159,17 @@ impl State {
         let is_set_back = self.clock.was_set_back();
         let now = Stamp::ago(Duration::ZERO);
         // Each cut counts from at least 1 ms after the one before.
-        let is_ahead = |last: &Served| last.since.0 > now.0 + KEPT_MAX as u64;
+        let is_ahead = |last: &Served| last.since.0 > now.0 + AHEAD_MS_MAX + KEPT_MAX as u64;
         if is_set_back || self.asked > now || self.cuts.front().is_some_and(is_ahead) {
             self.cuts.clear();
             self.asked = now;
         }
+        // The clock has the rest among its spent times.
+        self.promised = self.promised.min(Stamp(now.0 + AHEAD_MS_MAX));
     }
 
     /// To the head that was last read.
-    async fn advance(&mut self, ServedCuts { lake, vouch, .. }: &ServedCuts) -> Result<()> {
+    async fn advance(&mut self, ServedCuts { lake, host, .. }: &ServedCuts) -> Result<()> {
         self.forget_the_future();
         let entry = lake.find(|_| true).await?;
         let stamp = entry.as_ref().map_or(Stamp::default(), |entry| entry.stamp);
@@ -142,14 +181,16 @@ impl State {
             None => Arc::default(),
         };
         let taken = self.cuts.front().map_or(self.asked, |last| last.since.max(self.asked));
-        let free = Stamp(taken.0 + 1);
+        let free = Stamp(taken.max(self.promised).0 + 1);
         // The stamp is of the publisher's clock. If that is ahead, we cannot tell when the cut came.
         let is_dated = stamp <= Stamp::ago(Duration::ZERO);
         let since = if is_dated { stamp } else { Stamp::ago(FIRST_REQUEST_WITHIN) }.max(free);
         let served = Served::new(lake, newest, since).await?;
         // A transaction may begin at this cut, and send its first request at the next.
-        let (vouching, is_vouched) = (vouch(served.newest.clone()), served.is_vouched.clone());
-        tokio::spawn(async move { is_vouched.fetch_or(vouching.await.is_ok(), Ordering::Relaxed) });
+        let (host, Served { newest, is_vouched, .. }) = (host.clone(), served.clone());
+        tokio::spawn(async move {
+            is_vouched.fetch_or(host.vouch(&newest).await.is_ok(), Ordering::Relaxed)
+        });
         if let Some(last) = self.cuts.front_mut() {
             let before = lake.find(|entry| entry.stamp < stamp).await.ok().flatten();
             let is_next = before.is_some_and(|before| before.stamp == last.newest.stamp);

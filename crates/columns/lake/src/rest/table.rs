@@ -4,14 +4,18 @@ use std::sync::Arc;
 
 use anyhow::anyhow;
 use axum::Json;
-use axum::extract::{Path, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::extract::{Path, Query, State};
+use axum::http::{HeaderMap, header};
 use base::Lsn;
 use rows::{Database, TableId, TableKind};
+use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::pinned::Pin;
 use super::served::Served;
-use super::{Answer, Catalog, Refusal, Shared, database, decimals, not_found, unavailable};
+use super::{
+    Answer, Catalog, Refusal, Shared, bad_request, database, decimals, not_found, unavailable,
+};
 use crate::cut::{Cut, Stamp};
 use crate::data_file::Form;
 use crate::iceberg::{Currency, History, Schema, with_stand_ins};
@@ -33,6 +37,8 @@ const LACKS_A_PART: &str = "it is still being written, and its last snapshot may
     transaction that other tables show; try again";
 const MISREAD: &str = "an older version wrote it, and other engines might misread it; it is being \
     checked or written anew, and `tidemark checkpoint` waits for that";
+const NOT_AT_THE_PIN: &str = "it was still being written at this client's position; connect to the \
+    catalog again";
 const NOT_EXPORTED: &str = "its snapshot is still being written; try again";
 const NO_STAND_IN: &str = "is not served under its name, and this engine could take another table's \
     column for it; add a text column to the table and VACUUM FULL it, or read it on the analytic endpoint";
@@ -68,28 +74,42 @@ struct Loaded {
     held: Lsn,
 }
 
+#[derive(Deserialize)]
+pub(super) struct TableQuery {
+    /// `all`, or `refs` for only those that a branch or a tag names.
+    snapshots: Option<String>,
+}
+
 pub(super) async fn table(
     State(catalog): Shared,
     Path((prefix, schema, name)): Path<(String, String, String)>,
+    Query(query): Query<TableQuery>,
     headers: HeaderMap,
 ) -> Answer {
-    let (cuts, spent) = catalog.served.for_request().await.map_err(unavailable)?;
-    let (now, client) = (&cuts[0], Client::of(&headers));
-    let (database, found) = find(&now.cut, &prefix, &schema, &name)?;
+    let ((prefix, pin), client) = (Pin::split(&prefix)?, Client::of(&headers));
+    let (cuts, closed) = match pin {
+        Some(pin) => (vec![pin.open(&catalog).await?], None),
+        None => catalog.served.for_request(client == Client::DuckDb).await.map_err(unavailable)?,
+    };
+    let now = &cuts[0];
+    let (database, found) = find(&now.cut, prefix, &schema, &name)?;
     if let Some(twin) = twin(database, found).filter(|_| client != Client::PyIceberg) {
         let why = format!(
             "{schema}.{name}: its name differs only in case from {}.{}, and other engines read one \
              for the other; rename either",
             twin.schema, twin.name
         );
-        return Err(Refusal(StatusCode::BAD_REQUEST, "BadRequestException", why));
+        return Err(bad_request(why));
     }
     let Loaded { metadata, location, held } = load(&catalog, now, database, found, client).await?;
-    (catalog.hold)(held);
+    if pin.is_some() && database.family(found).iter().any(|it| now.cut.is_held_back(it.id)) {
+        return Err(bad_request(format!("{schema}.{name}: {NOT_AT_THE_PIN}")));
+    }
+    catalog.host.hold(held);
 
     let mut history = History::new(metadata, now.since);
     for then in cuts[1..].iter().filter(|_| client == Client::DuckDb) {
-        let Ok((database, found)) = find(&then.cut, &prefix, &schema, &name) else { break };
+        let Ok((database, found)) = find(&then.cut, prefix, &schema, &name) else { break };
         // Loading it would read a still earlier cut, which may have expired.
         if database.family(found).iter().any(|member| then.cut.is_held_back(member.id)) {
             break;
@@ -100,7 +120,13 @@ pub(super) async fn table(
             break;
         }
     }
-    let mut metadata = history.finish(if client == Client::DuckDb { &spent } else { &[] });
+    let mut metadata = match closed {
+        Some(closed) => history.finish(&closed.spent, Some(closed.from)),
+        None => history.finish(&[], None),
+    };
+    if query.snapshots.is_some_and(|which| which.eq_ignore_ascii_case("refs")) {
+        metadata["snapshots"] = json!([metadata["snapshots"][0].take()]);
+    }
     if client == Client::PyIceberg {
         metadata["snapshot-log"][0]["timestamp-ms"] = YEAR_ONE_MS.into();
     }
@@ -200,7 +226,7 @@ async fn load(
     if is_fitted {
         let refuse = |column| {
             let why = format!("{schema}.{name}: column {column} {NO_STAND_IN}");
-            Refusal(StatusCode::BAD_REQUEST, "BadRequestException", why)
+            bad_request(why)
         };
         let keeps_name = |column: &rows::Column| match Form::of(column, Default::default) {
             Form::Spelled | Form::Bytes => false,
