@@ -96,6 +96,11 @@ groups:
 
   - name: tidemark-disk
     rules:
+      # Reads go on, and writes resume by themselves once the WAL can be uploaded.
+      - alert: TidemarkWritesRefused
+        expr: max(tidemark_primary_writes_refused) > 0
+        labels: {severity: page}
+        annotations: {summary: "Writes are refused because the safekeepers' disks are full", runbook: The safekeepers are full}
       - alert: TidemarkDiskFilling
         expr: >
           tidemark_disk_bytes{part="free"} < ignoring (part) tidemark_disk_bytes{part="all"} / 10

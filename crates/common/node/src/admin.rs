@@ -164,6 +164,8 @@ pub struct SpoiledTable {
 impl Status {
     /// The problem of a safekeeper that has no say in a commit.
     pub const NOT_A_MEMBER: &str = "it is not a member: it has been removed, or is yet to be added";
+    /// How a leader's problem begins while the safekeepers are full.
+    pub const NO_ROOM: &str = "writes are refused because the disks of";
 
     /// How far the node itself has come in the log.
     pub fn position(&self) -> Option<Lsn> {

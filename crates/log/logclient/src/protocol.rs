@@ -38,6 +38,15 @@ pub enum LogCall {
     /// For a restore. Answered with an optional [`SetAside`]. A safekeeper takes that log back, and so
     /// can give it out, only once all members have been written off.
     SetAside { takes_back: bool },
+    /// Answered with [`Room`].
+    Room,
+}
+
+/// Where in the log a safekeeper's disk will be nearly full, and full but for its reserve, unless it trims first.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Room {
+    pub slow_from: Lsn,
+    pub refuse_from: Lsn,
 }
 
 /// The log of a safekeeper that has lost its `progress`, if it is longer than what that has fetched since.

@@ -34,6 +34,7 @@ pub struct Acceptor {
     rejoin: Option<Rejoin>,
     imprint: Option<Imprint>,
     damaged: bool,
+    is_full: bool,
     /// Why it does not follow the latest leader.
     refusal: Option<String>,
     flushed: LogEnd,
@@ -72,6 +73,7 @@ impl Acceptor {
             rejoin: (recall != Recall::Sure).then(|| Rejoin::new(me, recall)),
             imprint: disk.imprint,
             damaged: false,
+            is_full: false,
             refusal: None,
             flushed: disk.flushed,
             received: disk.flushed.end,
@@ -160,6 +162,11 @@ impl Acceptor {
     /// Says whether part of the log cannot be read. Nobody should adopt it until it is repaired.
     pub fn set_damaged(&mut self, damaged: bool) {
         self.damaged = damaged;
+    }
+
+    /// Says whether the disk has room for more log. Without, it takes none and asks for none, and does all else.
+    pub fn set_full(&mut self, is_full: bool) {
+        self.is_full = is_full;
     }
 
     pub fn request(&mut self, now: Time, from: Address, request: Request) {
@@ -470,7 +477,8 @@ impl Acceptor {
         }
         if let Some(session) = &mut self.session {
             session.kept_from = session.kept_from.max(append.kept_from);
-            if append.start > self.received {
+            // While the leader hears of no gap, it sends nothing again.
+            if append.start > self.received && !self.is_full {
                 session.gap_at = session.gap_at.max(Some(append.lead.sent));
             }
         }
@@ -484,7 +492,7 @@ impl Acceptor {
     /// Takes the part of `bytes` that continues the log, if any does.
     fn extend_log(&mut self, start: Lsn, bytes: Bytes) {
         let end = start + bytes.len() as u64;
-        if start <= self.received && self.received < end {
+        if start <= self.received && self.received < end && !self.is_full {
             let bytes = bytes.slice(self.received.bytes_since(start) as usize..);
             self.effects.push(Effect::Append { start: self.received, bytes });
             self.received = end;
@@ -513,7 +521,10 @@ impl Acceptor {
     }
 
     fn catch_up(&mut self, now: Time) {
-        if !self.is_behind() || self.fetch_deadline.is_some_and(|deadline| now <= deadline) {
+        if self.is_full
+            || !self.is_behind()
+            || self.fetch_deadline.is_some_and(|deadline| now <= deadline)
+        {
             return;
         }
         if self.fetch_deadline.is_some() || self.donor == self.me {

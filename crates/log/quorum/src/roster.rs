@@ -126,7 +126,7 @@ impl Roster {
     }
 
     /// The greatest value that a majority has reached.
-    pub(crate) fn reached_by_majority<T: Copy + Ord>(
+    pub fn reached_by_majority<T: Copy + Ord>(
         &self,
         value: impl Fn(MemberId) -> Option<T>,
     ) -> Option<T> {

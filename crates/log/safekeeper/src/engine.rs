@@ -12,7 +12,8 @@ use base::LogEnd;
 use logclient::protocol::{SetAside, member_id, now, timing};
 use node::NodeConfig;
 use quorum::{
-    Acceptor, Address, Effect, Fetched, MemberId, Recovered, Reply, Report, Request, Standing,
+    Acceptor, Address, Effect, Fetched, MemberId, Offer, Recovered, Reply, Report, Request,
+    Standing,
 };
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
@@ -150,6 +151,9 @@ impl Engine {
             }
             Event::Request(from, request) => self.acceptor.request(now(), from, request),
             Event::Polled(peer, report) => self.acceptor.polled(peer, report),
+            Event::Fetched(_, Fetched { offer: Offer::Trimmed { start, .. }, .. })
+                if start.end > self.acceptor.flushed().end
+                    && !self.store.makes_room_at(start.end)? => {}
             Event::Fetched(peer, fetched) => self.acceptor.fetched(now(), peer, fetched),
             Event::Damaged(damaged) => self.acceptor.set_damaged(damaged),
             Event::Diverged { good, generation } if generation == self.store.view().generation => {
@@ -192,6 +196,8 @@ impl Engine {
     fn finish_group(&mut self) -> Result<()> {
         self.carry_out_effects()?;
         let (flushed, received) = self.disk.sync()?;
+        let is_full = self.disk.is_full()?;
+        self.acceptor.set_full(is_full);
         self.acceptor.synced(now(), flushed, received);
         let acceptor = &self.acceptor;
         // A log that is set aside is committed further than the one that is being fetched.
@@ -208,6 +214,13 @@ impl Engine {
             }
             if std::mem::replace(&mut view.recall, acceptor.recall()) != acceptor.recall() {
                 tracing::info!("its recall is {:?}", view.recall);
+            }
+            match (std::mem::replace(&mut view.is_full, is_full), is_full) {
+                (false, true) => {
+                    tracing::warn!("the disk is full: it takes no log after {received}")
+                }
+                (true, false) => tracing::info!("it takes log again"),
+                _ => {}
             }
             view.awaited = acceptor.awaited();
             view.refusal = acceptor.refusal().map(str::to_owned);

@@ -7,12 +7,14 @@ use std::time::Duration;
 use anyhow::Result;
 use base::{LogEnd, Lsn};
 use logclient::Directory;
+use logclient::protocol::Room;
 use node::NodeConfig;
+use parking_lot::Mutex;
 use pgformat::wal::{SEGMENT_BYTES, Scanner, segment_start};
 use quorum::{Fetch, Offer, Standing};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::disk::{BATCH_BYTES, Store, Unreadable, View};
 use crate::engine::Event;
@@ -21,14 +23,17 @@ use crate::peers;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 
+const RESERVE_INTERVAL: Duration = Duration::from_secs(1);
+
 /// Archived log that is kept, so that a reader which is slightly behind need not go to the store.
 const SLACK_BYTES: u64 = SEGMENT_BYTES;
 
-/// What the janitor is told by other tasks.
+/// What the janitor and other tasks tell each other.
 #[derive(Default)]
 pub struct Chores {
     archived: AtomicU64,
     suspects_damage: AtomicBool,
+    room: Mutex<Option<Room>>,
 }
 
 impl Chores {
@@ -38,6 +43,11 @@ impl Chores {
 
     pub fn note_archived(&self, position: Lsn) {
         self.archived.fetch_max(position.0, Ordering::Relaxed);
+    }
+
+    /// As last measured, so that a status does not wait for the disk.
+    pub fn room(&self) -> Option<Room> {
+        *self.room.lock()
     }
 
     pub fn suspect_damage(&self) {
@@ -220,12 +230,23 @@ impl Janitor {
     }
 }
 
-pub async fn prepare_segments(store: Arc<Store>) -> Result<()> {
-    let mut switches = store.segment_switches();
-    switches.wait_for(|segment| *segment > Lsn::ZERO).await?;
+pub async fn measure_room(store: Arc<Store>, chores: Arc<Chores>) -> Result<()> {
     loop {
         let store = store.clone();
-        spawn_blocking(move || store.prepare_next_segment()).await??;
-        switches.changed().await?;
+        let room = spawn_blocking(move || store.room()).await?.ok();
+        *chores.room.lock() = room;
+        sleep(ROUND_INTERVAL).await;
+    }
+}
+
+pub async fn prepare_segments(store: Arc<Store>) -> Result<()> {
+    let mut switches = store.segment_switches();
+    let mut has_switched = *switches.borrow_and_update() > Lsn::ZERO;
+    loop {
+        let store = store.clone();
+        let stock = if has_switched { Store::prepare_next_segment } else { Store::stock_reserve };
+        spawn_blocking(move || stock(&store)).await??;
+        has_switched =
+            timeout(RESERVE_INTERVAL, switches.changed()).await.ok().transpose()?.is_some();
     }
 }

@@ -23,6 +23,7 @@ pub use crate::disk::fuzz;
 use crate::disk::{Disk, ImprintFile, Store};
 pub use crate::disk::{Memory, cluster_in, epoch, last_known, memory, set_aside_old_epoch};
 use crate::janitor::{Chores, Janitor};
+use crate::metrics::METRICS;
 
 /// Makes a voting member of a new cluster, whose log begins with `bytes` at the segment `start`.
 pub fn format(config: &NodeConfig, start: Lsn, bytes: impl AsRef<[u8]>) -> Result<()> {
@@ -68,6 +69,7 @@ async fn serve_until_failure(config: NodeConfig) -> Result<()> {
         engine::start(&config, disk, imprint, recovered, listener, chores.clone(), &mut tasks)?;
     tasks.spawn(Janitor::new(&config, store.clone(), chores.clone(), events).run());
     tasks.spawn(janitor::prepare_segments(store.clone()));
+    tasks.spawn(janitor::measure_room(store.clone(), chores.clone()));
     let me = member_id(&config.name);
     let holders = Holders::follow(&config);
     node::admin::serve_with(&config, move || status(me, &store, &chores), holders.routes()).await?;
@@ -94,8 +96,21 @@ fn status(me: MemberId, store: &Store, chores: &Chores) -> Status {
         ),
         Standing::Damaged => Some("part of its log is damaged, and is being fetched from a peer"),
     };
+    let retained_mb = view.flushed.end.bytes_since(view.start.end) >> 20;
+    let room = chores.room();
+    let left_bytes = room.map(|it| it.refuse_from.bytes_since(view.flushed.end));
+    left_bytes.inspect(|it| METRICS.room_bytes.set(*it as i64));
+    let fullness = match room {
+        _ if view.is_full => Some("full, and it takes no WAL"),
+        _ if left_bytes == Some(0) => Some("full but for its reserve"),
+        room => room.filter(|it| view.flushed.end >= it.slow_from).map(|_| "nearly full"),
+    };
+    let fullness = fullness.map(|how| {
+        format!("its disk is {how}; {retained_mb} MB of it is WAL, which is kept until the bucket has it")
+    });
     let is_up = (view.standing, view.recall) == (Standing::Voting, Recall::Sure)
         && !view.is_behind
+        && !view.is_full
         && duty != Some(Duty::Joining);
     Status {
         state: if is_up { State::Up } else { State::CatchingUp },
@@ -103,7 +118,10 @@ fn status(me: MemberId, store: &Store, chores: &Chores) -> Status {
         commit: Some(view.commit),
         flushed: Some(view.flushed.end),
         archived: Some(chores.archived()).filter(|archived| *archived > Lsn::ZERO),
-        problem: problem.map(str::to_owned),
+        problem: [problem.map(str::to_owned), fullness]
+            .into_iter()
+            .flatten()
+            .reduce(|one, other| format!("{one}; and {other}")),
         ..Status::default()
     }
 }

@@ -13,6 +13,7 @@ pub struct Metrics {
     pub written_bytes: IntCounter,
     pub queued_events: IntGauge,
     pub retained_bytes: IntGauge,
+    pub room_bytes: IntGauge,
     pub repairs: IntCounter,
     pub unprepared_segments: IntCounter,
 }
@@ -42,6 +43,10 @@ fn register() -> prometheus::Result<Metrics> {
         retained_bytes: register_int_gauge!(
             "tidemark_safekeeper_retained_bytes",
             "Log on disk that has not been trimmed"
+        )?,
+        room_bytes: register_int_gauge!(
+            "tidemark_safekeeper_room_bytes",
+            "Log that fits on the disk before its reserve is reached"
         )?,
         repairs: register_int_counter!(
             "tidemark_safekeeper_repairs_total",

@@ -180,6 +180,10 @@ impl Server {
                     self.chores.note_archived(position);
                     sender.send(&()).await?;
                 }
+                LogCall::Room => {
+                    let store = self.store.clone();
+                    sender.send(&spawn_blocking(move || store.room()).await??).await?;
+                }
                 LogCall::SetAside { takes_back } => {
                     let (answer, answered) = oneshot::channel();
                     self.events.send(Event::SetAside { takes_back, answer }).await?;

@@ -21,6 +21,7 @@ use crate::directory::Directory;
 use crate::follower::Follower;
 use crate::herald::Herald;
 use crate::leases::Leases;
+use crate::room::Rooms;
 use crate::rows_at::Standby;
 use crate::server::Server;
 use crate::settings::Settings;
@@ -54,6 +55,7 @@ pub struct Supervisor {
     herald: Herald,
     leases: Leases,
     holders: Holders,
+    rooms: Rooms,
     warmth: Warmth,
     pub unlogged: Unlogged,
     findings: watch::Receiver<fork::Findings>,
@@ -90,6 +92,7 @@ impl Supervisor {
             unlogged: Unlogged::new(status.subscribe()),
             findings: fork::watch(config.cluster.clone()),
             holders: Holders::follow(&config),
+            rooms: Rooms::watch(&config.cluster),
             throttle,
             pages,
             config,
@@ -149,6 +152,7 @@ impl Supervisor {
             channel.fence();
         }
         leader.resign().await;
+        metrics::WRITES_REFUSED.set(0);
         let problem =
             (!incarnation.has_served && !gives_way).then(|| format!("could not boot: {reason:#}"));
         self.status.send_replace(Status { state: State::Waiting, problem, ..Status::default() });
@@ -208,6 +212,7 @@ impl Supervisor {
         )?;
         let channel = self.warmth.begin(channel, held)?;
         channel.set_forked(self.findings.borrow().is_forked);
+        self.rooms.enforce(&channel);
         incarnation.channel = Some(channel.clone());
         self.unlogged.begin(&channel);
         let (told, lines) = (channel.clone(), channel.clone());
@@ -313,6 +318,7 @@ impl Supervisor {
             let is_forked = self.findings.borrow().is_forked;
             let dissent = dissent.complaint(leader, &self.findings.borrow());
             channel.set_forked(is_forked || dissent.is_some());
+            let lack_of_room = self.rooms.enforce(channel);
             self.status.send_replace(Status {
                 state: State::Leading,
                 term: Some(leader.term()),
@@ -322,6 +328,7 @@ impl Supervisor {
                 problem: no_lease
                     .or(dissent)
                     .or_else(|| is_forked.then(|| fork::COMPLAINT.to_owned()))
+                    .or(lack_of_room)
                     .or_else(|| self.throttle.complaint(commit))
                     .or_else(|| self.succession.fitness.complaint())
                     .or_else(|| self.unlogged.complaint())

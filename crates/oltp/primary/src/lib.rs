@@ -15,6 +15,7 @@ mod leases;
 mod metrics;
 mod pages;
 mod pump;
+mod room;
 mod rows_at;
 mod server;
 mod settings;

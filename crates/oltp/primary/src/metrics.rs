@@ -33,11 +33,15 @@ metric!(PAGESERVER_LAG_BYTES: IntGauge = register_int_gauge(
 ));
 metric!(PACED_SECONDS: Counter = register_counter(
     "tidemark_primary_paced_seconds_total",
-    "Time that bulk writers have waited for the pageservers"
+    "Time that bulk writers have waited for the pageservers, or for room on the safekeepers"
 ));
 metric!(THROTTLED_SECONDS: Counter = register_counter(
     "tidemark_primary_throttled_seconds_total",
     "Delay put on the log because the pageservers were behind"
+));
+metric!(WRITES_REFUSED: IntGauge = register_int_gauge(
+    "tidemark_primary_writes_refused",
+    "1 while this leader refuses writes because the safekeepers' disks are full"
 ));
 metric!(CACHE_BYTES: IntGauge = register_int_gauge("tidemark_primary_cache_bytes", "Pages in the local cache"));
 metric!(CACHE_PINNED_BYTES: IntGauge = register_int_gauge(

@@ -1,6 +1,7 @@
 //! What a pageserver says of itself.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -32,6 +33,7 @@ pub enum Concern {
     Backlog,
     Upload,
     Store,
+    Safekeepers,
     Split,
     Transcoding,
     Imaging,
@@ -208,6 +210,19 @@ impl Health {
             Concern::Ingest => tracing::error!("{problem}"),
             _ => tracing::warn!("{problem}"),
         }
+    }
+
+    /// Shows the problem for as long as this is polled.
+    pub async fn keep_reporting(&self, concern: Concern, problem: String) -> Infallible {
+        struct Shown<'a>(&'a Health, Concern);
+        impl Drop for Shown<'_> {
+            fn drop(&mut self) {
+                self.0.clear(self.1);
+            }
+        }
+        self.report(concern, problem);
+        let _shown = Shown(self, concern);
+        std::future::pending().await
     }
 
     pub fn has(&self, concern: Concern) -> bool {

@@ -363,6 +363,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     refuse_if_unsafe(plan->utilityStmt);
     if (!may_run_on_a_fork(plan->utilityStmt))
         refuse_on_a_fork();
+    pacing_admit_utility(plan->utilityStmt, !may_run_on_a_fork(plan->utilityStmt));
     rewrites_note_utility(plan->utilityStmt);
     withdrawals_note_utility(plan->utilityStmt);
     stamps_note_utility(plan->utilityStmt);

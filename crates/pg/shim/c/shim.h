@@ -224,6 +224,8 @@ void drop_orphans_if_autovacuum(void);
 /* pacing.c */
 void pacing_init(void);
 void pacing_watch(void);
+struct Node;
+void pacing_admit_utility(struct Node *statement, bool acts_by_itself);
 
 /* rations.c */
 void rations_init(void);

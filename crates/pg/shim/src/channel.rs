@@ -184,6 +184,12 @@ impl Channel {
         self.words().backlog.set(has_backlog.into());
     }
 
+    /// For full safekeepers. Any wait also slows the bulk writers.
+    pub fn set_room(&self, wait: std::time::Duration, is_refused: bool) {
+        self.words().room_wait_us.set(wait.as_micros() as u64);
+        self.words().no_room.set(is_refused.into());
+    }
+
     /// While it holds, no transaction that has written can commit, and no command runs that could act without that.
     pub fn set_forked(&self, is_forked: bool) {
         self.words().forked.set(is_forked.into());

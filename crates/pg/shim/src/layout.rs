@@ -225,6 +225,10 @@ channel_words! {
     applied,
     /// 1 while their layers pile up before the bucket.
     backlog,
+    /// How long a transaction waits before its first write. Zero unless the safekeepers' disks are nearly full.
+    room_wait_us,
+    /// 1 while they are full.
+    no_room,
     /// How long bulk writers have waited for them, in all.
     paced_ms,
     /// 1 while a writer waits for room in the ring.

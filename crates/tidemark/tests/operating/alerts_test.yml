@@ -14,6 +14,7 @@ tests:
       - {series: 'tidemark_position_bytes{node="query-1", position="own"}', values: 0+1e8x10 1e9x19}
       - {series: 'tidemark_disk_bytes{node="safekeeper-1", role="safekeeper", part="all"}', values: 1e10x30}
       - {series: 'tidemark_disk_bytes{node="safekeeper-1", role="safekeeper", part="free"}', values: 9e9x5 9e9-1e8x24}
+      - {series: 'tidemark_primary_writes_refused{node="primary-1"}', values: 0x25 1x4}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="TidemarkNoPrimary"})
         eval_time: 5m
@@ -30,6 +31,7 @@ tests:
           - {labels: '{alertname="TidemarkNodeLags"}', value: 1}
           - {labels: '{alertname="TidemarkBacklog"}', value: 1}
           - {labels: '{alertname="TidemarkDiskFilling"}', value: 1}
+          - {labels: '{alertname="TidemarkWritesRefused"}', value: 1}
   # Vacuum stands still, and one pageserver has yet to start.
   - interval: 1m
     input_series:

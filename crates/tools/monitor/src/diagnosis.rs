@@ -180,6 +180,11 @@ fn unknown_primary(gateway: &Sighting, survey: &Survey) -> Option<Problem> {
 
 fn complaint(node: &Sighting) -> Option<Problem> {
     let what = format!("{} says: {}.", node.name, node.status.problem.as_ref()?);
+    if what.contains(Status::NO_ROOM) {
+        let remedy = "Mend the object store, or remove other files from those disks. Reads go on.";
+        let problem = warning(what, remedy, "The safekeepers are full");
+        return Some(Problem { severity: Severity::Outage, ..problem });
+    }
     Some(warning(what, "Its log says more.", "A node reports a problem"))
 }
 
@@ -234,7 +239,7 @@ fn many_multixacts(status: &Status) -> Option<Problem> {
 fn backlog(title: &str, lag: Option<Lag>) -> Option<Problem> {
     let lag =
         lag.filter(|it| it.bytes > STORE_LAG_MAX.bytes && it.seconds > STORE_LAG_MAX.seconds)?;
-    let remedy = "Check the object store. Commits go on until a safekeeper's disk fills.";
+    let remedy = "Check the object store. Commits go on until most safekeepers' disks are full.";
     Some(warning(format!("{title} is behind by {lag}."), remedy, "The object store is failing"))
 }
 
@@ -335,6 +340,14 @@ mod tests {
         });
         assert_eq!(found[0].1, "pageserver-2 says: the object store is failing.");
         assert_eq!(found[1].1, "pageserver-2 has 1.0 GB of disk left.");
+    }
+
+    #[test]
+    fn refused_writes_are_an_outage() {
+        let problem = format!("{} safekeeper-1, safekeeper-2 are full", Status::NO_ROOM);
+        let found =
+            problems(|name, it| it.problem = (name == "primary-1").then(|| problem.clone()));
+        assert_eq!(found, [(Severity::Outage, format!("primary-1 says: {problem}."))]);
     }
 
     #[test]

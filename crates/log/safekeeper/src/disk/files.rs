@@ -1,15 +1,20 @@
 //! Small files that carry a version and a checksum.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
-use std::os::unix::fs::FileExt;
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use nix::fcntl::{AT_FDCWD, RenameFlags, posix_fallocate, renameat2};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::room::is_lacking;
+
 const FORMAT: u32 = 2;
+
+const SPARE_GROWTH_BYTES: usize = 1024;
 
 /// The format, the payload's length, the payload, and a CRC-32C of those.
 pub fn seal(value: &impl Serialize) -> Vec<u8> {
@@ -34,14 +39,30 @@ pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<T>> {
 
 /// Replaces the file atomically and durably. It holds two copies, to outlive a flipped bit.
 pub fn replace(path: &Path, value: &impl Serialize) -> Result<()> {
-    let temporary = path.with_extension("new");
+    let (temporary, spare) = (path.with_extension("new"), path.with_extension("spare"));
+    let bytes = seal(value).repeat(2);
     let write = || {
         let mut file = File::create(&temporary)?;
-        file.write_all(&seal(value).repeat(2))?;
+        file.write_all(&bytes)?;
         file.sync_all()?;
         fs::rename(&temporary, path)
     };
-    write().with_context(|| format!("cannot write {}", path.display()))?;
+    // It needs no block and frees none, so it works again and again while something else takes all there are.
+    let exchange = || {
+        let mut file = File::options().write(true).create(true).truncate(false).open(&spare)?;
+        file.write_all(&bytes)?;
+        file.set_len(bytes.len() as u64)?;
+        file.sync_all()?;
+        io::Result::Ok(renameat2(AT_FDCWD, &spare, AT_FDCWD, path, RenameFlags::RENAME_EXCHANGE)?)
+    };
+    let written = write().map_err(anyhow::Error::from).or_else(|error| {
+        if !is_lacking(&error) || exchange().is_err() { Err(error) } else { Ok(()) }
+    });
+    written.with_context(|| format!("cannot write {}", path.display()))?;
+    if !fs::metadata(&spare).is_ok_and(|it| it.len() >= bytes.len() as u64) {
+        // Without it, the next write on a full disk costs a reserved segment.
+        fs::write(&spare, vec![0; bytes.len() + SPARE_GROWTH_BYTES]).ok();
+    }
     sync_directory(path.parent().context("a file is in a directory")?)
 }
 
@@ -86,8 +107,16 @@ impl NamedFile {
         self.file.write_all_at(bytes, offset).with_context(|| format!("cannot write {}", self.name))
     }
 
-    pub fn set_length(&self, bytes: u64) -> Result<()> {
-        self.file.set_len(bytes).with_context(|| format!("cannot extend {}", self.name))
+    /// Gives the file this length and all its blocks, so that no write within it finds the disk full.
+    pub fn allot(&self, bytes: u64) -> Result<()> {
+        let allot = || {
+            let found = self.file.metadata()?;
+            if found.len().min(found.blocks() * 512) < bytes {
+                posix_fallocate(&self.file, 0, bytes as i64)?;
+            }
+            io::Result::Ok(())
+        };
+        allot().with_context(|| format!("cannot extend {}", self.name))
     }
 
     /// A failure must end the process: the kernel drops the pages, and a retry would succeed.

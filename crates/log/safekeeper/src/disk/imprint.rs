@@ -75,8 +75,13 @@ impl ImprintFile {
             read(&file).filter(|(of, _)| of.has_disk_of(&subject)).and_then(|(_, imprint)| imprint);
         if found.is_none() {
             subject.token = rand::random::<[u8; 16]>().to_vec();
-            fs::write(&lock, &subject.token)
-                .with_context(|| format!("cannot write {}", lock.display()))?;
+            // In place, since a full disk would give no new block.
+            let file = File::options().write(true).open(&lock);
+            let length = subject.token.len() as u64;
+            file.and_then(|it| {
+                it.write_all_at(&subject.token, 0).and_then(|()| it.set_len(length))
+            })
+            .with_context(|| format!("cannot write {}", lock.display()))?;
         }
         let file = ImprintFile { file, path, subject };
         file.write(found)?;

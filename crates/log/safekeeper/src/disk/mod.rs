@@ -6,6 +6,7 @@
 //! | `start` | where the log begins | when it is trimmed |
 //! | `wal/` | the log, as PostgreSQL's segment files | and synced before each acknowledgement |
 //! | `progress` | how far the log was synced and committed, under which term, the peers' marks, and the [scars](scars), twice | after each sync of the log, and synced before the acknowledgement |
+//! | `spare/`, `reserve/`, `*.spare` | blocks for the next segments, and for a [full disk](room) | ahead of need |
 //! | `lock` | which imprint is about this directory | at a start that finds none |
 //! | `lease-holders-1.json` | the query nodes that may have a [lease](node::holders) | when that changes, and not synced |
 //! | `unproven/` | the log that was [set aside](aside) when `progress` was lost | once, and read only for a restore |
@@ -17,6 +18,7 @@ mod aside;
 mod files;
 pub mod fuzz;
 mod imprint;
+mod room;
 mod scars;
 mod segments;
 mod store;
@@ -28,7 +30,7 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use backon::{BlockingRetryable, ConstantBuilder};
@@ -41,6 +43,7 @@ use serde::{Deserialize, Serialize};
 use files::NamedFile;
 pub use imprint::ImprintFile;
 use scars::{SavedScars, Scar};
+use segments::Segments;
 pub use store::{BATCH_BYTES, Records, Store, Unreadable, View};
 use syncer::Syncer;
 use writer::Writer;
@@ -48,6 +51,8 @@ use writer::Writer;
 /// Where in its file each copy of the [`Progress`] is. They are overwritten in place, so they are
 /// far enough apart that one torn or lost sector leaves the other.
 const PROGRESS_OFFSETS: [usize; 2] = [0, 32 << 10];
+
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 struct Control {
@@ -109,6 +114,8 @@ pub struct Disk {
     progress: Progress,
     progress_file: NamedFile,
     syncer: Syncer,
+    /// The end of an append that found no room, and when that was last tried.
+    lacks: Option<(Lsn, Instant)>,
     _lock: DirectoryLock,
 }
 
@@ -137,7 +144,18 @@ impl Disk {
     }
 
     pub fn open(config: &NodeConfig) -> Result<(Disk, ImprintFile, Recovered)> {
-        let lock = lock_directory(config)?;
+        let segments = Segments::at(config.cluster.id, &config.dir);
+        segments.with_room(|| {
+            let lock = lock_directory(config)?;
+            segments.drop_unfinished_spare()?;
+            Disk::open_locked(config, lock)
+        })
+    }
+
+    fn open_locked(
+        config: &NodeConfig,
+        lock: DirectoryLock,
+    ) -> Result<(Disk, ImprintFile, Recovered)> {
         let mut disk = match files::load::<Control>(&config.dir.join("control"))? {
             Some(control) => Disk::recover(config, lock, control)?,
             None => {
@@ -280,6 +298,7 @@ impl Disk {
             control_path: config.dir.join("control"),
             writer: Writer::new(store.clone(), start),
             store,
+            lacks: None,
             _lock: lock,
         })
     }
@@ -290,13 +309,16 @@ impl Disk {
 
     pub fn save(&mut self, saved: Saved) -> Result<()> {
         self.control.saved = saved;
-        files::replace(&self.control_path, &self.control)
+        self.store.segments.with_room(|| files::replace(&self.control_path, &self.control))
     }
 
     /// The inner error means that the bytes were not valid log, and were dropped. So are the
-    /// bytes that were meant to follow them.
+    /// bytes that were meant to follow them, and those for which the disk [is full](Disk::is_full).
     pub fn append(&mut self, start: Lsn, bytes: &[u8]) -> Result<Result<(), ScanError>> {
         if start != self.writer.received() {
+            return Ok(Ok(()));
+        }
+        if !self.reaches(start + bytes.len() as u64)? {
             return Ok(Ok(()));
         }
         let appended = self.writer.append(bytes);
@@ -304,6 +326,22 @@ impl Disk {
             self.truncate(self.writer.log_end())?;
         }
         Ok(appended)
+    }
+
+    fn reaches(&mut self, end: Lsn) -> Result<bool> {
+        let reached = room::unless_lacking(self.writer.reach(end))?;
+        self.lacks = reached.is_none().then(|| (end, Instant::now()));
+        Ok(reached.is_some())
+    }
+
+    /// Whether the last append has found no room, and there still is none.
+    pub fn is_full(&mut self) -> Result<bool> {
+        match self.lacks {
+            Some((end, tried)) if tried.elapsed() > FULL_DISK_RETRY_INTERVAL => {
+                Ok(!self.reaches(end)?)
+            }
+            lacks => Ok(lacks.is_some()),
+        }
     }
 
     pub fn pending_bytes(&self) -> usize {
@@ -318,6 +356,8 @@ impl Disk {
     }
 
     pub fn truncate(&mut self, end: LogEnd) -> Result<()> {
+        // A new leader's first records may fit where the last one's did not.
+        self.lacks = None;
         let (_, written) = self.sync()?;
         if end.end < written {
             self.store.add_scar(end, written)?;

@@ -3,6 +3,8 @@
 //! Syncing a file that grows makes the file system commit its journal too, which takes several
 //! times as long. So log is written only into blocks that have been written before: those of a
 //! trimmed segment, or zeros.
+//!
+//! A segment has all its blocks before any log is taken for it, so a full disk never fails a write.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -11,9 +13,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use base::{ClusterId, Lsn};
+use node::vitals::{Disk, disk_of};
 use pgformat::wal::{SEGMENT_BYTES, page_header, parse_segment_name, segment_name, segment_start};
 
 use super::files::{NamedFile, sync_directory};
+use super::room::{self, unless_lacking};
 
 /// Trimming comes in bursts, as the archive grows.
 const SPARES_MAX: usize = 16;
@@ -27,19 +31,20 @@ pub struct Segments {
     cluster: ClusterId,
     wal: PathBuf,
     spares: PathBuf,
+    /// Segments that have blocks and no contents, and are used only when the disk gives no more.
+    reserve: PathBuf,
     unfinished_spare: PathBuf,
 }
 
 impl Segments {
-    pub fn open(cluster: ClusterId, dir: &Path) -> Result<Segments> {
-        let (wal, spares) = (dir.join("wal"), dir.join("spare"));
-        let segments = Segments { cluster, wal, spares, unfinished_spare: dir.join("spare.new") };
-        segments.create_directories()?;
-        Ok(segments)
+    pub fn at(cluster: ClusterId, dir: &Path) -> Segments {
+        let [wal, spares, reserve, unfinished_spare] =
+            ["wal", "spare", "reserve", "spare.new"].map(|name| dir.join(name));
+        Segments { cluster, wal, spares, reserve, unfinished_spare }
     }
 
     pub fn create_directories(&self) -> Result<()> {
-        for path in [&self.wal, &self.spares] {
+        for path in [&self.wal, &self.spares, &self.reserve] {
             fs::create_dir_all(path)
                 .with_context(|| format!("cannot create {}", path.display()))?;
             sync_directory(path)?;
@@ -72,8 +77,15 @@ impl Segments {
             rename(&self.spares.join(segment_name(spare)), &path)?;
             is_new = false;
         }
-        let file = NamedFile::open(&path)?;
-        file.set_length(SEGMENT_BYTES)?;
+        let file = match allot(&path) {
+            Err(error) if is_new && room::is_lacking(&error) => {
+                remove_if_there(&path)?;
+                let Some(reserved) = list(&self.reserve)?.pop() else { return Err(error) };
+                rename(&self.reserve.join(segment_name(reserved)), &path)?;
+                allot(&path)?
+            }
+            allotted => allotted?,
+        };
         if is_new {
             self.zero(&file, 0, ZERO_PIECE_BYTES)?;
         }
@@ -81,16 +93,75 @@ impl Segments {
         Ok(file)
     }
 
-    /// Makes sure that there is a spare. It is slow, and needs no lock.
-    pub fn stock_spare(&self) -> Result<()> {
+    /// Makes sure that there is a spare and a reserve, as far as the disk has room. It is slow, and needs no lock.
+    pub fn stock(&self) -> Result<()> {
         if list(&self.spares)?.is_empty() {
-            let file = NamedFile::open(&self.unfinished_spare)?;
-            for offset in (0..SEGMENT_BYTES).step_by(ZERO_PIECE_BYTES as usize) {
-                self.zero(&file, offset, offset + ZERO_PIECE_BYTES)?;
-            }
-            rename(&self.unfinished_spare, &self.spares.join(segment_name(Lsn::ZERO)))?;
+            self.make(&self.spares.join(segment_name(Lsn::ZERO)), |file| {
+                let mut pieces = (0..SEGMENT_BYTES).step_by(ZERO_PIECE_BYTES as usize);
+                pieces.try_for_each(|offset| self.zero(file, offset, offset + ZERO_PIECE_BYTES))
+            })?;
+        }
+        self.stock_reserve()
+    }
+
+    pub fn stock_reserve(&self) -> Result<()> {
+        let (found, wanted) = (list(&self.reserve)?, room::reserved_segments(self.disk()?));
+        let names = (0..wanted as u64).map(|number| Lsn(number * SEGMENT_BYTES));
+        for name in names.filter(|it| !found.contains(it)) {
+            self.make(&self.reserve.join(segment_name(name)), |file| file.allot(SEGMENT_BYTES))?;
         }
         Ok(())
+    }
+
+    /// It leaves the disk's last blocks to small files.
+    fn make(&self, path: &Path, fill: impl FnOnce(&NamedFile) -> Result<()>) -> Result<()> {
+        if self.disk()?.free_bytes < SEGMENT_BYTES + ZERO_PIECE_BYTES {
+            return Ok(());
+        }
+        let filled = NamedFile::open(&self.unfinished_spare).and_then(|file| fill(&file));
+        match unless_lacking(filled.and_then(|()| rename(&self.unfinished_spare, path)))? {
+            Some(()) => Ok(()),
+            None => remove_if_there(&self.unfinished_spare),
+        }
+    }
+
+    /// Repeats `write` for as long as the disk is full and a segment that holds no log can be given up.
+    pub fn with_room<T>(&self, mut write: impl FnMut() -> Result<T>) -> Result<T> {
+        loop {
+            match write() {
+                Err(error) if room::is_lacking(&error) && self.give_up_one()? => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn give_up_one(&self) -> Result<bool> {
+        for dir in [&self.spares, &self.reserve] {
+            if let Some(segment) = list(dir).unwrap_or_default().pop() {
+                return remove_if_there(&dir.join(segment_name(segment))).map(|()| true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whatever a run that was killed has left of one.
+    pub fn drop_unfinished_spare(&self) -> Result<()> {
+        remove_if_there(&self.unfinished_spare)
+    }
+
+    pub fn disk(&self) -> Result<Disk> {
+        disk_of(&self.wal).with_context(|| format!("cannot measure {}", self.wal.display()))
+    }
+
+    /// How far a log that ends at `flushed` could go in the files that there are. One that is being moved may count twice.
+    pub fn allotted(&self, flushed: Lsn) -> Result<Lsn> {
+        let unfinished = fs::metadata(&self.unfinished_spare).map_or(0, |it| it.len());
+        let unused = (list(&self.spares)?.len() + list(&self.reserve)?.len()) as u64;
+        let mut end = segment_start(flushed);
+        while self.path(end).exists() {
+            end = end + SEGMENT_BYTES;
+        }
+        Ok(end + (unfinished + unused * SEGMENT_BYTES))
     }
 
     /// Durably destroys all log from `from` up to at least `until`.
@@ -98,7 +169,11 @@ impl Segments {
     /// Records that were left there could come back to life once the gap before them is filled.
     pub fn erase(&self, from: Lsn, until: Lsn) -> Result<()> {
         for segment in list(&self.wal)? {
-            if from <= segment && segment < until {
+            if !(from..until).contains(&segment) {
+                continue;
+            }
+            let keep = || self.zero(&allot(&self.path(segment))?, 0, SEGMENT_BYTES);
+            if !room::is_short(self.disk()?) || unless_lacking(keep())?.is_none() {
                 remove(&self.path(segment))?;
             }
         }
@@ -115,11 +190,11 @@ impl Segments {
     /// Their records cannot come back to life: each page's header has its old address.
     pub fn retire_before(&self, position: Lsn) -> Result<()> {
         let retired = list(&self.wal)?.into_iter().filter(|it| *it + SEGMENT_BYTES <= position);
-        let wanted = if node::cores::are_divided() { BUSY_SPARES_MAX } else { SPARES_MAX };
+        let keeps_more = node::cores::are_divided() || room::is_short(self.disk()?);
+        let wanted = if keeps_more { BUSY_SPARES_MAX } else { SPARES_MAX };
         for (spares, segment) in (list(&self.spares)?.len()..).zip(retired) {
-            if spares < wanted {
-                rename(&self.path(segment), &self.spares.join(segment_name(segment)))?;
-            } else {
+            let keep = || rename(&self.path(segment), &self.spares.join(segment_name(segment)));
+            if spares >= wanted || unless_lacking(keep())?.is_none() {
                 remove(&self.path(segment))?;
             }
         }
@@ -144,6 +219,19 @@ fn list(dir: &Path) -> Result<Vec<Lsn>> {
     let entries = fs::read_dir(dir).and_then(Iterator::collect::<io::Result<Vec<_>>>);
     let entries = entries.with_context(|| format!("cannot list {}", dir.display()))?;
     Ok(entries.iter().filter_map(|entry| parse_segment_name(entry.file_name().to_str()?)).collect())
+}
+
+fn allot(path: &Path) -> Result<NamedFile> {
+    let file = NamedFile::open(path)?;
+    file.allot(SEGMENT_BYTES).map(|()| file)
+}
+
+/// At once, unlike [`remove`].
+fn remove_if_there(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.with_context(|| format!("cannot remove {}", path.display())),
+    }
 }
 
 fn rename(from: &Path, to: &Path) -> Result<()> {

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use base::{ClusterId, LogEnd, Lsn, Term};
 use bytes::Bytes;
+use logclient::protocol::Room;
 use node::NodeConfig;
 use parking_lot::Mutex;
 use pgformat::wal::{SEGMENT_BYTES, Scanner, segment_start};
@@ -15,6 +16,7 @@ use tokio::sync::watch;
 
 use super::aside::Aside;
 use super::files::{self, NamedFile};
+use super::room::{self, unless_lacking};
 use super::scars::{Scar, Scars};
 use super::segments::Segments;
 use super::sums::Sums;
@@ -41,6 +43,8 @@ pub struct View {
     pub refusal: Option<String>,
     pub roster: Roster,
     pub is_behind: bool,
+    /// It takes no log, for lack of room.
+    pub is_full: bool,
     /// At its start it was the only voter, so no other has cut its log.
     pub was_alone: bool,
     /// Raised before any log is cut or trimmed. A read is good only if it is the same afterwards.
@@ -91,9 +95,11 @@ impl Store {
     pub(super) fn open(config: &NodeConfig) -> Result<Store> {
         let start_path = config.dir.join("start");
         let start = files::load(&start_path)?.unwrap_or_default();
+        let segments = Segments::at(config.cluster.id, &config.dir);
+        segments.create_directories()?;
         Ok(Store {
             cluster: config.cluster.id,
-            segments: Segments::open(config.cluster.id, &config.dir)?,
+            segments,
             sums: Mutex::default(),
             scars: Mutex::default(),
             aside: Aside::open(&config.dir),
@@ -111,6 +117,7 @@ impl Store {
                 refusal: None,
                 roster: Roster::default(),
                 is_behind: false,
+                is_full: false,
                 was_alone: false,
                 generation: 0,
             }),
@@ -299,7 +306,7 @@ impl Store {
     pub fn trim(&self, start: LogEnd) -> Result<()> {
         let _layout = self.layout.lock();
         if start.end > self.view.borrow().start.end {
-            files::replace(&self.start_path, &start)?;
+            self.segments.with_room(|| files::replace(&self.start_path, &start))?;
             self.publish(|view| {
                 (view.start, view.commit) = (start, view.commit.max(start.end));
                 view.flushed = max_by_key(view.flushed, start, |it| it.end);
@@ -363,12 +370,27 @@ impl Store {
 
     /// Gets the segment after the writer's ready, so that entering it costs nothing.
     pub fn prepare_next_segment(&self) -> Result<()> {
-        self.segments.stock_spare()?;
+        self.segments.stock()?;
         let _layout = self.layout.lock();
         let next = *self.writing.borrow() + SEGMENT_BYTES;
-        let file = self.segments.install(next)?;
-        *self.prepared.lock() = Some((next, file));
+        let file = unless_lacking(self.segments.install(next))?;
+        *self.prepared.lock() = file.map(|file| (next, file));
         Ok(())
+    }
+
+    pub fn stock_reserve(&self) -> Result<()> {
+        self.segments.stock_reserve()
+    }
+
+    /// Whether the segment that holds `position` is there, or could be made.
+    pub fn makes_room_at(&self, position: Lsn) -> Result<bool> {
+        let _layout = self.layout.lock();
+        Ok(unless_lacking(self.segments.install(position))?.is_some())
+    }
+
+    pub fn room(&self) -> Result<Room> {
+        let (disk, View { start, flushed, .. }) = (self.segments.disk()?, self.view());
+        Ok(room::of(disk, start.end, self.segments.allotted(flushed.end)?))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Appends to the log: checks each record, and writes a whole group with one sync.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -19,14 +20,15 @@ pub struct Writer {
     /// The end of the bytes on disk, and the bytes that follow them.
     written: Lsn,
     pending: Vec<u8>,
-    segment: Option<(Lsn, NamedFile)>,
+    /// Those that have been entered, from the one that was last written.
+    segments: VecDeque<(Lsn, NamedFile)>,
 }
 
 impl Writer {
     /// Continues a log that has nothing after `end`.
     pub fn new(store: Arc<Store>, end: LogEnd) -> Writer {
         let scanner = Scanner::new(store.cluster, end);
-        Writer { store, scanner, written: end.end, pending: Vec::new(), segment: None }
+        Writer { store, scanner, written: end.end, pending: Vec::new(), segments: VecDeque::new() }
     }
 
     /// Begins a log at `start`, and writes `preamble` in front of it.
@@ -56,11 +58,24 @@ impl Writer {
         self.scanner.skim(bytes).map(drop)
     }
 
+    /// Opens the segments for the log before `end`. If that fails, nothing has been written.
+    pub fn reach(&mut self, end: Lsn) -> Result<()> {
+        loop {
+            let last = self.segments.back();
+            let next = last.map_or(segment_start(self.written), |(it, _)| *it + SEGMENT_BYTES);
+            if next >= end {
+                return Ok(());
+            }
+            self.segments.push_back((next, self.store.enter_segment(next)?));
+        }
+    }
+
     pub fn sync(&mut self) -> Result<()> {
         if self.pending.is_empty() {
             return Ok(());
         }
         let (began, end) = (Instant::now(), self.received());
+        self.reach(end)?;
         METRICS.written_bytes.inc_by(self.pending.len() as u64);
         // Zeros mark the end in a recycled segment, and spare the kernel reading the old block.
         if !end.0.is_multiple_of(SEGMENT_BYTES) {
@@ -68,13 +83,11 @@ impl Writer {
             self.pending.resize(self.pending.len() + zeros as usize, 0);
         }
         for (at, piece) in by_segment(self.written, &self.pending) {
-            let file = match self.segment.take() {
-                Some((segment, file)) if segment == segment_start(at) => file,
-                _ => self.store.enter_segment(at)?,
-            };
+            self.segments.pop_front_if(|(segment, _)| *segment < segment_start(at));
+            let (segment, file) = &self.segments[0];
+            assert_eq!(*segment, segment_start(at));
             file.write_at(at.0 % SEGMENT_BYTES, piece)?;
             file.sync()?;
-            self.segment = Some((segment_start(at), file));
         }
         let bytes = &self.pending[..end.bytes_since(self.written) as usize];
         self.store.sums.lock().note(self.written, bytes);

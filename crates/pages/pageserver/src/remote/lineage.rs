@@ -1,6 +1,7 @@
 //! Whether a manifest was made from this replica's log. A position alone does not say: after a
 //! rollback that nobody noticed, the log reaches the bucket's position again with other records.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -163,7 +164,11 @@ pub async fn check_log_beyond(shard: &Shard, published: Lsn) -> Result<()> {
             ensure!(run.range.end <= end, run.of_another_history());
             archive::compare(bucket.store(), &shard.config, &run, end).await
         };
-        match compare.await {
+        let compared = tokio::select! {
+            compared = compare => compared,
+            never = blame_silent_safekeepers(shard) => match never {},
+        };
+        match compared {
             Ok(true) => {
                 *proof = Some((run, tag));
                 break;
@@ -176,6 +181,17 @@ pub async fn check_log_beyond(shard: &Shard, published: Lsn) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A write to the store waits for the comparison, and would else be taken for a request that has no answer.
+async fn blame_silent_safekeepers(shard: &Shard) -> Infallible {
+    loop {
+        tokio::time::sleep(SAFEKEEPERS_WITHIN).await;
+        if let Err(error) = logclient::committed_position(&shard.config.cluster).await {
+            let problem = format!("uploads wait for the safekeepers: {error}");
+            return shard.health.keep_reporting(Concern::Safekeepers, problem).await;
+        }
+    }
 }
 
 /// As [`check_log_beyond`], but a shard needs an uploader even when no safekeeper answers.
