@@ -16,6 +16,7 @@ mod labels;
 mod locks;
 mod members;
 mod omissions;
+mod paths;
 mod precautions;
 mod roles;
 mod rows;
@@ -204,14 +205,23 @@ impl Import<'_> {
         let constants = definitions::Constants::of(&source.server).await?;
         let set_sequences = sequences::read(&source.server, &source.sequences).await?;
         roles::copy(&source.server, cluster, self.tell).await?;
-        let restore = async |options: &[&str]| {
-            let mut restore = target.with_plain_money().command("pg_restore");
+        let restore_as = async |session: &Server, options: &[&str]| {
+            let mut restore = session.with_plain_money().command("pg_restore");
             restore.args(["--exit-on-error", "--no-tablespaces"]).args(options).arg(dump);
             finish(restore.spawn()?).await.context("cannot restore the schema")
         };
+        let restore = async |options: &[&str]| restore_as(&target, options).await;
         let keeping_labels = labels::keeping_oids(&source.server, &draft.name).await?;
         let precautions = precautions.run(&keeping_labels).await?;
-        restore(&["--section=pre-data"]).await?;
+        let path = source.server.query::<Name>(paths::SCHEMAS).await?;
+        if path.is_empty() {
+            restore(&["--section=pre-data"]).await?;
+        } else {
+            let [first, rest] = paths::split(target.command("pg_restore"), dump).await?;
+            restore_as(&paths::logging_in_with(&target, &path), &[&first]).await?;
+            cluster.execute(&format!("ALTER DATABASE {} RESET search_path", draft.name)).await?;
+            restore(&["--section=pre-data", &rest]).await?;
+        }
         undumped::copy(&source.server, &target, "").await?;
         roles::refuse_unsafe_negators(&target).await?;
         let precautions = precautions.hide_rows(&source.with_row_security).await?;

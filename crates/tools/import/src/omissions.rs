@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
+use crate::builtins;
 use crate::members::{Extension, by_extension};
 use crate::server::{Server, as_json, ask, run};
 use crate::snapshot::{BEGIN, Snapshot};
-use crate::twin::{self, Contents};
-use crate::{Name, builtins};
+use crate::twin::{self, Contents, Recipe};
 
 const NAMED_MAX: usize = 20;
 
@@ -62,10 +62,9 @@ struct Trait {
 /// What the source has that no dump has.
 pub struct Omissions {
     source: Server,
-    encoding: String,
     traits: Vec<Trait>,
     contents: Contents,
-    recipe: Vec<Name>,
+    recipe: Recipe,
 }
 
 /// The names of what the source has changed, by extension, or under `None` for what is built in. What has met no twin has no entry.
@@ -74,10 +73,9 @@ type Changes<'a> = BTreeMap<Option<&'a str>, BTreeSet<String>>;
 impl Omissions {
     pub async fn of(source: &Snapshot) -> Result<Omissions> {
         let (session, traits) = ask(source.session().await?, &as_json(LISTING)).await?;
-        let (session, recipe) = ask(session, &as_json(twin::RECIPE)).await?;
+        let (session, recipe) = Recipe::read(session, &source.encoding).await?;
         let (_, contents) = Contents::read(session).await?;
-        let (source, encoding) = (source.server.clone(), source.encoding.clone());
-        Ok(Omissions { source, encoding, traits, contents, recipe })
+        Ok(Omissions { source: source.server.clone(), traits, contents, recipe })
     }
 
     /// Fails unless the `copy` has it too, or it is as PostgreSQL or an extension made it.
@@ -124,14 +122,14 @@ impl Omissions {
         let is_same_major = changes.contains_key(&None);
         let mut made = None;
         let make = async || {
-            let made = twin::contents(copy, &self.recipe, &self.encoding, tell).await;
+            let made = twin::contents(copy, &self.recipe, tell).await;
             made.context("cannot make the source's extensions in the cluster")
         };
         if is_same_major && lacks_twin(&changes) {
             self.compare(made.insert(make().await?), &mut changes);
         }
         if lacks_twin(&changes) || changes.values().any(|it| !it.is_empty()) {
-            match twin::contents(&self.source, &self.recipe, &self.encoding, tell).await {
+            match twin::contents(&self.source, &self.recipe, tell).await {
                 Ok(twin) => self.compare(&twin, &mut changes),
                 Err(error) => tell(&format!(
                     "The source cannot show what its built-in objects and extensions were like at first: {error:#}."

@@ -16,10 +16,10 @@ use anyhow::{Context, Result};
 use serde::Deserialize;
 use tokio::process::Child;
 
-use crate::Name;
 use crate::builtins::{self, Builtin};
 use crate::members::{self, Member};
 use crate::server::{Server, as_json, ask, finish, first_line, literal, run};
+use crate::{Name, paths};
 
 const PREFIX: &str = "tidemark_twin_";
 
@@ -30,12 +30,26 @@ const UNHURRIED: &str = "SET synchronous_commit = local";
 const BRIEFLY: &str = "SET lock_timeout = '2s'; SET statement_timeout = '5min'; SET idle_in_transaction_session_timeout = '1min'";
 
 /// A statement for each extension. One that cannot be made is left out.
-pub const RECIPE: &str = r"
+const STATEMENTS: &str = r"
     SELECT format('DO %L;', format(
         'BEGIN IF to_regnamespace(%1$L) IS NULL THEN CREATE SCHEMA %1$s; END IF;
                CREATE EXTENSION IF NOT EXISTS %2$I SCHEMA %1$s VERSION %3$L;
          EXCEPTION WHEN OTHERS THEN END', extnamespace::regnamespace, extname, extversion)) AS name
     FROM pg_extension ORDER BY oid";
+
+pub struct Recipe {
+    statements: Vec<Name>,
+    path: Vec<Name>,
+    encoding: String,
+}
+
+impl Recipe {
+    pub async fn read(session: Child, encoding: &str) -> Result<(Child, Recipe)> {
+        let (session, statements) = ask(session, &as_json(STATEMENTS)).await?;
+        let (session, path) = ask(session, &as_json(paths::SCHEMAS)).await?;
+        Ok((session, Recipe { statements, path, encoding: encoding.to_owned() }))
+    }
+}
 
 /// What no dump has, of one database.
 pub struct Contents {
@@ -64,13 +78,9 @@ const MAKER: &str = "
     SELECT rolsuper AS is_superuser, current_setting('server_version_num')::int >= 150000 AS has_providers
     FROM pg_roles WHERE rolname = current_user AND (rolsuper OR rolcreatedb) AND NOT pg_is_in_recovery()";
 
-/// Makes a twin on the `server` by the [`RECIPE`], reads it, and drops it.
-pub async fn contents(
-    server: &Server,
-    recipe: &[Name],
-    encoding: &str,
-    tell: &dyn Fn(&str),
-) -> Result<Contents> {
+/// Makes a twin on the `server` by the `recipe`, reads it, and drops it.
+pub async fn contents(server: &Server, recipe: &Recipe, tell: &dyn Fn(&str)) -> Result<Contents> {
+    let Recipe { statements, path, encoding } = recipe;
     let maker = server.query::<Maker>(MAKER).await?.pop();
     let Maker { is_superuser, has_providers } =
         maker.context("that takes a role with CREATEDB, on a primary")?;
@@ -93,10 +103,11 @@ pub async fn contents(
         let (mut keeper, _) = first_line(keeper, &create).await?;
         let read = async {
             let hold = format!("{BRIEFLY}; BEGIN; COMMENT ON DATABASE {name} IS NULL;");
-            let reader = run(server.database(&name).psql(&[])?, &hold).await?;
+            let twin = paths::logging_in_with(&server.database(&name), path);
+            let reader = run(twin.psql(&[])?, &hold).await?;
             drop(keeper.stdin.take());
             // An update may have made an extension need one that is younger.
-            let script = String::from_iter(recipe.iter().chain(recipe).map(|it| &*it.name));
+            let script = String::from_iter(statements.iter().chain(statements).map(|it| &*it.name));
             let script = format!("\\o /dev/null\n{script} SET search_path = pg_catalog;\n\\o");
             Ok(Contents::read(run(reader, &script).await?).await?.1)
         };
