@@ -59,6 +59,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [112](112-one-running-backend-and-sessions-that-move.md) One backend runs on each core, and sessions move to shorter queues
 - [181](181-a-gateway-hands-over-its-sessions.md) A gateway hands its sessions to its new process
 - [183](183-a-rush-of-logins.md) A rush of logins leaves warm backends warm
+- [285](285-a-vanished-peer-loses-its-locks.md) A vanished peer loses its locks in seconds, on its kernel's silence alone
 
 ## The log
 
@@ -69,6 +70,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [55](55-a-stale-latest-after-a-rollback.md) A stale `latest` after a hidden rollback
 - [87](87-a-disk-that-may-have-gone-back.md) A disk that may have gone back
 - [121](121-a-slow-witness-is-waited-for-again.md) A slow witness is waited for again, when the safekeepers are in doubt
+- [280](280-full-safekeepers-refuse-only-writes.md) Full safekeepers refuse only writes
 
 ## Pageservers
 
@@ -104,6 +106,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [102](102-more-small-uploads-at-once.md) More small uploads at once
 - [136](136-a-sweep-lists-what-has-grown-old.md) A sweep lists what has grown old
 - [215](215-verify-and-restore-in-pieces.md) `verify` in pieces, and copies bounded by bytes
+- [276](276-an-epoch-has-random-digits.md) An epoch has random digits
 
 ## From pages to rows, and the lake
 
@@ -124,6 +127,9 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [100](100-a-decimal-for-a-numeric-with-no-precision.md) A decimal for a numeric with no precision
 - [101](101-parquet-by-column-chunk.md) Parquet by column chunk
 - [135](135-iceberg-is-derived-from-the-cuts.md) Iceberg is derived from the cuts
+- [255](255-the-file-at-metadata-location.md) The file at `metadata-location` has the answer's names, or does not exist
+- [256](256-one-position-for-any-engine.md) The warehouse `DATABASE@now` gives any engine one position
+- [275](275-an-earlier-lake-is-proven-before-it-is-read.md) An earlier release's lake is proven before it is read
 
 ## The analytic endpoint
 
@@ -157,6 +163,10 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [207](207-row-security-in-the-engine.md) Row security in the engine
 - [208](208-temporary-tables.md) Temporary tables, and keeping a result
 - [227](227-the-order-of-union-all.md) The order of UNION ALL
+- [265](265-a-kept-literal-is-proven-or-refused.md) A literal that PostgreSQL keeps is proven the same, or refused
+- [270](270-temporary-tables-refuse-what-goes-by-a-guess.md) Temporary tables and held cursors do what PostgreSQL does, or refuse
+- [271](271-the-catalogs-beside-a-temporary-table.md) A query on the catalogs must rule the temporary tables out
+- [272](272-sizes-and-nans-that-are-not-known.md) An unknown size is refused, and withholding a NaN waits for `verify`
 
 ## The peak, and size
 
@@ -191,6 +201,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [166](166-a-package.md) A package, with PostgreSQL 18 in it where the distribution has none
 - [238](238-moving-ten-gigabytes.md) Moving ten gigabytes
 - [239](239-the-job-and-faults-on-18.md) Kestrel's job, and faults, on 18
+- [260](260-the-import-compares-with-a-twin.md) The import compares the source with a twin
 
 ## Testing
 
