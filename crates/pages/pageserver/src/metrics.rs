@@ -3,7 +3,9 @@
 use std::sync::LazyLock;
 
 use prometheus::core::Collector;
-use prometheus::{Histogram, HistogramOpts, IntCounter, IntGauge, IntGaugeVec, Opts};
+use prometheus::{
+    Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts,
+};
 
 pub struct Metrics {
     pub ingested_bytes: IntCounter,
@@ -54,6 +56,7 @@ pub struct Metrics {
     pub oldest_position: IntGauge,
     pub holders: IntGauge,
     pub held_bytes: IntGauge,
+    pub rounds: IntCounterVec,
     pub sweeps: IntCounter,
     pub uploaded_bytes: IntCounter,
     pub deleted_objects: IntCounter,
@@ -115,11 +118,19 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     oldest_position: gauge("oldest_position", "The oldest readable position"),
     holders: gauge("holders", "Processes that hold positions against retention"),
     held_bytes: gauge("held_bytes", "Log that is older than the retention, and kept for a holder"),
+    rounds: register(IntCounterVec::new(
+        options("rounds_total", "Rounds of background work that have ended"),
+        &["job"],
+    )),
     sweeps: counter("sweeps_total", "Times that the bucket was listed for what to delete"),
     uploaded_bytes: counter("uploaded_bytes_total", "Layers and log put in the bucket"),
     deleted_objects: counter("deleted_objects_total", "Objects deleted from the bucket"),
     store_errors: counter("store_errors_total", "Requests to the object store that failed"),
 });
+
+pub fn count_round(job: &str) {
+    METRICS.rounds.with_label_values(&[job]).inc();
+}
 
 /// Adds one to a gauge for as long as it lives.
 pub struct Counted(&'static IntGauge);

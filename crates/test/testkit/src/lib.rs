@@ -25,6 +25,7 @@ mod forgery;
 pub mod manual;
 pub mod oracle;
 mod ports;
+mod rounds;
 mod sparse;
 mod sql;
 mod status;
@@ -43,6 +44,7 @@ use tokio::process::Command;
 pub use cluster::Cluster;
 pub use faults::is_crash;
 pub use ports::Ports;
+pub use rounds::Job;
 pub use sql::{RowsAt, connect, force_parallel_query, is_18, postgres_program, psql, try_connect};
 pub use status::{NodeStatus, Status, StoreStatus};
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use pgformat::wal::segment_name;
-use testkit::{Cluster, run, wait_until};
+use testkit::{Cluster, Job, run, wait_until};
 use tokio::process::Command;
 
 use crate::losses::{
@@ -166,8 +166,7 @@ async fn what_is_aside_outlasts_an_older_copy_of_the_bucket() {
     cluster.start_node(follower).await;
     let has_noticed = async || cluster.log(follower).contains("older");
     wait_until("the replica to notice", has_noticed).await;
-    // Nothing is to happen, so there is nothing to wait for.
-    tokio::time::sleep(Duration::from_secs(6)).await;
+    cluster.wait_for_round(follower, Job::Aside).await;
     assert!(kept.exists());
 
     exchange(&older, &newer).await;

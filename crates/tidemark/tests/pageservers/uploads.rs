@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use base::Lsn;
 use node::State;
 use pgformat::wal::{LogEnd, Scanner, segment_name};
-use testkit::{Cluster, wait_until};
+use testkit::{Cluster, Job, wait_until};
 
 use crate::support::*;
 
@@ -69,6 +69,29 @@ async fn after_a_checkpoint_the_bucket_alone_holds_everything() {
     cluster.kill(REPLICAS[1]).await;
     cluster.start_node(REPLICAS[1]).await;
     expected.assert_served_by(&cluster, REPLICAS[1], at).await;
+}
+
+#[tokio::test]
+async fn rounds_publish_and_sweep_without_being_asked() {
+    let cluster = start(&["--retention", "10s"]).await;
+    let (uploader, _) = roles(&cluster).await;
+    let sweeps = metric(&cluster, uploader, "sweeps_total").await;
+    let oldest = metric(&cluster, uploader, "oldest_position").await;
+    cluster.checkpoint().await;
+    cluster.psql("CREATE TABLE later ()").await;
+    let at = cluster.position().await;
+    // It cannot apply so much before the first of it is in a layer.
+    write_megabytes(&cluster, 24).await;
+    let end = cluster.position().await;
+    let has_applied = async || cluster.status_of(uploader).await.consumed >= Some(end);
+    wait_until("the uploader to apply it", has_applied).await;
+    cluster.wait_for_round(uploader, Job::Upload).await;
+    assert!(cluster.status_of(uploader).await.archived >= Some(at));
+
+    let has_moved = async || metric(&cluster, uploader, "oldest_position").await > oldest;
+    wait_until("the oldest position to move", has_moved).await;
+    cluster.wait_for_round(uploader, Job::Sweep).await;
+    assert!(metric(&cluster, uploader, "sweeps_total").await > sweeps);
 }
 
 /// Checks every record of the archive, from the cluster's first.

@@ -23,6 +23,7 @@ use crate::layer::{self, Layer, LayerId, LayerKind, Span};
 use crate::layer_map::Catalog;
 use crate::manifest::{Manifest, Published};
 use crate::merging::Merger;
+use crate::metrics::count_round;
 use crate::shard::Shard;
 use crate::{cache, eviction, read, repair, retention};
 
@@ -66,6 +67,7 @@ pub async fn run(
             next_round = Instant::now() + interval;
             stored = round(shard, stored, with_snapshot, &mut confirmed, merger).await?;
             shard.health.clear(Concern::Upload);
+            count_round("upload");
         }
         for checkpoint in waiting.extract_if(.., |it| it.position <= stored.manifest.position) {
             let _ = checkpoint.done.send(());

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Deposed, Swept, own};
 use crate::manifest::Generation;
-use crate::metrics::METRICS;
+use crate::metrics::{METRICS, count_round};
 use crate::shard::Shard;
 
 const INTERVAL_MIN: Duration = Duration::from_secs(5);
@@ -50,6 +50,7 @@ pub async fn run<F: Future<Output = Result<Vec<Path>>>>(
             METRICS.sweeps.inc();
             (garbage, listed) = (find().await?, Some((oldest, Instant::now())));
         }
+        count_round("sweep");
     }
 }
 

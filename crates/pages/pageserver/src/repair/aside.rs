@@ -23,6 +23,7 @@ use crate::disk::Disk;
 use crate::layer::{Layer, LayerId, LayerKind, LayerReader, MERGED_PREFIX, Span};
 use crate::layer_map::LayerMap;
 use crate::manifest::{Manifest, Published};
+use crate::metrics::count_round;
 use crate::remote::check_fit;
 use crate::shard::Shard;
 
@@ -126,6 +127,7 @@ pub async fn run(shard: &Arc<Shard>) {
                 tracing::warn!("cannot delete what was set aside: {error}");
             }
         }
+        count_round("aside");
         sleep(POLL_INTERVAL).await;
     }
     shard.disk.count_aside(&aside, &[]);
