@@ -9,7 +9,7 @@ CREATE TABLE o (c int, ts int, items text[]); INSERT INTO o VALUES (1, 1, '{a}')
 CREATE DOMAIN pos AS int[]; CREATE TABLE d (x pos[]); INSERT INTO d VALUES (NULL);
 CREATE TABLE big AS SELECT i, md5(i::text) s FROM generate_series(1, 1000000) i; ANALYZE;
 SQL
-answer() { psql -XqA -v VERBOSITY=sqlstate "$1" -c "SET statement_timeout = '10s'" -c "$2" 2>&1 | sort; }
+answer() { psql -XqA -v VERBOSITY=sqlstate "$1" -c "SET statement_timeout = '10s'; SET client_min_messages = warning" -c "$2" 2>&1 | sort; }
 while read -r sql; do
     rows=$(answer "$OLTP" "$sql") columns=$(answer "$OLAP" "$sql")
     [[ $rows == "$columns" || $statements == wrong* && $columns == *0A000* ]] || bad "$sql"
