@@ -235,9 +235,13 @@ test-huge:
 # The dashboard in a real browser. Debian has the package; elsewhere, put a `chromium` on the PATH.
 # It gets a session of its own, for the reason in scripts/time-test.
 .PHONY: test-browser
-test-browser: test-programs
+test-browser: test-programs browser-program
 	@scripts/install-dependencies --browser
 	setsid --wait cargo test --locked --workspace --test browser
+
+.PHONY: browser-program
+browser-program: test-dependencies
+	cargo test --locked --workspace --test browser --no-run
 
 # deploy/alerts.yml against made-up outages. It needs Prometheus's promtool.
 .PHONY: test-alerts
