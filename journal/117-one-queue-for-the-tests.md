@@ -1,5 +1,7 @@
 # One queue for the tests
 
+Since [251](251-the-scripts-join-the-queue.md) the bugs' scripts are in this queue too, and a test's places are stored.
+
 **The problem.** `.ci/run` took 38 to 62 minutes on 32 cores. Clippy, the development build and the release build ran in a row. The tests ran eight clusters at a time,
 five programs at a time in alphabetical order, and the known issues' scripts came last.
 

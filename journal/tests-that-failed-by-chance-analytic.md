@@ -44,3 +44,17 @@ The changes were read. Those to the union, `ties`, `hostile` and `pins` are as s
 - Each query of `corners.sql`, `domains.sql` and `crates/olap/sql/tests/sql` was put to one query node between 2 and 300 times, as far as 0.6 s allowed (0.04 s for the simplest). No answer varied in a way that its test compares.
 
 That rules out only what fails often. The `exactness` tests still draw their statements and positions anew in each run, on purpose: a failure there may be the system's.
+
+## `cache`: `pins::long_readers_writers_and_builds_pin_nothing_that_others_write`
+
+**How it showed.** On a slow machine it once gave up after 120 s in its paused `CREATE INDEX`.
+
+**Wrong guess.** That pinned pages kept the cache over its bound. They are 2.8 MB of 8, from the pause to the end.
+
+**Cause.** The test was wrong. The two builds are paused on purpose through all of it, so their patience covered every other step together, and always ended first.
+Of 64 s at a load of 160, the update took 41 and the hash index's build 12: both touch that index's pages at random, and it is as large as the cache. Each wait for the bound took under a second.
+
+**Change.** The builds' patience begins when they are released, and the two long statements have one each. On one core that the two shared, the old test failed with the same message, and the new one passed in 180 s.
+The first failure's own logs were not kept.
+
+**As strict.** The statements, the bound and the assertions are the same. A build that ends before its release now fails the test.

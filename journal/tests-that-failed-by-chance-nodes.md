@@ -114,3 +114,21 @@ Only a client of the gateway finishes those, and the scenario cuts the gateway o
 
 **Change.** Before another try, what was left prepared is committed. The first try, the limits and the state that is judged are the same.
 Checked independently, by reading: it is as strict. A writer in flight can still prepare afterwards.
+
+## L5's expected failure, `last_copy_stays_aside_without_its_skeleton`
+
+**How it showed.** It passed once on a very busy machine, which fails CI.
+
+**Wrong guess.** That the changes under the image outlive their log. In six runs, four of them starved, they had expired with it.
+
+**Cause.** The script was wrong. The bug needs an image from beyond the follower's reach, but an image is made at the newest cut. If the set-up is slow, the table is imaged before the next cut,
+at a position that the follower has. That makes the same image again, and the rows are rightly read. With 70 s of delay before the follower's crash, the old script passed.
+
+**Change.** A cut is published after the follower has gone, and the script checks that the image is beyond it. With the same delay it fails, as it should, and its control still passes.
+
+## Waiting for a round
+
+Most of these tests raced a round of background work, or slept in the hope of covering one. A pageserver now counts the rounds that have ended, by job, in `tidemark_pageserver_rounds_total`.
+`Cluster::wait_for_round` waits for two more, so that one began after the call. A checkpoint would force a round, but then nothing tests those that come unasked.
+
+`last_copies::what_is_aside_outlasts_an_older_copy_of_the_bucket` slept for 6 s, to cover a round of 5. On a starved machine it could pass without one. It now waits for the round, which is stricter.
