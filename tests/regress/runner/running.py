@@ -105,7 +105,7 @@ def run_case(script: Script, case: str, program: Path, log: Path) -> Verdict:
     seconds = os.environ.get("SCRIPT_SECONDS") or str(OPEN_SECONDS if script.is_open else MENDED_SECONDS)
     # The cluster goes here, so that a script which is cut off leaves nothing.
     scratch = tempfile.mkdtemp(prefix="")
-    os.chmod(scratch, 0o755)
+    os.chmod(scratch, 0o1777)
     variables = [f"TMPDIR={scratch}", f"BIN={program}", *case.split()]
     variables += [f"OLD={earlier_program(script)}"] if script.release else []
     command = [*ISOLATED, seconds, "env", *variables, f"./{script.name}.sh", str(program)]
