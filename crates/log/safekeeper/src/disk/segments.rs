@@ -106,7 +106,8 @@ impl Segments {
 
     pub fn stock_reserve(&self) -> Result<()> {
         let (found, wanted) = (list(&self.reserve)?, room::reserved_segments(self.disk()?));
-        let names = (0..wanted as u64).map(|number| Lsn(number * SEGMENT_BYTES));
+        // No log gets that far, so nobody takes one for a part of it.
+        let names = (0..wanted as u64).map(|it| segment_start(Lsn(u64::MAX - it * SEGMENT_BYTES)));
         for name in names.filter(|it| !found.contains(it)) {
             self.make(&self.reserve.join(segment_name(name)), |file| file.allot(SEGMENT_BYTES))?;
         }
