@@ -26,7 +26,7 @@ Autovacuum waits instead, since after an error it would begin again each minute.
 | **Refuse at a floor of at most 320 MB, and slow through the last fifth of what the log can have** | Chosen. The same as the above on a disk of its own, but for the smaller floor |
 
 A safekeeper gives two *positions*, and not its free bytes. They do not change as the log grows, so an old answer is still right, a member that lags needs no allowance, and the majority is found as for a commit.
-They travel by a call of their own. A field in the acknowledgement would have changed the protocol's version, which must be equal on both sides, and been on the commit path.
+They travel by a call of their own, in version 3 of the protocol, which safekeepers serve beside 2. A field in the acknowledgement would have changed the version that commits use, which must be equal on both sides, and been on the commit path.
 The status has no address for a safekeeper that was added since the primary's file was written.
 
 A voter that has been silent for five seconds is left out, so that a full one is then needed. It was 1.5 s at first: with one disk full, a hiccup of another member would have become errors.

@@ -73,7 +73,7 @@ impl Link {
     pub async fn tell(&mut self, call: &Call) -> Result<()> {
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
-            None => self.connect().await?,
+            None => self.connect_by(call.protocol()).await?,
         };
         if let Err(error) = connection.0.send(call).await {
             return Err(self.failed(error.into()));
@@ -94,11 +94,15 @@ impl Link {
 
     /// A new connection, for a caller that streams in both directions.
     pub(crate) async fn connect(&mut self) -> Result<(Sender, Receiver)> {
+        self.connect_by(PROTOCOL).await
+    }
+
+    async fn connect_by(&mut self, protocol: wire::Protocol) -> Result<(Sender, Receiver)> {
         sleep_until(self.next_attempt).await;
         self.next_attempt = Instant::now() + CONNECT_INTERVAL;
         let connecting = async {
             let mut connection =
-                wire::connect(&self.safekeeper.address, &self.credentials, PROTOCOL).await?;
+                wire::connect(&self.safekeeper.address, &self.credentials, protocol).await?;
             connection.0.send(&Call::MeantFor(self.safekeeper.id)).await.map(|()| connection)
         };
         match timeout(CONNECT_TIMEOUT, connecting).await {

@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 pub const PROTOCOL: wire::Protocol =
     wire::Protocol { name: "safekeeper", version: 2, frame_bytes_max: 17 << 20 };
 
+/// Adds the calls about a safekeeper's disk. Only they ask for it, so that commits go on while the safekeepers are upgraded in turn.
+pub const DISK_PROTOCOL: wire::Protocol = wire::Protocol { version: 3, ..PROTOCOL };
+
 /// A safekeeper that needs longer for a [`LogCall`] sends empty pieces meanwhile.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -24,6 +27,16 @@ pub enum Call {
     Log(LogCall),
     /// Comes first, and is not answered. An old address may be another safekeeper's by now.
     MeantFor(MemberId),
+}
+
+impl Call {
+    /// The earliest version that has this call.
+    pub(crate) fn protocol(&self) -> wire::Protocol {
+        match self {
+            Call::Log(LogCall::SetAside { .. } | LogCall::Room) => DISK_PROTOCOL,
+            _ => PROTOCOL,
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

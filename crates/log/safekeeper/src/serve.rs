@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use base::{LogEnd, Lsn};
 use bytes::Bytes;
-use logclient::protocol::{Call, Committed, LogCall, PROTOCOL, member_id};
+use logclient::protocol::{Call, Committed, DISK_PROTOCOL, LogCall, PROTOCOL, member_id};
 use node::NodeConfig;
 use quorum::{Address, Fetch, Fetched, MemberId, Offer, Reply, Request};
 use serde::Serialize;
@@ -74,7 +74,7 @@ impl Server {
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
         let credentials = self.credentials.clone();
         let handle = move |sender, receiver| self.clone().connection(sender, receiver);
-        wire::serve(listener, credentials, PROTOCOL, handle).await;
+        wire::serve_any(listener, credentials, [PROTOCOL, DISK_PROTOCOL], &[], handle).await;
     }
 
     async fn connection(self: Arc<Self>, sender: Sender, receiver: Receiver) -> Result<()> {
