@@ -254,6 +254,11 @@ test-alerts:
 bench-peak: build
 	target/release/bench-peak $(ARGS)
 
+# Where the time of Kestrel's job goes, on a new cluster. ARGS go to `tidemark bench`: ARGS="--time 4m --rate 60000".
+.PHONY: time-peak
+time-peak: build
+	scripts/time-peak target/release/tidemark $(ARGS)
+
 # Kestrel's job at its peak through each fault, with a verdict on each. About 25 minutes, and 80 GB of disk.
 .PHONY: bench-faults
 bench-faults: build
