@@ -6,7 +6,7 @@ where the row store cannot send it or once it is taken out of the value ([W135](
 **Sizes are mended.** No position has the size of an unlogged table, so it is refused in a list too. That removes the code which told a plain list from a sum, and costs a bare `\dt+` in a database with such a table.
 `query/sum_of_sizes_lacks_an_unlogged_table` demanded the list with its null. It now demands PostgreSQL's answer or 0A000, and an answer where the table is left out.
 
-**The NaN is still open.**
+**The NaN stayed open,** until [295](295-a-nan-is-packed-in-a-held-text.md).
 
 | Option | Verdict |
 |---|---|

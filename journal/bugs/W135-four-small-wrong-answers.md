@@ -24,13 +24,10 @@
 
 **The null in a plain list** is now refused too ([272](../272-sizes-and-nans-that-are-not-known.md)). The test is `query/list_of_sizes_lacks_an_unlogged_table`.
 
-## What stays open
+## The NaN's sign
 
-A third fix of these two was built, and broke `verify`. Entry 272 has its patch, and what it still needs.
+**Mended** ([295](../295-a-nan-is-packed-in-a-held-text.md)): the held text keeps the bits. `query/odd_nan_keeps_its_bits_in_the_lake` fails at e56d42f9, as do
+`query/nan_loses_its_sign_without_the_row_store` and `query/nan_that_is_taken_out_loses_its_sign`.
 
-**A NaN that the row store cannot send** (`analysts/nan_loses_its_sign_without_the_row_store`). Refusing it was built twice, and undone twice.
-The first went by the letters `NaN`, in a text field too ([B234](B234-an-ordinary-nan-was-refused.md)). The second took the value apart, and refused only a float that was held as text. The script then passed.
-But an ordinary NaN has the same text, and the engine must send that: `analytic styles::every_value_is_sent_as_postgresql_sends_it` failed on its points. A whole table's export is too high a price for one bit.
-
-**A NaN that is taken out of a composite** (`analysts/nan_that_is_taken_out_loses_its_sign`) is an ordinary float by the time that it is sent. Its sign went when the lake's text was written.
-Keeping it takes another form of such columns, which other engines read. Refusing it where it is taken out would fail text results, which are right.
+Refusing such a NaN had been built twice, and undone twice. The first went by the letters `NaN`, in a text field too ([B234](B234-an-ordinary-nan-was-refused.md)). The second refused only a float that was held as text.
+But an ordinary NaN had the same text, and `analytic styles::every_value_is_sent_as_postgresql_sends_it` failed on its points. A third fix withheld the value, and broke `verify` (entry 272).

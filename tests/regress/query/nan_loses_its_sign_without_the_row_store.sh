@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: W135
-# State: open
+# State: mended
 # W135. In binary, a NaN loses its sign in a composite that the row store cannot send (P175).
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/compare.sh"
 export PGOPTIONS="-c client_min_messages=error"

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: W135
-# State: open
+# State: mended
 # W135. In binary, a NaN that is taken out of a composite lacks its sign (P175). The control is a column of its own.
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/compare.sh"
 export PGOPTIONS="-c client_min_messages=error"

@@ -13,11 +13,11 @@ use arrow_array::types::{
     Date32Type, Decimal128Type, Int32Type, Int64Type, Time64MicrosecondType,
     TimestampMicrosecondType,
 };
-use arrow_array::{Array, ArrayRef, ListArray, UInt32Array};
+use arrow_array::{Array, ArrayRef, BooleanArray, ListArray, UInt32Array};
 use arrow_buffer::{NullBuffer, OffsetBuffer};
 use arrow_cast::cast;
 use arrow_schema::{DataType, Field, FieldRef, TimeUnit};
-use types::named::held_value;
+use types::named::{has_packed_part, held_value};
 use types::time::{MICROS_PER_DAY, UNIX_EPOCH_DAYS, UNIX_EPOCH_MICROS};
 use types::{ArrayType, ColumnBuilder, EnumType, PgType, Value, Zone, text};
 
@@ -94,6 +94,11 @@ fn store_plain(values: &ArrayRef, ty: &PgType, kind: Type, zone: &Zone) -> Resul
             let micros = values.as_primitive::<Int64Type>();
             let shifted = micros.unary_opt::<_, TimestampMicrosecondType>(shift);
             Arc::new(shifted.with_data_type(stored_type))
+        }
+        // Other engines must get PostgreSQL's text.
+        (Type::String, PgType::Printed(_)) => {
+            let is_packed = BooleanArray::from_unary(values.as_string_view(), has_packed_part);
+            arrow_select::nullif::nullif(values, &is_packed)?
         }
         (Type::String, _) if ty.arrow() != stored_type => print(values, ty, zone)?,
         _ => cast(values, &stored_type)?,

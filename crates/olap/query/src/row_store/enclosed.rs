@@ -4,6 +4,7 @@ use itertools::Itertools;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use sql::{SYSTEM_COLUMNS, TableColumn};
 use types::named::Kind;
+use types::named::is_more_than_its_text;
 use types::{Array, Definitions, Error, PgType, Result, Value, Zone, text};
 
 use super::Request;
@@ -76,6 +77,7 @@ impl Request {
             return Err(refusal("so large a temporary table as"));
         }
         let (texts, zone) = (PgType::Text.array().ok_or_else(|| refusal(""))?, self.plain_zone());
+        let negative_nan = || Value::Text("-NaN".to_owned());
         let (mut outputs, mut arrays) = (vec![], vec![]);
         for (place, column) in table.shape.columns.iter().enumerate() {
             let ty = type_name(column, sql::Catalog::definitions(&self.tables));
@@ -83,6 +85,10 @@ impl Request {
             outputs.push(format!("CAST(c{place} AS {ty}) AS {}", escape_identifier(&column.name)));
             let printed = table.values(place).map(|value| match value? {
                 Value::Null => Ok(Value::Null),
+                // Arithmetic makes this one, and PostgreSQL reads its sign.
+                Value::Float4(it) if (-it).to_bits() == f32::NAN.to_bits() => Ok(negative_nan()),
+                Value::Float8(it) if (-it).to_bits() == f64::NAN.to_bits() => Ok(negative_nan()),
+                value if is_more_than_its_text(&value) => Err(refusal("the bits of a NaN in")),
                 value => text::to_string(&value, &column.ty, &zone).map(Value::Text),
             });
             let array =

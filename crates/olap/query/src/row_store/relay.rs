@@ -157,6 +157,10 @@ impl Request {
             (Value::Bytes(own), PgType::Opaque(_)) => {
                 return Ok((Format::Binary, Some(own.clone())));
             }
+            _ if types::named::is_more_than_its_text(value) => {
+                types::binary::encode(value, ty, to, &mut bytes)?;
+                return Ok((Format::Binary, Some(bytes)));
+            }
             (Value::Text(own), _) if !matches!(ty.kind(), types::named::Kind::Range(_)) => {
                 to.write(own, &mut bytes)?
             }

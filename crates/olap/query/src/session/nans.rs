@@ -1,6 +1,7 @@
 //! Finds the NaNs whose binary form the engine does not know.
 //!
-//! Composites, ranges and geometric values are held as their text, which has neither the sign nor the payload of one.
+//! Composites, ranges and geometric values are held as their text, in which an earlier release kept neither the sign nor
+//! the payload of one. Its files do not say so, and a plain `NaN` may be from one of them.
 
 use datafusion::arrow::array::ArrayRef;
 use types::named::Kind;

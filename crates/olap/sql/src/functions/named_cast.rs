@@ -1,7 +1,7 @@
 //! Conversions from and to the types that are held as their text.
 
-use types::named::{Kind, Money, composite_fields};
-use types::{Array, Error, PgType, Result, SqlState, Value, Zone, text};
+use types::named::{Kind, Money, composite_fields, held_composite};
+use types::{Array, Error, PgType, Result, SqlState, Value};
 
 use super::aggregate::{field_of, record};
 use super::cast::{array_of, convert};
@@ -56,7 +56,7 @@ fn composite(row: Scalar, fields: &[(String, PgType)], to: &PgType) -> Result<Sc
         Ok((name.clone(), convert(field_of(row.clone(), place), ty)?))
     };
     let converted = record(fields.iter().enumerate().map(field).collect::<Result<_>>()?);
-    let kernel = kernel!(|call| (row: Any) text::to_string(&row, &call.types[0], &Zone::utc())?);
+    let kernel = kernel!(|call| (row: Any) held_composite(row, &call.types[0])?);
     let held = Scalar::call("cast", kernel, vec![converted], to.clone());
     Ok(row.null_test().negated().only(held))
 }
@@ -70,7 +70,7 @@ pub fn to_row_type(value: Scalar, ty: &PgType) -> Result<Scalar> {
                 let elements = elements.into_iter().map(|element| held(element, record));
                 Value::Array(Array { dimensions, elements: elements.collect::<Result<_>>()? })
             }
-            row => Value::Text(text::to_string(&row, record, &Zone::utc())?),
+            row => Value::Text(held_composite(row, record)?),
         })
     }
     let ty = if value.ty.element().is_some() { array_of(ty)? } else { ty.clone() };

@@ -7,7 +7,7 @@ use crate::disk::Printer;
 use crate::disk::nested::{
     EMPTY, LOWER_INCLUSIVE, LOWER_INFINITE, UPPER_INCLUSIVE, UPPER_INFINITE,
 };
-use crate::named::{Kind, Money, Network, Range, composite_fields, is_punctuation};
+use crate::named::{Kind, Money, Network, Range, composite_fields, held_value, is_punctuation};
 use crate::text::Encoding;
 use crate::{Error, NamedType, PgType, Result, Value};
 
@@ -92,7 +92,10 @@ fn misfit(text: &str) -> Error {
 fn simple(text: &str, printer: Printer) -> Option<Vec<u8>> {
     let numbers = || text.split(is_punctuation).filter(|it| !it.is_empty());
     let floats = |head: &[u8]| {
-        let floats = numbers().map(|it| Some(it.parse::<f64>().ok()?.to_be_bytes()));
+        let floats = numbers().map(|it| match held_value(it, &PgType::Float8) {
+            Ok(Value::Float8(number)) => Some(number.to_be_bytes()),
+            _ => None,
+        });
         Some([head, floats.collect::<Option<Vec<_>>>()?.as_flattened()].concat())
     };
     let points = || count(numbers().count() / 2);

@@ -4,8 +4,8 @@ use pgformat::heap::Malformed;
 use pgformat::record::Reader;
 use serde::{Deserialize, Serialize};
 
-use super::{Result, utf8};
-use crate::named::{Money, Network};
+use super::{Result, Stored, utf8};
+use crate::named::{Money, Network, held_text};
 use crate::{PgType, Value, Zone, text};
 
 const FAMILY_IPV4: u8 = 2;
@@ -117,7 +117,11 @@ impl Printer {
 }
 
 fn float(data: &mut Reader) -> Result<String> {
-    let value = Value::Float8(f64::from_bits(data.u64()?));
+    let number = f64::from_bits(data.u64()?);
+    let value = Value::Float8(number);
+    if number.is_nan() {
+        return Ok(held_text(value, &Stored::of(PgType::Float8)));
+    }
     text::to_string(&value, &PgType::Float8, &Zone::utc())
         .map_err(|_| Malformed("a float cannot be printed"))
 }

@@ -1,7 +1,7 @@
 //! A value as text inside another, such that it is known to come back the same.
 
 use crate::disk::{Form, Stored};
-use crate::text::{self, parse};
+use crate::text::{self, Quoting, parse};
 use crate::{Error, PgType, Result, Value, Version, Zone};
 use arrow_schema::DataType;
 use std::sync::LazyLock;
@@ -32,11 +32,29 @@ impl Stored {
     }
 }
 
+/// Whether some part of a held text is not as PostgreSQL prints it.
+pub fn has_packed_part(text: &str) -> bool {
+    text.contains(PACKED)
+}
+
+/// Whether PostgreSQL's text would lose some of its bits. `NaN` reads back with no sign and no payload.
+pub fn is_more_than_its_text(value: &Value) -> bool {
+    match value {
+        Value::Float4(it) => it.is_nan() && it.to_bits() != f32::NAN.to_bits(),
+        Value::Float8(it) => it.is_nan() && it.to_bits() != f64::NAN.to_bits(),
+        Value::Text(text) => has_packed_part(text),
+        Value::Array(array) => array.elements.iter().any(is_more_than_its_text),
+        _ => false,
+    }
+}
+
 /// PostgreSQL's text of a value that is not null, if [`held_value`] reads that as the value. Some
 /// texts stand for several, as `{}` does for every array without elements.
 pub fn held_text(value: Value, stored: &Stored) -> String {
     let ty = &stored.ty;
-    let reads_back = |text: &String| held_value(text, ty).is_ok_and(|back| back == value);
+    let reads_back = |text: &String| {
+        !is_more_than_its_text(&value) && held_value(text, ty).is_ok_and(|back| back == value)
+    };
     match value {
         Value::Text(text) if !text.starts_with(PACKED) => text,
         _ => text::to_string(&value, ty, stored.zone()).ok().filter(reads_back).unwrap_or_else(
@@ -46,6 +64,26 @@ pub fn held_text(value: Value, stored: &Stored) -> String {
                 text
             },
         ),
+    }
+}
+
+/// The held text of the composite that has a record's fields.
+pub fn held_composite(record: Value, ty: &PgType) -> Result<String> {
+    match (record, ty) {
+        (Value::Record(values), PgType::Record(fields))
+            if values.iter().any(is_more_than_its_text) =>
+        {
+            let mut out = String::new();
+            for (value, (_, ty)) in values.into_iter().zip(fields.iter()) {
+                out.push(if out.is_empty() { '(' } else { ',' });
+                if !value.is_null() {
+                    let part = held_text(value, &Stored::of(ty.clone()));
+                    text::print_quoted(&part, Quoting::Field, &mut out);
+                }
+            }
+            Ok(out + ")")
+        }
+        (record, _) => text::to_string(&record, ty, &UTC),
     }
 }
 

@@ -12,7 +12,7 @@ use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
 
-pub use held::{held_text, held_value};
+pub use held::{has_packed_part, held_composite, held_text, held_value, is_more_than_its_text};
 pub use money::Money;
 pub use network::Network;
 pub use range::{Bound, Range};
@@ -135,7 +135,9 @@ impl NamedType {
                 let ranges = ranges.iter().map(|range| range.print(bound, zone));
                 out.push_str(&format!("{{{}}}", ranges.collect::<Result<Vec<_>>>()?.join(",")))
             }
-            Kind::Simple(printer) if printer.is_geometric() && !zone.style.is_plain() => {
+            Kind::Simple(printer)
+                if printer.is_geometric() && (!zone.style.is_plain() || has_packed_part(held)) =>
+            {
                 for piece in held.split_inclusive(is_punctuation) {
                     let number = piece.trim_end_matches(is_punctuation);
                     if !number.is_empty() {
