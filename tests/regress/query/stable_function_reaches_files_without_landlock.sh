@@ -1,6 +1,6 @@
 #!/bin/bash
 # Bug: K21
-# State: open
+# State: mended
 # K21. On a kernel without Landlock, a compiled function that is declared stable reads files from the row store.
 # A seccomp filter gives this cluster such a kernel's answer. The file is the script's own, and the control is the function as it comes, volatile.
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/compare.sh"
@@ -31,12 +31,23 @@ int main(int count, char **arguments)
 C
 cc -o "$DIR/old_kernel" "$DIR/old_kernel.c" || exit 2
 tm() { "$DIR/old_kernel" "$BIN" "$@" --dir "$DIR/c"; }
-# shellcheck disable=SC2119
-up
+up --postgres "${TIDEMARK_POSTGRES:-15}"
 echo private >"$DIR/file"; chmod 644 "$DIR/file"
 sql="SET tidemark.max_wait = '30s'; SELECT pg_read_file('$DIR/file');"
 [ "$(answer "$OLAP" "$sql")" = "ERROR:  0A000" ] || exit 2
 q "$OLTP" -c "ALTER FUNCTION pg_read_file(text) STABLE" || exit 2
 got=$(answer "$OLAP" "$sql")
 case $got in *private*) bad "the row store has read the file" ;; *42501 | *0A000) ;; *) echo "$got"; exit 2 ;; esac
+
+# An extension's function passes as its script declared it, also after a GRANT or an update. One that is declared by hand does not.
+q "$OLTP" -c "CREATE EXTENSION pgcrypto" -c "CREATE EXTENSION fuzzystrmatch" -c "CREATE EXTENSION hstore VERSION '1.7'" -c "ALTER EXTENSION hstore UPDATE" \
+    -c "GRANT EXECUTE ON FUNCTION soundex(text) TO PUBLIC" -c "ALTER FUNCTION gen_salt(text) STABLE" \
+    -c "CREATE FUNCTION own_salt(text) RETURNS text STABLE LANGUAGE c AS 'pgcrypto', 'pg_gen_salt'" \
+    -c "CREATE FUNCTION own_read(text) RETURNS text STABLE LANGUAGE internal AS 'pg_read_file_all'" || exit 2
+same_by_row_store() { [ "$(q "$OLAP" -c "$1")" = "$(q "$OLTP" -c "$1")" ] || bad "$1 is refused"; }
+same_by_row_store "SELECT digest('a', 'sha1'), soundex('Anne'), 'a=>1'::hstore -> 'a', to_tsvector('french', 'les chats')"
+for call in "gen_salt('md5')" "own_salt('md5')" "own_read('$DIR/file')"; do
+    [[ $(answer "$OLTP" "SELECT $call;") != *ERROR* ]] || exit 2
+    [[ $(answer "$OLAP" "SELECT $call;") == *0A000 ]] || bad "the row store has called $call"
+done
 exit $FAILED

@@ -56,7 +56,7 @@ static const char *const SELF_DESCRIBING[] = {
     "pg_is_in_",     "pg_postmaster_", "pg_prepared_", "pg_stat_",    "system_user", "txid_",       NULL,
 };
 
-static bool is_confined;
+static bool is_confined, has_landlock;
 static object_access_hook_type next_access_hook;
 static fmgr_hook_type next_call_hook;
 static post_parse_analyze_hook_type next_analysis_hook;
@@ -107,10 +107,11 @@ static void check_relation(Oid relation)
 static void check_builtin(Oid function)
 {
     char *name = get_func_name(function);
+    bool is_volatile = func_volatile(function) == PROVOLATILE_VOLATILE || declarations_came_volatile(function);
 
     if (is_among(name, SELF_DESCRIBING) || (is_open && function == F_PG_SHOW_ALL_SETTINGS) ||
         (lacks_temporary_tables && (function == F_TO_REGCLASS || function == F_PG_MY_TEMP_SCHEMA)) ||
-        (func_volatile(function) == PROVOLATILE_VOLATILE && !is_among(name, HARMLESS)))
+        (is_volatile && !is_among(name, HARMLESS)))
         refuse("function", name);
     pfree(name);
 }
@@ -137,7 +138,8 @@ static bool is_safe(HeapTuple row)
         return OidIsValid(builtin);
     }
     if (function->prolang == ClanguageId)
-        return function->provolatile != PROVOLATILE_VOLATILE || takes_internal(function);
+        return takes_internal(function) ||
+               (function->provolatile != PROVOLATILE_VOLATILE && (has_landlock || declarations_is_extensions(row)));
     return function->prolang == SQLlanguageId || strcmp(get_language_name(function->prolang, false), "plpgsql") == 0;
 }
 
@@ -381,6 +383,9 @@ void confinement_init(void)
                              PGC_POSTMASTER, GUC_NO_SHOW_ALL | GUC_DISALLOW_IN_AUTO_FILE, NULL, NULL, NULL);
     if (!is_confined)
         return;
+    has_landlock = sandbox_keeps_from_files();
+    if (!has_landlock)
+        declarations_load();
     visitors_init();
     literals_init();
     replace_builtin(F_CURRENT_SETTING_TEXT, passed_setting);

@@ -104,6 +104,11 @@ static void allow_libraries_in(int rules, const char *directory)
     FreeDir(listing);
 }
 
+bool sandbox_keeps_from_files(void)
+{
+    return syscall(SYS_landlock_create_ruleset, NULL, 0, LANDLOCK_CREATE_RULESET_VERSION) > 0;
+}
+
 void sandbox_enter(void)
 {
     struct landlock_ruleset_attr handled = {.handled_access_fs = EVERY_ACCESS};
@@ -112,9 +117,11 @@ void sandbox_enter(void)
     ListCell *cell;
 
     is_shut_in = true;
-    /* The kernel has no Landlock, which leaves files to confinement.c. */
-    if (rules < 0)
+    /* That leaves files to confinement.c. */
+    if (!sandbox_keeps_from_files())
         return;
+    if (rules < 0)
+        elog(FATAL, "cannot keep the row store from the machine's files: %m");
     allow(rules, ".", EVERY_ACCESS & ~LANDLOCK_ACCESS_FS_EXECUTE);
     for (size_t index = 0; index < lengthof(READ_DIRECTORIES); index++)
         allow(rules, READ_DIRECTORIES[index], READING);

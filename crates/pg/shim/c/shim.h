@@ -319,7 +319,14 @@ struct PlannedStmt *datestyle_complete(struct PlannedStmt *plan);
 /* loans.c */
 void loans_check(Oid relation);
 
+/* declarations.c */
+struct HeapTupleData;
+void declarations_load(void);
+bool declarations_came_volatile(Oid builtin);
+bool declarations_is_extensions(struct HeapTupleData *function);
+
 /* sandbox.c */
+bool sandbox_keeps_from_files(void);
 void sandbox_enter(void);
 
 /* visitors.c */
