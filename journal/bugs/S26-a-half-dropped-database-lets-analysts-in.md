@@ -25,6 +25,8 @@
 **Beside a prepared transaction.** A boot was noticed by the transactions that it abandons, and an older prepared one holds that mark still. So a boot that finds any writes the shim's record too.
 `half_dropped_database_stays_open_beside_a_prepared_transaction.sh` fails at 0d2f2c1.
 
-**Not covered, by reading.** Analysts can log in while the drop still runs, where PostgreSQL has them wait.
+**While the drop still runs** analysts could log in, for as long as its checkpoint took. The shim now writes its record when the drop first sleeps for that checkpoint, since PostgreSQL has no hook after the mark.
+The hook of the drop itself comes before its checks, when the mark is not yet set. Between the mark and that sleep PostgreSQL only discards the database's buffers, and no client has been told anything.
+An analyst is refused at once, where PostgreSQL would have it wait and then refuse it. `query/database_lets_analysts_in_while_it_is_dropped` fails at e56d42f9.
 
 **Test.** `tests/bugs/ddl/half_dropped_database_stays_open_until_ddl.sh`. All three of its ways fail at 1669b5b.

@@ -388,6 +388,7 @@ void definitions_init(void);
 void withdrawals_init(void);
 void withdrawals_note_utility(struct Node *statement);
 void withdrawals_note_record(XLogRecPtr end);
+void withdrawals_note_sleep(uint32 event);
 
 /* sequences.c */
 void sequences_discard(void);

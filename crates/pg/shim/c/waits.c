@@ -91,6 +91,7 @@ int epoll_wait(int set, struct epoll_event *events, int room, int timeout_ms)
     uint32 event = *my_wait_event_info;
     int patience = frames_are_on() ? patience_ms(event) : -1;
 
+    withdrawals_note_sleep(event);
     note_sleeps((event & 0xFF000000) == PG_WAIT_LOCK);
     if (patience >= 0 && timeout_ms != 0)
         placement_note_sleep();

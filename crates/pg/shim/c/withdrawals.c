@@ -39,7 +39,7 @@ static object_access_hook_type next_access_hook;
 
 static const char OVERWRITTEN_TAG[] = "tidemark.overwritten";
 
-static bool withdraws, drops_database;
+static bool withdraws, drops_database, has_logged_mark;
 static XLogRecPtr awaited;
 
 /* A prepared transaction that withdraws holds this lock, since its locks outlast its session and a failover. */
@@ -228,13 +228,25 @@ static bool on_permissions(PERMISSIONS_PARAMETERS)
 }
 
 /* DROP DATABASE first closes the database in place, which no abort undoes and no commit announces. */
-static void log_overwritten(void)
+static void log_mark_if_set(void)
 {
+    /* Deleting its row, which is the next step, gives it an id. A drop that is refused has none. */
+    if (!drops_database || has_logged_mark || GetTopTransactionIdIfAny() == InvalidTransactionId)
+        return;
+    has_logged_mark = true;
     XLogBeginInsert();
     XLogRegisterData((char *) OVERWRITTEN_TAG, sizeof(OVERWRITTEN_TAG));
     XLogFlush(XLogInsert(RM_XLOG_ID, XLOG_NOOP));
-    XactLastRecEnd = InvalidXLogRecPtr;
     ring_publish();
+}
+
+/* No hook follows the mark. But the drop's first sleep after it is for a checkpoint, with none of PostgreSQL's inner locks. */
+void withdrawals_note_sleep(uint32 event)
+{
+    if (event == WAIT_EVENT_CHECKPOINT_START || event == WAIT_EVENT_CHECKPOINT_DONE) {
+        log_mark_if_set();
+        pgstat_report_wait_start(event);
+    }
 }
 
 static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
@@ -252,10 +264,11 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
     } else {
         if (event == XACT_EVENT_COMMIT && !channel->read_only)
             awaited = XactLastCommitEnd;
-        /* Deleting its row, which is the next step, gives it an id. A drop that is refused has none. */
-        if (event == XACT_EVENT_ABORT && drops_database && GetTopTransactionIdIfAny() != InvalidTransactionId)
-            log_overwritten();
-        withdraws = drops_database = false;
+        if (event == XACT_EVENT_ABORT && drops_database) {
+            log_mark_if_set();
+            XactLastRecEnd = InvalidXLogRecPtr;
+        }
+        withdraws = drops_database = has_logged_mark = false;
     }
 }
 
