@@ -8,8 +8,8 @@
 
 **Test.** `tests/bugs/analysts/database_takes_a_dropped_ones_oid.sh`, which fails at 1669b5b.
 
-**Open** for roles, schemas and views, which takes a wraparound within the retention (`analysts/role_takes_a_dropped_ones_oid`). A table has a row that no change rewrites. These have none among the catalogs that are read,
+**Mended since** ([296](../296-oids-that-the-counter-has-passed.md)) for roles, schemas and views, which takes a wraparound within the retention (`analysts/role_takes_a_dropped_ones_oid`). A table has a row that no change rewrites. These have none among the catalogs that are read,
 so nothing tells a new one from one that was altered.
 
 **An attempt that was not kept.** A dropped table's owner had to have the same name today. The script passed. But a renamed owner was denied its past, and a new role with the old one's OID and name still read the table.
-Whoever can steer a role onto an OID can also name it. A fix needs the pageservers to record when each role was made, as they do for databases, which changes their stored state.
+Whoever can steer a role onto an OID can also name it.

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use rows::catalog::{CAST, Schema};
-use rows::{Catalog, Column, Database, Table};
+use rows::{Catalog, Column, Database, Table, TableKind};
 use types::definitions::Routine;
 use types::named::Kind;
 use types::{Error, PgType, Result, SqlState};
@@ -34,6 +34,34 @@ impl Rights {
     pub fn present(&self, then: &Table) -> Option<&Arc<Table>> {
         let now = self.database.tables.get(&then.id.oid);
         now.filter(|now| now.access.created_by == then.access.created_by)
+    }
+
+    /// Roles, schemas and views are followed by their oids, which tells nothing once one may have been given out again.
+    /// That matters for a role whose privileges this one has, and for a schema or a view that is not as it was.
+    pub fn check_oids(&self, then: &Catalog, database_then: &Database) -> Result<()> {
+        let (counter, roles) = (self.catalog.oid_counter, &self.catalog.roles);
+        if !counter.has_wrapped() || roles.get(self.role).is_some_and(|it| it.is_superuser) {
+            return Ok(());
+        }
+        let is_doubted = |oid| counter.may_have_reused(oid, then.oid_counter);
+        let role = then.roles.iter().find(|it| {
+            is_doubted(it.oid) && roles.has_privileges_of(self.role, it.oid, &self.database)
+        });
+        let schema = database_then.schemas.values().find(|it| {
+            is_doubted(it.oid) && self.database.schemas.get(&it.oid).is_some_and(|now| now != *it)
+        });
+        let view = database_then.tables.values().find(|it| {
+            matches!(it.kind, TableKind::View(_))
+                && is_doubted(it.id.oid)
+                && self.present(it).is_some_and(|now| now != *it)
+        });
+        match role.map(|_| "role").or(schema.map(|_| "schema")).or(view.map(|_| "view")) {
+            None => Ok(()),
+            Some(kind) => Err(SqlState::INSUFFICIENT_PRIVILEGE.error(format!(
+                "permission denied for this position: the counter of OIDs has wrapped around, and a {kind} \
+                 of that time may have passed its OID to another; read a later position, or as a superuser"
+            ))),
+        }
     }
 
     /// Whether the table's name, and those of its columns, fields and labels, mean today what they meant then.

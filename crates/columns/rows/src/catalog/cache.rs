@@ -132,6 +132,7 @@ impl Entry {
         let catalog = Catalog {
             databases: databases.iter().map(|(oid, it)| (*oid, it.1.database.clone())).collect(),
             roles: shared.roles.clone(),
+            oid_counter: state.oid_counter(),
         };
         let catalog = if catalog == *self.catalog { self.catalog.clone() } else { catalog.into() };
         Ok(Entry { at, version: version_of_all(state), shared, databases, catalog })

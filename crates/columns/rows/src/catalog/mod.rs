@@ -28,6 +28,7 @@ use arrow_schema::{Field, Schema as ArrowSchema, SchemaRef};
 use bytes::Bytes;
 use pgformat::heap::{Layout, Malformed};
 use pgformat::relation::{Oid, RelFile};
+use pgformat::state::OidCounter;
 use pgformat::toast::Datum;
 use serde::{Deserialize, Serialize};
 use types::disk::{Budget, Decoder, Source, Stored, Withheld};
@@ -47,6 +48,8 @@ use crate::toast::ToastFiles;
 pub struct Catalog {
     pub databases: BTreeMap<Oid, Arc<Database>>,
     pub roles: Roles,
+    #[serde(deserialize_with = "types::added::since::<15, _, _>")]
+    pub oid_counter: OidCounter,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pgformat::relation::Oid;
+use pgformat::state::OidCounter;
 use serde::{Deserialize, Serialize};
 use types::definitions::DefinitionsDelta;
 use types::objects::Delta;
@@ -16,7 +17,16 @@ pub struct CatalogUpdate {
     /// `None` removes one.
     databases: BTreeMap<Oid, Option<DatabaseUpdate>>,
     roles: Delta<Role>,
-    common_settings: Option<Arc<Settings>>,
+    common: Common,
+}
+
+/// What has changed for all databases and roles. The first two are encoded as an `Option` is, which is all
+/// that a node of the feed's version 15 must know until the counter has wrapped.
+#[derive(Serialize, Deserialize)]
+enum Common {
+    Nothing,
+    Settings(Arc<Settings>),
+    All(Arc<Settings>, OidCounter),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,18 +57,29 @@ impl CatalogUpdate {
             };
         }
         let (new, old) = (&catalog.roles, &known.roles);
-        let common_settings = (new.common != old.common).then(|| new.common.clone());
-        CatalogUpdate { databases, roles: new.roles.since(&old.roles), common_settings }
+        let common = match new.common.clone() {
+            it if catalog.oid_counter != known.oid_counter => Common::All(it, catalog.oid_counter),
+            it if it != old.common => Common::Settings(it),
+            _ => Common::Nothing,
+        };
+        CatalogUpdate { databases, roles: new.roles.since(&old.roles), common }
     }
 
     /// All that has not changed is the same `Arc` in both.
     pub fn apply(self, mut catalog: Arc<Catalog>) -> Arc<Catalog> {
-        if self.databases.is_empty() && self.roles.0.is_empty() && self.common_settings.is_none() {
+        if self.databases.is_empty()
+            && self.roles.0.is_empty()
+            && matches!(self.common, Common::Nothing)
+        {
             return catalog;
         }
-        let Catalog { databases, roles } = Arc::make_mut(&mut catalog);
+        let Catalog { databases, roles, oid_counter } = Arc::make_mut(&mut catalog);
         roles.roles.apply(self.roles);
-        roles.common = self.common_settings.unwrap_or_else(|| roles.common.clone());
+        match self.common {
+            Common::Nothing => {}
+            Common::Settings(settings) => roles.common = settings,
+            Common::All(settings, counter) => (roles.common, *oid_counter) = (settings, counter),
+        }
         for (oid, update) in self.databases {
             match update {
                 Some(update) => update.apply(oid, Arc::make_mut(databases.entry(oid).or_default())),

@@ -117,6 +117,9 @@ impl Tables {
             catalog: now.clone(),
         };
         let database = database_in(reading.catalog(), &position)?;
+        if is_in_the_past && !Arc::ptr_eq(then, &now) {
+            rights.check_oids(then, &database)?;
+        }
         Ok(Tables {
             files,
             tally: Arc::default(),

@@ -21,7 +21,7 @@ use base::{ClusterId, Lsn};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use catalogs::CatalogVersion;
+pub use catalogs::{CatalogVersion, OidCounter};
 pub use change::{AUTO_CONF_TAG, Effect, StateChange};
 pub use multixacts::{Member, RowLock};
 pub use records::StateError;
@@ -104,6 +104,7 @@ impl ClusterState {
     pub fn apply(&mut self, change: &StateChange) {
         self.transactions.next = change.next_xid;
         let Some(effect) = &change.effect else { return };
+        let version = self.catalogs.get(0);
         match effect {
             Effect::End { xid, subxids, outcome, changed_catalogs_of } => {
                 changed_catalogs_of.iter().for_each(|&database| self.catalogs.changed(database));
@@ -123,7 +124,11 @@ impl ClusterState {
             Effect::ForgetMultiXacts { oldest, database } => {
                 self.multixacts.forget_before(*oldest, *database)
             }
-            Effect::NextOid(oid) => self.next_oid = *oid,
+            Effect::NextOid(oid) => {
+                if std::mem::replace(&mut self.next_oid, *oid) > *oid {
+                    self.catalogs.oids_wrapped();
+                }
+            }
             Effect::OnlineCheckpoint(checkpoint) => self.catch_up_with(checkpoint),
             Effect::ShutdownCheckpoint(checkpoint) => {
                 // Only this kind has the last word. An online one may be older than the last NextOid.
@@ -150,6 +155,9 @@ impl ClusterState {
                 self.catalogs.changed(0);
             }
             Effect::Contested | Effect::Safe(_) => {}
+        }
+        if self.catalogs.get(0) != version {
+            self.catalogs.note_next_oid(self.next_oid);
         }
     }
 
@@ -250,6 +258,11 @@ impl ClusterState {
     /// Of a database's own catalogs, or for 0 of the shared ones.
     pub fn catalog_version(&self, database: Oid) -> CatalogVersion {
         self.catalogs.get(database)
+    }
+
+    /// At the last change of any catalog.
+    pub fn oid_counter(&self) -> OidCounter {
+        self.catalogs.oid_counter()
     }
 
     /// A database's relation map, or for 0 the shared one.
