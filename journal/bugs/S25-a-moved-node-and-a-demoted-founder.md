@@ -31,7 +31,7 @@ Where their lists disagree on an address, no process may confirm that lease.
 
 **Cost.** Each safekeeper asks each primary once a second. A leader that has just started grants its first lease up to half a second later if a safekeeper hangs.
 
-**Limit.** The list is not written by a quorum before a grant. A node is missed if it is added, hangs and is removed before any other node has asked, or if all who saved it are away.
+**A node was still missed** if it was added, hung and was removed before any other node had asked, or if all who saved it were away. [297](../297-a-majority-saves-a-holder-first.md) mends that.
 
 **Tests.** In `tests/bugs/answers`: `removed_node_honours_a_revoked_grant_after_a_failover.sh`, which fails at 1669b5b, and `removed_node_is_unknown_to_new_primaries.sh`, which fails at 0d2f2c1.
 `tests/bugs/upgrades/leases_lapse_between_releases.sh` mixes the versions.

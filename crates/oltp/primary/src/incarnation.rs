@@ -239,7 +239,7 @@ impl Supervisor {
             channel.clone(),
             leader.progress(),
             inherited.end,
-            self.holders.list(cluster.clone()),
+            crate::holders::recall(cluster.clone(), self.holders.list()),
         );
         let _leasing = AbortOnDropHandle::new(tokio::spawn(leasing));
 

@@ -48,6 +48,8 @@ struct OfTerm {
     met: Mutex<Vec<Member>>,
     /// Where each node first asked from. A process at another address has a lease of its own.
     addresses: Mutex<BTreeMap<String, String>>,
+    /// Those that a majority of the safekeepers has saved, and has not been told to forget.
+    saved: Mutex<Vec<Holder>>,
     /// The end of this primary's own lease, when it last looked.
     led_until: Mutex<BootTime>,
 }
@@ -62,11 +64,16 @@ struct Lease {
 impl Leases {
     pub fn routes(&self) -> Router {
         let [renewed, renewed_2, listed, watched] = std::array::from_fn(|_| self.clone());
-        let renew = async move |Json(renewal): Json<Renewal>| renewed.renew(&renewal).map(Json);
+        let renew =
+            async move |Json(renewal): Json<Renewal>| renewed.renew(&renewal).await.map(Json);
         let renew_2 = async move |Json(renewal): Json<Renewal>| {
-            renewed_2.renew(&renewal).map(|grant| Json(grant.length))
+            renewed_2.renew(&renewal).await.map(|grant| Json(grant.length))
         };
-        let holders = async move || listed.of_term().map(|term| Json(term.holders()));
+        let holders = async move || {
+            let term = listed.of_term()?;
+            // Whoever asks forgets all others, which may be a successor's.
+            term.leads().then(|| Json(term.holders())).ok_or(StatusCode::GONE)
+        };
         let watch = async move |Json(position): Json<Lsn>| {
             timeout(WATCH_TIME, watched.of_term()?.until_withdrawn_beyond(position)).await.ok();
             Ok::<_, StatusCode>(())
@@ -78,8 +85,11 @@ impl Leases {
             .route(WATCH_PATH, post(watch))
     }
 
-    fn renew(&self, renewal: &Renewal) -> Result<Grant, StatusCode> {
-        self.of_term()?.renew(renewal).ok_or(StatusCode::CONFLICT)
+    async fn renew(&self, renewal: &Renewal) -> Result<Grant, StatusCode> {
+        let term = self.of_term()?;
+        let grant = term.renew(renewal).ok_or(StatusCode::CONFLICT)?;
+        let is_safe = grant.length.is_zero() || term.has_saved(&renewal.name).await;
+        is_safe.then_some(grant).ok_or(StatusCode::SERVICE_UNAVAILABLE)
     }
 
     fn of_term(&self) -> Result<Arc<OfTerm>, StatusCode> {
@@ -98,7 +108,7 @@ impl Leases {
         channel.set_withdrawals_known(inherited_end);
         let earlier = one_for_each_name(without_the_gone(&cluster, earlier.await).await);
         let led_until = Mutex::new(progress.borrow().lease_until);
-        let (nodes, withdrawn, met) = Default::default();
+        let (nodes, withdrawn, met, saved) = Default::default();
         let addresses =
             earlier.iter().filter_map(|it| Some((it.node.name.clone(), it.asked_from.clone()?)));
         let addresses = Mutex::new(addresses.collect());
@@ -110,6 +120,7 @@ impl Leases {
             nodes,
             met,
             addresses,
+            saved,
             led_until,
         });
         let meet = |nodes| term.meet(nodes).into_iter().map(|it| term.look_after(it));
@@ -153,16 +164,35 @@ impl OfTerm {
             };
             Some(Holder { node: node.clone(), asked_from })
         };
-        self.met.lock().iter().filter_map(holder).collect()
+        let holders = Vec::from_iter(self.met.lock().iter().filter_map(holder));
+        self.saved.lock().retain(|it| holders.contains(it));
+        holders
+    }
+
+    /// Only the first grant to a process in this term waits for the safekeepers.
+    async fn has_saved(&self, name: &str) -> bool {
+        let Some(holder) = self.holders().into_iter().find(|it| it.node.name == name) else {
+            return false;
+        };
+        if self.saved.lock().contains(&holder) {
+            return true;
+        }
+        // A successor that was elected meanwhile may have asked them too early.
+        let is_saved = crate::holders::save(&self.cluster, &holder).await && self.leads();
+        self.saved.lock().extend(is_saved.then_some(holder));
+        is_saved
+    }
+
+    fn leads(&self) -> bool {
+        let Progress { lease_until, deposed, .. } = *self.progress.borrow();
+        !deposed && BootTime::now() < lease_until && !self.channel.is_fenced()
     }
 
     fn renew(&self, renewal: &Renewal) -> Option<Grant> {
         let Renewal { name, address, .. } = renewal;
         let is_listed = node::roster::query_nodes(&self.cluster).iter().any(|it| it.name == *name);
         let mut nodes = self.nodes.lock();
-        let Progress { lease_until, deposed, .. } = *self.progress.borrow();
-        let leads = !deposed && BootTime::now() < lease_until && !self.channel.is_fenced();
-        if !leads
+        if !self.leads()
             || renewal.epoch != self.cluster.epoch
             || renewal.position < self.channel.withdrawals_known()
         {

@@ -10,6 +10,7 @@ mod follower;
 mod fork;
 mod held;
 mod herald;
+mod holders;
 mod incarnation;
 mod leases;
 mod metrics;
