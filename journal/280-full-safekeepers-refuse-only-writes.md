@@ -57,3 +57,8 @@ and an append compares two positions. No write or sync is added. The commit's la
 **Remains.** [The primary's limits](../crates/oltp/primary/LIMITS.md#while-the-safekeepers-are-full) list the WAL that is still written. File systems that copy on write were tried only as an injected fault.
 
 **Test.** `tests/regress/log/full_safekeepers_refuse_only_writes.sh`, on 15 and 18. Each of its three cases fails at e56d42f9.
+
+## A writer with no transaction id
+
+Checked independently: `CREATE INDEX CONCURRENTLY` that was under way took the whole reserve, and then nobody could log in (C290).
+Only a transaction with an id, or a vacuum, was interrupted. Now every statement that logs in bulk is, but for a query or `COPY TO` that has not written.

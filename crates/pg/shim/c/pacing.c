@@ -102,13 +102,18 @@ static bool must_sit_out(void)
     return channel->no_room && MyBackendType == B_AUTOVAC_WORKER && !has_written();
 }
 
+/* A vacuum or a concurrent index build writes with no transaction id. A read logs only what it prunes. */
+static bool is_writing(Portal portal)
+{
+    return has_written() || (portal->strategy == PORTAL_MULTI_QUERY && portal->commandTag != CMDTAG_COPY);
+}
+
 static void wait_if_bulk(void)
 {
     if (pgWalUsage.wal_bytes - wal_bytes_at_mark < BULK_BYTES)
         return;
     /* An error in the middle of a client's message, or between two statements, would be taken for another's. */
-    if (ActivePortal != NULL && QueryCancelHoldoffCount == 0 && IsTransactionState() &&
-        (has_written() || (MyProc->statusFlags & PROC_IN_VACUUM)))
+    if (ActivePortal != NULL && QueryCancelHoldoffCount == 0 && IsTransactionState() && is_writing(ActivePortal))
         refuse_without_room();
     wal_bytes_at_mark = pgWalUsage.wal_bytes;
     pgstat_report_wait_start(PG_WAIT_EXTENSION);
