@@ -40,3 +40,12 @@ All three are used. `twin_outlives_a_killed_import.sh` tries each.
 
 Without a twin, the weaker comparison of [the limits](../crates/tools/import/LIMITS.md#built-in-objects-and-extensions). No managed service was at hand: a role with `CREATEDB` that can make only trusted extensions stood in.
 Members' owners are named and not copied, as with `pg_dump`. Copying them broke three other things (L83).
+
+## What an independent check found
+
+| Find | Cause | Now |
+|---|---|---|
+| An extension's function that the source had dropped came back (L291) | Only what hangs on a member counted as dropped | Every member does |
+| An entry of a built-in operator family was left behind (L291) | Its oid is a user's, and it was not among the added parts | It is, unless an operator class or an extension brings it |
+| A user's operator with a built-in negator was refused (B290) | PostgreSQL writes it into the built-in one's row | Only built-in partners and extensions' are compared |
+| `REFRESH VERSION` of a collation was refused from 15 into 18 (B294) | Its values were ordered by their columns' names, and 18 renamed one | The locale comes last |

@@ -10,6 +10,7 @@ use crate::catalogs::{NAME, ROWS, portable};
 
 /// `initdb` makes its last type after all else. Freezing keeps a row's `xmin`. Release notes have had administrators
 /// replace the views that are left out, and make `information_schema` anew.
+/// An entry of a built-in operator family comes over only with a user's operator class, or with an extension.
 pub fn listing() -> String {
     format!(
         "WITH last AS (SELECT xmin::text::bigint FROM pg_type WHERE oid < 16384 ORDER BY oid DESC LIMIT 1),
@@ -17,7 +18,12 @@ pub fn listing() -> String {
                        AND (oid < 16384 OR relkind = 'v') AND (tableoid, oid) NOT IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e')),
          added AS (SELECT oid FROM pg_rewrite WHERE ev_class IN (TABLE relations) UNION SELECT oid FROM pg_trigger WHERE tgrelid IN (TABLE relations)
                    UNION SELECT oid FROM pg_policy WHERE polrelid IN (TABLE relations) UNION SELECT oid FROM pg_attrdef WHERE adrelid IN (TABLE relations)
-                   UNION SELECT oid FROM pg_constraint WHERE contypid BETWEEN 1 AND 16383)
+                   UNION SELECT oid FROM pg_constraint WHERE contypid BETWEEN 1 AND 16383
+                   UNION SELECT oid FROM (SELECT tableoid AS class, oid, amopfamily AS family FROM pg_amop
+                                          UNION ALL SELECT tableoid, oid, amprocfamily FROM pg_amproc) entries
+                   WHERE family < 16384 AND oid >= 16384 AND NOT EXISTS (
+                       SELECT FROM pg_depend d WHERE (classid, objid) = (class, entries.oid) AND (refclassid = 'pg_opclass'::regclass
+                           OR (refclassid, refobjid) IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e'))))
          SELECT replace({NAME}, 'rule _RETURN on', 'query of the view') AS name, current_setting('server_version_num')::int / 10000 AS major,
                 md5(string_agg(content, '' ORDER BY content COLLATE \"C\")) AS definition,
                 md5(string_agg({}, '' ORDER BY content COLLATE \"C\")) AS portable,
@@ -30,7 +36,7 @@ pub fn listing() -> String {
                       AND NOT prosecdef AND proconfig IS NULL AND lanname IN ('internal', 'c', 'sql')
                       AND (proacl IS NOT NULL OR proleakproof OR procost NOT IN (1, 100)))) AS may_be_as_made
          FROM {ROWS}, pg_identify_object(catalog, id, 0) named
-         WHERE (id < 16384 OR id = ANY (array(TABLE added)) AND catalog::regclass::text ~ 'rewrite|trigger|policy|attrdef|constraint')
+         WHERE (id < 16384 OR id = ANY (array(TABLE added)) AND catalog::regclass::text ~ 'rewrite|trigger|policy|attrdef|constraint|amop|amproc')
            AND (catalog, id) NOT IN (SELECT tableoid, unnest(ARRAY[oid, typarray]) FROM pg_type WHERE typrelid <> 0)
            AND identity !~ 'pg_catalog._?pg_(stats_ext|stats_ext_exprs|user_mappings)\\M|plpgsql'
          GROUP BY 1",

@@ -11,6 +11,7 @@ pub const MOVED_CAST: &str = r"'::text(\[\])?'";
 
 /// For `FROM`. An aggregate or a range has two rows. Text search has [a comparison of its own](crate::omissions::LISTING).
 ///
+/// A user's operator enters itself in the row of its commutator and negator, and does so again in the copy.
 /// A domain's check is [suspended](crate::precautions) in the copy, so only its expression can be printed.
 pub const ROWS: &str = r"(
     SELECT tableoid, oid, xmin, ROW((SELECT lanname FROM pg_language WHERE oid = prolang), probin,
@@ -22,8 +23,9 @@ pub const ROWS: &str = r"(
         aggminvtransfn::regprocedure, aggmfinalfn::regprocedure, aggfinalextra, aggmfinalextra, aggsortop::regoperator,
         aggtranstype::regtype, aggmtranstype::regtype, agginitval, aggminitval)::text FROM pg_aggregate
     UNION ALL SELECT tableoid, oid, xmin, ROW(castfunc::regprocedure, castcontext, castmethod)::text FROM pg_cast
-    UNION ALL SELECT tableoid, oid, xmin, ROW(oprcode::regprocedure, oprresult::regtype, oprcom::regoperator, oprnegate::regoperator,
-        oprcanmerge, oprcanhash)::text FROM pg_operator
+    UNION ALL SELECT tableoid, oid, xmin, ROW(oprcode::regprocedure, oprresult::regtype, oprcanmerge, oprcanhash,
+        array(SELECT CASE WHEN partner < 16384 OR ('pg_operator'::regclass::oid, partner) IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e')
+                          THEN partner ELSE 0::oid END::regoperator FROM unnest(ARRAY[oprcom, oprnegate]) partner))::text FROM pg_operator
     UNION ALL SELECT tableoid, oid, xmin, ROW(typtype, typlen, typcategory, typispreferred, typdelim, typelem::regtype, typinput, typoutput,
         typreceive, typsend, typmodin, typmodout, typnotnull, format_type(typbasetype, typtypmod), pg_get_expr(typdefaultbin, 0, true),
         (SELECT collname FROM pg_collation WHERE oid = typcollation),
@@ -53,7 +55,7 @@ pub const ROWS: &str = r"(
     UNION ALL SELECT tableoid, oid, xmin, ROW(srvtype, srvversion, srvoptions)::text FROM pg_foreign_server
     UNION ALL SELECT tableoid, oid, xmin, ROW(evtevent, evtfoid::regprocedure, evtenabled, evttags)::text FROM pg_event_trigger
     UNION ALL SELECT tableoid, oid, xmin, ROW(collprovider, collcollate, collctype,
-        array(SELECT value FROM jsonb_each_text(to_jsonb(k)) WHERE key ~ 'locale|rules|deterministic' AND value <> '' ORDER BY key))::text FROM pg_collation k
+        array(SELECT value FROM jsonb_each_text(to_jsonb(k)) WHERE key ~ 'locale|rules|deterministic' AND value <> '' ORDER BY key ~ 'locale', key))::text FROM pg_collation k
 ) rows (catalog, id, written, content)";
 
 /// The `text` of a definition, without what versions of PostgreSQL print otherwise: quotes, spaces and what qualifies a name.

@@ -54,7 +54,6 @@ pub fn listing() -> String {
                   CASE WHEN relkind = 'v' THEN reloptions END, proconfig,
                   CASE WHEN prosecdef THEN (SELECT concat('as ', CASE WHEN NOT rolsuper THEN rolname END) FROM pg_roles WHERE oid = proowner) END,
                   regexp_replace(concat({OF_GUARD}), {MOVED_CAST}, '', 'g')) AS surroundings,
-           part > 0 OR (class, object) NOT IN (SELECT classid, objid FROM members) AS is_part,
            class::regclass::text ~ 'policy|trigger|rewrite' AND identity !~ '^(tidemark_import|.RI_Con)'
                OR EXISTS (SELECT FROM pg_constraint WHERE (tableoid, oid) = (class, object) AND conbin IS NOT NULL) AS is_guard,
            md5(concat(CASE WHEN p.oid NOT IN (SELECT aggfnoid FROM pg_aggregate) THEN pg_get_functiondef(p.oid) END,
@@ -81,8 +80,6 @@ pub struct Member {
     word: Option<String>,
     /// Of an operator family, whose entries have no names.
     is_entry: bool,
-    /// It only hangs on a member.
-    is_part: bool,
     /// A policy, trigger, rule or check.
     is_guard: bool,
     /// A function in C, or its operator. Updates also change those by writing to the catalogs.
@@ -183,7 +180,7 @@ impl Extension<'_> {
 impl Member {
     /// If the source has dropped it. The trigger of that name keeps writers out of a copy that follows its source.
     fn would_come_back(&self) -> bool {
-        self.is_part && !self.is_entry && !self.name.starts_with("the trigger tidemark_import on ")
+        !self.is_entry && !self.name.starts_with("the trigger tidemark_import on ")
     }
 }
 
