@@ -192,16 +192,13 @@ impl<'a> Binder<'a> {
         Ok(checked.of_domain(Some(to.oid)))
     }
 
-    /// Whether the type under the check at that place may have the domain's collation. An older cut's check does not say.
+    /// Whether the type under the check at that place may have a collation. An older cut's check does not say.
     fn may_inherit_collation(&self, to: &UserType, domain: &Domain, place: usize) -> bool {
         let others =
             self.definitions.types.values().filter(|it| it.oid != to.oid && it.ty == to.ty);
-        let is_under = |it: &Domain| {
-            it.collation == domain.collation && domain.checks[..place].starts_with(&it.checks)
-        };
-        domain.collation.is_some()
-            && (to.ty.has_part(&|it| *it == PgType::Name)
-                || others.flat_map(|it| &it.domain).any(is_under))
+        let is_under =
+            |it: &Domain| it.collation.is_some() && domain.checks[..place].starts_with(&it.checks);
+        to.ty.has_part(&|it| *it == PgType::Name) || others.flat_map(|it| &it.domain).any(is_under)
     }
 
     /// `pg_typeof`.
