@@ -27,3 +27,9 @@ psql's `\d index` has an `EXISTS`, which the planner tries a second time without
 
 **Tests.** `query/catalogs_are_read_beside_a_temporary_table` has queries that must not be short, and queries of psql, dbt and `information_schema` that must be answered. It fails at e56d42f9.
 `analytic tools::` now runs SQLAlchemy, pandas and JDBC beside a temporary table. dbt itself was not run.
+
+## A table that is hidden
+
+Checked independently: a lasting table with a temporary one's name was called visible, and printed without its schema, if a query reached it by its oid (W291).
+Every function that prints a name has that fault, so no list of them is kept. While anything is hidden, all queries on the catalogs of tables and types are refused, and so is printing a `regclass`.
+`current_schemas(true)` lacked the temporary schema. It is refused too, unless the query reads `pg_namespace`, as drivers' lookups of types do.

@@ -4,7 +4,9 @@
  */
 #include "shim.h"
 
+#include "catalog/namespace.h"
 #include "catalog/pg_class.h"
+#include "catalog/pg_namespace.h"
 #include "catalog/pg_type.h"
 #include "nodes/nodeFuncs.h"
 #include "optimizer/optimizer.h"
@@ -34,7 +36,7 @@ static Query *first_reading;
 
 typedef struct Search {
     ParamListInfo parameters;
-    bool describes_tables;
+    bool describes_tables, reads_schemas, asks_for_path;
 } Search;
 
 /* Of a user or a library, from ALTER ROLE or ALTER DATABASE. */
@@ -179,6 +181,27 @@ static Datum lasting_text_regclass(PG_FUNCTION_ARGS)
     return text_regclass(fcinfo);
 }
 
+/* PostgreSQL would call what is hidden invisible, and print it with its schema, in any description. */
+static void check_nothing_is_hidden(void)
+{
+    ListCell *cell;
+
+    foreach (cell, temporaries) {
+        char *name = strVal(&lfirst_node(A_Const, cell)->val);
+
+        if (OidIsValid(RelnameGetRelid(name)) || OidIsValid(TypenameGetTypid(name)))
+            ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+                    errmsg("the analytic endpoint cannot describe tables or types while the temporary \"%s\" hides a lasting one: "
+                           "give it another name", name));
+    }
+}
+
+static Datum unhidden_regclassout(PG_FUNCTION_ARGS)
+{
+    check_nothing_is_hidden();
+    return regclassout(fcinfo);
+}
+
 static bool search_for_temporaries(Node *node, void *context)
 {
     Search *search = context;
@@ -189,6 +212,7 @@ static bool search_for_temporaries(Node *node, void *context)
         return query_tree_walker((Query *) node, search_for_temporaries, search, QTW_EXAMINE_RTES_BEFORE);
     if (IsA(node, RangeTblEntry)) {
         search->describes_tables |= unlisted_would_be_in(((RangeTblEntry *) node)->relid);
+        search->reads_schemas |= ((RangeTblEntry *) node)->relid == NamespaceRelationId;
         return false;
     }
     if (IsA(node, FuncExpr)) {
@@ -198,6 +222,8 @@ static bool search_for_temporaries(Node *node, void *context)
             return true;
         if (call->funcid == F_PG_MY_TEMP_SCHEMA && call->location >= 0)
             return true;
+        if (call->funcid == F_CURRENT_SCHEMAS && call->location >= 0)
+            search->asks_for_path |= !IsA(linitial(call->args), Const) || DatumGetBool(linitial_node(Const, call->args)->constvalue);
         /* A temporary table comes as a WITH query, whose rows have no type. */
         if (call->funcid == F_PG_TYPEOF && IsA(linitial(call->args), Var) && exprType(linitial(call->args)) == RECORDOID)
             return true;
@@ -238,6 +264,11 @@ static PlannedStmt *on_plan(Query *query, const char *text, int options, ParamLi
     makes_table = false;
     if (temporaries != NIL && search_for_temporaries((Node *) query, &search))
         refuse_lookup();
+    /* The path lacks the temporary schema. Drivers only look for a lasting one in it. */
+    if (search.asks_for_path && !search.reads_schemas)
+        refuse_lookup();
+    if (search.describes_tables)
+        check_nothing_is_hidden();
     describes_tables = search.describes_tables;
     plan = (next_planner_hook ? next_planner_hook : standard_planner)(query, text, options, parameters);
     describes_tables = of_outer_query;
@@ -315,6 +346,7 @@ void visitors_init(void)
 {
     replace_builtin(F_TO_REGCLASS, to_lasting_regclass);
     replace_builtin(F_REGCLASSIN, lasting_regclassin);
+    replace_builtin(F_REGCLASSOUT, unhidden_regclassout);
     replace_builtin(F_REGCLASS, lasting_text_regclass);
     replace_builtin(F_PG_INDEXES_SIZE, known_pg_indexes_size);
     replace_builtin(F_PG_RELATION_SIZE_REGCLASS_TEXT, known_pg_relation_size);

@@ -45,7 +45,11 @@ pub fn register(table: &mut Table) {
         Function::expanding(vec![], Declared::Exact(PgType::Text), unlock),
     );
     let schemas = super::kernel!(|call| (with_implicit: Bool) {
-        let path = &call.session.by("search_path").search_path;
+        let session = call.session.by("search_path");
+        if session.has_temporary_schema && with_implicit {
+            Err(Error::unsupported("the name of the session's temporary schema"))?;
+        }
+        let path = &session.search_path;
         let implicit = (with_implicit && !path.iter().any(|s| s == "pg_catalog")).then(|| "pg_catalog".to_owned());
         Array::list(implicit.into_iter().chain(path.iter().cloned()).map(Value::Text).collect())
     });
