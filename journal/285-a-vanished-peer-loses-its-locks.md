@@ -32,7 +32,7 @@ Only the second and the last were run. The others were rejected by reasoning.
 ## The design
 
 A peer is silent if nothing has come from it for 6 s **and** TCP has tried in vain, by the rule of [B36](bugs/B36-a-slow-reader-that-lost-packets.md) and [C36](bugs/C36-a-peer-that-hears-nothing.md).
-A kernel answers for a stopped or starved process, and a watcher that wakes late finds no failed tries. So starvation ends nothing. The price is that a paused gateway keeps its locks, as a paused client does.
+A kernel answers for a stopped or starved process, and a watcher that wakes late finds no failed tries. So this rule ends nothing for starvation. (The older deadlines still do, as was checked independently: a backend that is stopped for 12 s with a request unread loses its client, and a gateway that is stopped for 15 s its open transactions.) The price is that a paused gateway keeps its locks, as a paused client does.
 
 - **In a backend**, a POSIX timer looks twice a second, and rests while the backend is idle and holds nothing. PostgreSQL's own timeouts are all turned off by an error, after which a savepoint's locks remain.
   A request pays a test of a flag, and no system call.

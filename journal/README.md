@@ -5,7 +5,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 | Files | Have |
 |---|---|
 | `NN-the-decision.md` | One key decision each, roughly in the order in which they were taken |
-| `runs-*.md`, `report-*.md` | Past measurements in full, and the reports of independent testing |
+| `runs-*.md`, `report-*.md`, `bugs-found-at-*.md` | Past measurements in full, the reports of independent testing, and the lists of what it found |
 | `bugs/ID-title.md` | One bug each, with who found it and what its fix cost. The letter is its kind: **L**ost data, **W**rong answer, **S**ecurity, **C**rash or hang, **B**roken promise, **U**nproven, or **K**nown at 2422e60 with no id until then |
 
 ## Read these first
@@ -130,6 +130,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [255](255-the-file-at-metadata-location.md) The file at `metadata-location` has the answer's names, or does not exist
 - [256](256-one-position-for-any-engine.md) The warehouse `DATABASE@now` gives any engine one position
 - [275](275-an-earlier-lake-is-proven-before-it-is-read.md) An earlier release's lake is proven before it is read
+- [295](295-a-nan-is-packed-in-a-held-text.md) A NaN with a sign is packed in a held text
 
 ## The analytic endpoint
 
@@ -167,6 +168,8 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [270](270-temporary-tables-refuse-what-goes-by-a-guess.md) Temporary tables and held cursors do what PostgreSQL does, or refuse
 - [271](271-the-catalogs-beside-a-temporary-table.md) A query on the catalogs must rule the temporary tables out
 - [272](272-sizes-and-nans-that-are-not-known.md) An unknown size is refused, and withholding a NaN waits for `verify`
+- [296](296-oids-that-the-counter-has-passed.md) The past is refused where the counter has passed an OID
+- [297](297-a-majority-saves-a-holder-first.md) A majority saves a lease's holder before the first grant
 
 ## The peak, and size
 
@@ -218,3 +221,5 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [81](81-checks-that-could-not-fail.md) Checks that could not fail
 - [85](85-verify-and-a-forged-cut.md) A test in which `verify` passed over a forged cut
 - [117](117-one-queue-for-the-tests.md) One queue for the tests
+- [250](250-a-script-says-its-own-state.md) A bug's script says its own state
+- [251](251-the-scripts-join-the-queue.md) The scripts join the suite's queue

@@ -32,6 +32,6 @@ On a cluster, those 60 queries now give DuckDB no wrong answer and 10 errors.
 A stored scale under 8 no longer counts as fitting, so the publisher writes such a table anew as it does for a new value. Until then DuckDB is refused it.
 
 **Cost.** One rewrite. A long product overflows in DuckDB, which is an error. A cast to text shows eight places, which `comparisons.rs` had required not to, and pyiceberg's decimal bounds need that scale.
-A sum that needs over eight places can still be rounded beside another, as with declared types.
+A sum can still be rounded beside a decimal with fewer places than it needs, as with declared types. That we first wrote "over eight places" was wrong: a declared `numeric(10, 2)` rounds 1.458 to 1.46.
 
 **Tests.** `duckdb_rounds_sums_of_numerics.sh`, `everyday_sums_are_exact_in_duckdb.sh` and `upgrade_gives_numerics_more_places.sh` in `tests/regress/lake`.
