@@ -44,6 +44,7 @@ pub struct Backend {
     /// What it has sent since the login, without the frames.
     pub replies: BytesMut,
     pub is_framed: bool,
+    pub pooling_version: u8,
     pub leader: Arc<Leader>,
     pub cancel_key: CancelKey,
     pub furnishing: Furnishing,
@@ -55,6 +56,8 @@ pub struct Backend {
     pub is_kept: bool,
     /// Whether it must not serve another session.
     pub is_spent: bool,
+    /// Whether its last visit was expected to be brief. Others leave it to those, so that it stays in the core's caches.
+    pub is_for_brief: bool,
     _open: Counted,
 }
 
@@ -187,7 +190,10 @@ impl Dialer {
                     backend.cancel_key =
                         body.try_into().map_err(|_| violation("a bad cancel key"))?
                 }
-                (MESSAGE_SESSION, _) => report = Some(message),
+                (MESSAGE_SESSION, _) => {
+                    backend.pooling_version = Report::parse(&message)?.pooling_version();
+                    report = Some(message);
+                }
                 (b'Z', _) => {
                     backend.is_framed = report.is_some();
                     return Ok(Step::Done(Welcome { report }));
@@ -242,6 +248,16 @@ impl Dialer {
     }
 }
 
+/// Its position and its bytes, if all of it has arrived.
+pub fn first_frame(input: &[u8]) -> io::Result<Option<(Lsn, &[u8])>> {
+    let Some(mut header) = input.get(..FRAME_HEADER_BYTES) else { return Ok(None) };
+    let (length, needed) = (header.get_u32() as usize, Lsn(header.get_u64()));
+    if length > FRAME_PAYLOAD_BYTES_MAX {
+        return Err(violation("the primary has sent a frame that is too long"));
+    }
+    Ok(input[FRAME_HEADER_BYTES..].get(..length).map(|payload| (needed, payload)))
+}
+
 /// A backend's marks mean something only to the gate of its own term.
 fn is_from(challenge: &[u8], leader: &Leader) -> bool {
     challenge.starts_with([leader.epoch.0, leader.term.0].map(u64::to_be_bytes).as_flattened())
@@ -253,6 +269,7 @@ impl Backend {
             link,
             replies: BytesMut::new(),
             is_framed: false,
+            pooling_version: REPORT_VERSION,
             leader: Arc::new(leader.clone()),
             cancel_key: CancelKey::default(),
             furnishing: Furnishing::default(),
@@ -260,8 +277,14 @@ impl Backend {
             last_visit: None,
             is_kept: false,
             is_spent: false,
+            is_for_brief: false,
             _open: Counted::new(&metrics::BACKENDS),
         }
+    }
+
+    /// The shim ends a batch from a signal's handler, where it cannot encrypt.
+    pub fn takes_batches(&self) -> bool {
+        self.pooling_version >= BATCHES_VERSION && !self.link.is_encrypted()
     }
 
     /// Moves what has arrived to `replies`.
@@ -271,18 +294,14 @@ impl Backend {
             self.replies.extend_from_slice(input);
             input.clear();
         }
-        while let Some(mut header) = input.get(..FRAME_HEADER_BYTES) {
-            let (length, needed) = (header.get_u32() as usize, Lsn(header.get_u64()));
-            if length > FRAME_PAYLOAD_BYTES_MAX {
-                return Err(violation("the primary has sent a frame that is too long"));
-            }
-            let Some(payload) = input[FRAME_HEADER_BYTES..].get(..length) else { break };
+        while let Some((needed, payload)) = first_frame(input)? {
+            let length = payload.len();
             self.replies.extend_from_slice(payload);
             arrival.is_asleep = length == 0;
             if length > 0 {
                 arrival.needed = arrival.needed.max(needed);
             } else {
-                arrival.is_parked |= needed != Lsn(FRAME_ASLEEP);
+                arrival.is_parked |= needed == Lsn::ZERO;
             }
             input.advance(FRAME_HEADER_BYTES + length);
         }

@@ -36,6 +36,14 @@ impl InFlight {
     }
 }
 
+/// A drain waits for the copy as it does for the original, so a pause is no reason to refuse it.
+impl Clone for InFlight {
+    fn clone(&self) -> InFlight {
+        IN_FLIGHT.fetch_add(1, SeqCst);
+        InFlight(())
+    }
+}
+
 impl Drop for InFlight {
     fn drop(&mut self) {
         IN_FLIGHT.fetch_sub(1, SeqCst);

@@ -23,7 +23,7 @@ use nix::sys::socket::{
 use node::{NodeConfig, Stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shim::pooling::{DRAIN_TIME_MAX, POOLING_VERSION};
+use shim::pooling::{DRAIN_TIME_MAX, REPORT_VERSION};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -61,7 +61,7 @@ pub struct Papers {
 /// Two processes that differ in any of this do not find each other.
 fn address(config: &NodeConfig) -> anyhow::Result<SocketAddr> {
     let (epoch, port) = (config.cluster.epoch.0, &config.me()?.address);
-    let purpose = format!("an heir {VERSION} {POOLING_VERSION} {epoch} {} {port}", config.name);
+    let purpose = format!("an heir {VERSION} {REPORT_VERSION} {epoch} {} {port}", config.name);
     let name = config.cluster.secret.derive(&purpose);
     Ok(SocketAddr::from_abstract_name(format!("tidemark-gateway/{}", &name.reveal()[..16]))?)
 }

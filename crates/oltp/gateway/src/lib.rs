@@ -6,6 +6,7 @@
 
 mod analysts;
 mod backend;
+mod batch;
 mod cancel;
 mod control;
 mod drain;
@@ -18,6 +19,7 @@ mod link;
 mod login;
 mod luggage;
 mod metrics;
+mod parties;
 mod pool;
 mod protocol;
 mod relay;
@@ -85,6 +87,7 @@ struct Gateway {
     own_backends: Semaphore,
     crowd_turns: CrowdTurns,
     crowds: shape::Crowds,
+    lengths: shape::Lengths,
     logins: Arc<Lobby>,
     greetings: Semaphore,
     /// Those who wait for a place in `logins`, by their numbers.
@@ -167,6 +170,7 @@ pub async fn run(
         own_backends: Semaphore::new(limits.own_backends as usize),
         crowd_turns: CrowdTurns::new(workers.turns),
         crowds: Default::default(),
+        lengths: Default::default(),
         logins: Lobby::new(LOGINS_MAX, LOGIN_STAY_MIN),
         greetings: Semaphore::new(GREETINGS_MAX),
         login_queue: Default::default(),

@@ -190,6 +190,11 @@ impl Link {
         readiness.is_some_and(|it| it.is_err() || it.is_ok_and(Ready::is_read_closed))
     }
 
+    /// Returns when the peer may have said more, or have left.
+    pub async fn until_stirred(&self) {
+        unconstrained(self.stream.socket().readable()).await.ok();
+    }
+
     /// One whole message, with its header.
     pub async fn receive(&mut self, bytes_max: usize) -> io::Result<BytesMut> {
         loop {

@@ -23,6 +23,7 @@ type DefinitionId = [u8; DEFINITION_ID_BYTES];
 /// While all sessions' luggage is more, one that is not light keeps its backend, where the primary's limits apply.
 const CHARGED_BYTES_MAX: usize = 256 << 20;
 const LIGHT_BYTES: usize = 16 << 10;
+const ENVELOPE_BYTES_USUAL: usize = 768;
 
 /// Only for an heir: the client has waited for the request that goes along, so that is dropped if it leaves.
 pub const FLAG_HAS_WAITED: u8 = 128;
@@ -57,7 +58,7 @@ impl<'a> Report<'a> {
     pub fn parse(message: &'a [u8]) -> io::Result<Report<'a>> {
         let mut rest = &message[HEADER_BYTES..];
         let messages_taken = rest.try_get_u64().map_err(malformed)?;
-        if rest.try_get_u8() != Ok(POOLING_VERSION) {
+        if rest.try_get_u8() != Ok(REPORT_VERSION) {
             return Err(violation("the primary pools by another version than the gateway"));
         }
         let flags = rest.try_get_u8().map_err(malformed)?;
@@ -71,6 +72,12 @@ impl<'a> Report<'a> {
 
     pub fn has(&self, flag: u8) -> bool {
         self.flags & flag != 0
+    }
+
+    /// Of the backend, by its login's report.
+    pub fn pooling_version(&self) -> u8 {
+        let section = self.sections.iter().find(|(tag, _)| *tag == SECTION_POOLING_VERSION);
+        section.and_then(|(_, bytes)| bytes.first().copied()).unwrap_or(REPORT_VERSION)
     }
 
     pub fn identity(&self) -> io::Result<Identity> {
@@ -169,11 +176,11 @@ impl Definitions {
 
 /// The same for sessions whose settings let them share caches. It only helps to choose a backend:
 /// the shim compares the settings themselves.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Likeness([u8; 8]);
 
 /// When it was made.
-#[derive(PartialEq, PartialOrd)]
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 struct Moment(Instant);
 
 impl Default for Moment {
@@ -195,20 +202,96 @@ pub struct Furnishing {
     definitions: FxHashSet<DefinitionId>,
 }
 
+/// What a backend had before a session's message was written for it.
+pub struct Undo {
+    settings: Option<Arc<[u8]>>,
+    fresh_since: Moment,
+    new_definitions: Vec<DefinitionId>,
+}
+
+impl Furnishing {
+    /// For a message that the backend has never read. The last that was written is taken back first.
+    pub fn take_back(&mut self, undo: Undo) {
+        (self.settings, self.fresh_since) = (undo.settings, undo.fresh_since);
+        for id in &undo.new_definitions {
+            self.definitions.remove(id);
+        }
+    }
+
+    /// The sections that a session needs in this backend, and might not in another.
+    fn provide(&mut self, needs: &Needs, output: &mut BytesMut) -> Undo {
+        let mut put = |tag, section: &[u8]| put_section(output, tag, section);
+        let mut undo = Undo {
+            settings: self.settings.replace(needs.settings.clone()),
+            fresh_since: self.fresh_since,
+            new_definitions: Vec::new(),
+        };
+        if let Some(mark) = &self.old_password {
+            put(SECTION_OLD_PASSWORD, mark);
+        }
+        if needs.logged_in >= self.fresh_since {
+            self.fresh_since = Moment::default();
+            put(SECTION_NEWCOMER, &[]);
+        }
+        if undo.settings != self.settings {
+            put(SECTION_SETTINGS, &needs.settings);
+        }
+        for definition in needs.definitions.iter() {
+            if self.definitions.insert(definition.id) {
+                undo.new_definitions.push(definition.id);
+                put(SECTION_DEFINITION, &definition.section);
+            }
+        }
+        undo
+    }
+}
+
+/// The part of a session's luggage that a backend may have already.
+#[derive(Clone, Default)]
+struct Needs {
+    /// When its login began. The client cannot tell that from any later instant of the login.
+    logged_in: Moment,
+    settings: Arc<[u8]>,
+    definitions: Arc<[Arc<Definition>]>,
+}
+
+/// A session and its request, for whichever backend its batch gets.
+pub struct Envelope {
+    needs: Needs,
+    /// The other sections, and then the request.
+    bytes: BytesMut,
+    request_at: usize,
+}
+
+impl Envelope {
+    /// Appends it as a section of a batch for the backend that has `furnishing`.
+    pub fn put(&self, furnishing: &mut Furnishing, output: &mut BytesMut) -> Undo {
+        let (sections, request) = self.bytes.split_at(self.request_at);
+        put_section(output, SECTION_ENVELOPE, &[]);
+        let start = output.len();
+        let undo = protocol::put_message(output, MESSAGE_SESSION, |output| {
+            let undo = furnishing.provide(&self.needs, output);
+            output.put_slice(sections);
+            undo
+        });
+        output.put_slice(request);
+        let length = (output.len() - start) as u32;
+        output[start - 4..start].copy_from_slice(&length.to_be_bytes());
+        undo
+    }
+}
+
 #[derive(Default)]
 pub struct Luggage {
     /// As the client was told it.
     pub process_id: ProcessId,
-    /// When its login began. The client cannot tell that from any later instant of the login.
-    logged_in: Moment,
-    settings: Arc<[u8]>,
+    needs: Needs,
     pub likeness: Likeness,
     pub crowding: Crowding,
     pub habit: Habit,
     /// Of the request that began its last visit.
     pub shape: Shape,
     statements: Vec<u8>,
-    definitions: Vec<Arc<Definition>>,
     sequences: Vec<u8>,
     unnamed: Vec<u8>,
     parameters: Vec<u8>,
@@ -230,6 +313,31 @@ impl Luggage {
         furnishing: &mut Furnishing,
         shared: &parking_lot::Mutex<Definitions>,
     ) -> io::Result<()> {
+        self.take_in(report, Some(furnishing), shared)?;
+        if !report.sections.is_empty() && !self.has_room() {
+            let (process_id, crowding, timeouts) = (self.process_id, self.crowding, self.timeouts);
+            *self =
+                Luggage { process_id, crowding, timeouts, is_given_up: true, ..Luggage::default() };
+        }
+        furnishing.warm_for = (!report.has(FLAG_MIXED)).then_some(self.likeness);
+        Ok(())
+    }
+
+    /// For a session that has left its backend already, and so cannot give its luggage up.
+    pub fn pack_after_batch(
+        &mut self,
+        report: &Report,
+        shared: &parking_lot::Mutex<Definitions>,
+    ) -> io::Result<()> {
+        self.take_in(report, None, shared)
+    }
+
+    fn take_in(
+        &mut self,
+        report: &Report,
+        mut furnishing: Option<&mut Furnishing>,
+        shared: &parking_lot::Mutex<Definitions>,
+    ) -> io::Result<()> {
         let mut new = Vec::new();
         self.timeouts = Timeouts::default();
         for &(tag, section) in &report.sections {
@@ -242,15 +350,19 @@ impl Luggage {
                 SECTION_CURSORS => section.clone_into(&mut self.cursors),
                 SECTION_ORIGIN => self.origin = section.into(),
                 SECTION_SETTINGS => {
-                    self.settings = section.into();
-                    furnishing.settings = Some(self.settings.clone());
+                    self.needs.settings = section.into();
+                    let unreported = || violation("a session has left a batch with new settings");
+                    furnishing.as_mut().ok_or_else(unreported)?.settings =
+                        Some(self.needs.settings.clone());
                 }
                 SECTION_LIKENESS => {
                     self.likeness = Likeness(section.try_into().map_err(malformed)?)
                 }
                 SECTION_DEFINITION => new.push(shared.lock().share(section)?),
                 SECTION_STATEMENTS => {
-                    furnishing.definitions.extend(new.iter().map(|definition| definition.id));
+                    if let Some(furnishing) = &mut furnishing {
+                        furnishing.definitions.extend(new.iter().map(|definition| definition.id));
+                    }
                     self.name_statements(section, &new)?;
                 }
                 SECTION_SEQUENCES => section.clone_into(&mut self.sequences),
@@ -261,7 +373,6 @@ impl Luggage {
             self.weigh();
         }
         self.crowding.note(report.has(FLAG_CONTENDED));
-        furnishing.warm_for = (!report.has(FLAG_MIXED)).then_some(self.likeness);
         Ok(())
     }
 
@@ -274,7 +385,7 @@ impl Luggage {
 
     /// Otherwise the backend must drop all its caches before it serves this session.
     pub fn is_older_than(&self, furnishing: &Furnishing) -> bool {
-        self.logged_in < furnishing.fresh_since
+        self.needs.logged_in < furnishing.fresh_since
     }
 
     pub fn application_name(&self) -> &[u8] {
@@ -283,31 +394,48 @@ impl Luggage {
     }
 
     fn weigh(&mut self) {
-        let sections =
-            [&self.settings[..], &self.statements, &self.sequences, &self.unnamed, &self.functions];
+        let sections = [
+            &self.needs.settings[..],
+            &self.statements,
+            &self.sequences,
+            &self.unnamed,
+            &self.functions,
+        ];
         let own_bytes = sections.iter().map(|it| it.len()).sum();
         if own_bytes != self.charge.0 {
             self.charge = Charge::new(own_bytes);
         }
-        let shared_bytes = || self.definitions.iter().map(|it| it.section.len()).sum::<usize>();
-        if CHARGED_BYTES.load(Relaxed) > CHARGED_BYTES_MAX
-            && own_bytes + shared_bytes() > LIGHT_BYTES
-        {
-            let (process_id, crowding, timeouts) = (self.process_id, self.crowding, self.timeouts);
-            *self =
-                Luggage { process_id, crowding, timeouts, is_given_up: true, ..Luggage::default() };
-        }
+    }
+
+    fn has_room(&self) -> bool {
+        let shared_bytes =
+            || self.needs.definitions.iter().map(|it| it.section.len()).sum::<usize>();
+        CHARGED_BYTES.load(Relaxed) <= CHARGED_BYTES_MAX
+            || self.charge.0 + shared_bytes() <= LIGHT_BYTES
+    }
+
+    /// No other goes in a batch. So what a session can gain in batches, where it cannot give it up, is bounded.
+    pub fn is_light(&self) -> bool {
+        self.charge.0 <= LIGHT_BYTES && self.has_room()
+    }
+
+    pub fn envelope(&self, request: &[u8]) -> Envelope {
+        let mut bytes = BytesMut::with_capacity(ENVELOPE_BYTES_USUAL + request.len());
+        self.put_own_sections(&mut bytes);
+        let request_at = bytes.len();
+        bytes.put_slice(request);
+        Envelope { needs: self.needs.clone(), bytes, request_at }
     }
 
     fn name_statements(&mut self, section: &[u8], new: &[Arc<Definition>]) -> io::Result<()> {
         let known: FxHashMap<_, _> =
-            self.definitions.iter().chain(new).map(|it| (it.id, it)).collect();
+            self.needs.definitions.iter().chain(new).map(|it| (it.id, it)).collect();
         let mut rest = section;
         let count =
             if rest.is_empty() { 0 } else { rest.try_get_u32().map_err(malformed)? as usize };
         let ids = rest.as_chunks().0.get(..count).ok_or_else(|| malformed(()))?;
         let named = ids.iter().map(|id| known.get(id).map(|it| Arc::clone(it)));
-        self.definitions = named.collect::<Option<_>>().ok_or_else(|| malformed(()))?;
+        self.needs.definitions = named.collect::<Option<_>>().ok_or_else(|| malformed(()))?;
         self.statements = section.into();
         Ok(())
     }
@@ -319,7 +447,7 @@ impl Luggage {
         protocol::put_message(&mut report, MESSAGE_SESSION, |output| {
             output.put_u64(0);
             output.put_slice(&[
-                POOLING_VERSION,
+                REPORT_VERSION,
                 FLAG_MAY_LEAVE | if has_waited { FLAG_HAS_WAITED } else { 0 },
             ]);
             put_section(output, SECTION_IDENTITY, &identity.0);
@@ -333,32 +461,21 @@ impl Luggage {
     /// Appends the message that moves this session into the backend that has `furnishing`.
     pub fn unpack(&self, furnishing: &mut Furnishing, output: &mut BytesMut) {
         protocol::put_message(output, MESSAGE_SESSION, |output| {
-            let mut put = |tag, section: &[u8]| put_section(output, tag, section);
-            if let Some(mark) = &furnishing.old_password {
-                put(SECTION_OLD_PASSWORD, mark);
-            }
-            if !self.is_older_than(furnishing) {
-                furnishing.fresh_since = Moment::default();
-                put(SECTION_NEWCOMER, &[]);
-            }
-            put(SECTION_ID, &self.process_id.0.to_be_bytes());
-            if furnishing.settings.as_ref() != Some(&self.settings) {
-                furnishing.settings = Some(self.settings.clone());
-                put(SECTION_SETTINGS, &self.settings);
-            }
-            for definition in &self.definitions {
-                if furnishing.definitions.insert(definition.id) {
-                    put(SECTION_DEFINITION, &definition.section);
-                }
-            }
-            put(SECTION_STATEMENTS, &self.statements);
-            put(SECTION_SEQUENCES, &self.sequences);
-            put(SECTION_UNNAMED, &self.unnamed);
-            put(SECTION_PARAMETERS, &self.parameters);
-            put(SECTION_FUNCTIONS, &self.functions);
-            put(SECTION_CURSORS, &self.cursors);
-            put(SECTION_ORIGIN, &self.origin);
+            furnishing.provide(&self.needs, output);
+            self.put_own_sections(output);
         })
+    }
+
+    fn put_own_sections(&self, output: &mut BytesMut) {
+        let mut put = |tag, section: &[u8]| put_section(output, tag, section);
+        put(SECTION_ID, &self.process_id.0.to_be_bytes());
+        put(SECTION_STATEMENTS, &self.statements);
+        put(SECTION_SEQUENCES, &self.sequences);
+        put(SECTION_UNNAMED, &self.unnamed);
+        put(SECTION_PARAMETERS, &self.parameters);
+        put(SECTION_FUNCTIONS, &self.functions);
+        put(SECTION_CURSORS, &self.cursors);
+        put(SECTION_ORIGIN, &self.origin);
     }
 }
 

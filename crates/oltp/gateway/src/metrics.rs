@@ -30,6 +30,14 @@ pub static CORES_DIVIDED: LazyLock<IntGauge> = LazyLock::new(|| {
 pub static CROWD_VISITS: LazyLock<IntCounter> = LazyLock::new(|| {
     counter("crowd_visits_total", "Visits of sessions that have lately been one of many at a lock")
 });
+pub static BATCHES: LazyLock<IntCounter> = LazyLock::new(|| {
+    counter("batches_total", "Times that several sessions' requests went to a backend in one write")
+});
+pub static BATCHED: LazyLock<IntCounter> =
+    LazyLock::new(|| counter("batched_requests_total", "Requests that were begun in a batch"));
+pub static RETURNED: LazyLock<IntCounter> = LazyLock::new(|| {
+    counter("returned_requests_total", "Requests that a batch did not begin, and that queued again")
+});
 pub static LONG_VISITS: LazyLock<IntGauge> = LazyLock::new(|| {
     gauge("long_visits", "Pooled sessions that have kept a backend beyond their turn")
 });
@@ -57,7 +65,17 @@ pub fn register() {
     ] {
         LazyLock::force(gauge);
     }
-    for counter in [&BACKENDS_OPENED, &COLD_MOVES, &WORKER_CHANGES, &CROWD_VISITS, &REFUSED, &CUT] {
+    for counter in [
+        &BACKENDS_OPENED,
+        &COLD_MOVES,
+        &WORKER_CHANGES,
+        &CROWD_VISITS,
+        &BATCHES,
+        &BATCHED,
+        &RETURNED,
+        &REFUSED,
+        &CUT,
+    ] {
         LazyLock::force(counter);
     }
 }

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::backend::{Backend, Dialer, first_of_tries};
 use crate::leader::{self, Leader, LeaderWatch};
 use crate::luggage::{Definitions, Identity, Likeness, Luggage};
+use crate::parties::Parties;
 use crate::protocol::{self, End, ProcessId};
 use crate::runner::Runner;
 use crate::turns::{Turn, Turns};
@@ -32,6 +33,7 @@ pub struct Pool {
     pub definitions: Mutex<Definitions>,
     pub turns: Turns,
     pub runner: Runner,
+    pub parties: Parties,
     /// For requests that only prepare. Their drivers wait for the answer, and neglect open transactions meanwhile.
     pub preparing: Turns,
     groups: Mutex<FxHashMap<Identity, Arc<Mutex<Group>>>>,
@@ -65,6 +67,17 @@ pub struct Seat {
     has_moved: bool,
 }
 
+/// Equal for the seats of one group, for as long as it has one.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct GroupId(usize);
+
+/// What makes one backend better than another for a visit.
+#[derive(Clone, Copy)]
+pub struct Taste {
+    pub likeness: Likeness,
+    pub is_brief: bool,
+}
+
 impl Pool {
     pub fn new(dialer: Arc<Dialer>, turn_count: usize) -> Pool {
         let (definitions, groups) = Default::default();
@@ -73,6 +86,7 @@ impl Pool {
             definitions,
             turns: Turns::new(turn_count),
             runner: Runner::default(),
+            parties: Parties::default(),
             preparing: Turns::new(1),
             groups,
         }
@@ -121,13 +135,20 @@ impl Pool {
 impl Group {
     /// The newest that is warm for such a session, or else one whose caches are of no use to anybody.
     /// Only the newest `choice_max` are in the running, so that the others grow old and are closed.
-    fn take_best(&mut self, likeness: Likeness, choice_max: usize) -> Option<Backend> {
-        let newest = |warm_for| {
-            let mut choice = self.idle.iter().enumerate().rev().take(choice_max);
-            choice.find_map(|(at, (_, it))| (it.furnishing.warm_for == warm_for).then_some(at))
+    ///
+    /// On a busy core, brief visits keep to one backend. Backends that take turns there each come back cold: journal 300.
+    fn take_best(&mut self, taste: Taste, pool: &Pool) -> Option<Backend> {
+        let newest = |suits: &dyn Fn(&Backend) -> bool| {
+            let mut choice = self.idle.iter().enumerate().rev().take(pool.turns.visits_max());
+            choice.find_map(|(at, (_, it))| suits(it).then_some(at))
         };
+        let is_warm = |it: &Backend| it.furnishing.warm_for == Some(taste.likeness);
+        let is_for_it = |it: &Backend| it.is_for_brief == taste.is_brief || !pool.runner.is_brisk();
         let last = self.idle.len().checked_sub(1)?;
-        let best = newest(Some(likeness)).or_else(|| newest(None)).unwrap_or(last);
+        let best = newest(&|it| is_warm(it) && is_for_it(it))
+            .or_else(|| newest(&is_warm))
+            .or_else(|| newest(&|it| it.furnishing.warm_for.is_none()))
+            .unwrap_or(last);
         self.idle.remove(best).map(|(_, backend)| backend)
     }
 
@@ -173,27 +194,27 @@ impl Seat {
     pub async fn visit(
         &mut self,
         leaders: &mut LeaderWatch,
-        likeness: Likeness,
+        taste: Taste,
         turn: &mut Turn<'_>,
     ) -> Result<Backend, End> {
         if let Some(leader) = leaders.borrow().as_ref().filter(|it| !it.gate.is_shut())
-            && let Some(backend) = self.take_idle(leader, likeness)
+            && let Some(backend) = self.take_idle(leader, taste)
         {
             return Ok(backend);
         }
         let text = "no backend has come free for a minute; the primary refuses new connections \
                     for this role and database";
-        let backend = timeout(WAIT_MAX, self.take_or_open(leaders, likeness, turn)).await;
+        let backend = timeout(WAIT_MAX, self.take_or_open(leaders, taste, turn)).await;
         backend.map_err(|_| End::fatal(protocol::TOO_MANY_CONNECTIONS, text))?
     }
 
-    fn take_idle(&mut self, leader: &Leader, likeness: Likeness) -> Option<Backend> {
+    fn take_idle(&mut self, leader: &Leader, taste: Taste) -> Option<Backend> {
         let mut group = self.group.lock();
-        let mut idle =
-            std::iter::from_fn(|| group.take_best(likeness, self.pool.turns.visits_max()));
-        let backend = idle.find_map(|mut backend| {
+        let mut idle = std::iter::from_fn(|| group.take_best(taste, &self.pool));
+        let mut backend = idle.find_map(|mut backend| {
             (*backend.leader == *leader && backend.is_silent()).then_some(backend)
         })?;
+        backend.is_for_brief = taste.is_brief;
         group.visiting += 1;
         self.is_visiting = true;
         Some(backend)
@@ -202,7 +223,7 @@ impl Seat {
     async fn take_or_open(
         &mut self,
         leaders: &mut LeaderWatch,
-        likeness: Likeness,
+        taste: Taste,
         turn: &mut Turn<'_>,
     ) -> Result<Backend, End> {
         let (started, mut open_at) = (Instant::now(), Instant::now());
@@ -213,7 +234,7 @@ impl Seat {
                 leaders.changed().await.map_err(|_| End::Quietly)?;
                 continue;
             };
-            if let Some(backend) = self.take_idle(&leader, likeness) {
+            if let Some(backend) = self.take_idle(&leader, taste) {
                 return Ok(backend);
             }
             let is_stuck = Arc::strong_count(&self.group.lock().stuck) > 1;
@@ -304,6 +325,24 @@ impl Seat {
         }
     }
 
+    pub fn group(&self) -> GroupId {
+        GroupId(Arc::as_ptr(&self.group) as usize)
+    }
+
+    /// Its backend goes to the session that a batch has stopped at, which [takes it over](Seat::take_over). It stays counted meanwhile.
+    pub fn hand_over(&mut self) {
+        self.is_visiting = false;
+    }
+
+    /// For a visit whose backend has gone, though the session may go on.
+    pub fn note_loss(&mut self) {
+        self.group.lock().visiting -= usize::from(std::mem::take(&mut self.is_visiting));
+    }
+
+    pub fn take_over(&mut self) {
+        self.is_visiting = true;
+    }
+
     /// Ends a visit, with the backend idle.
     pub fn leave(&mut self, backend: Backend) {
         let mut group = self.group.lock();
@@ -331,7 +370,7 @@ impl Drop for Seat {
         if self.has_moved && group.sessions > 0 {
             return;
         }
-        let absent = group.sessions - group.visiting;
+        let absent = group.sessions.saturating_sub(group.visiting);
         group.shrink_to(absent);
         if group.sessions == 0 {
             group.original.take().into_iter().for_each(Backend::retire);

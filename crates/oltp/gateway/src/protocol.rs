@@ -92,13 +92,18 @@ impl Packet {
 }
 
 /// Appends a message whose body `write` appends.
-pub fn put_message(output: &mut BytesMut, kind: u8, write: impl FnOnce(&mut BytesMut)) {
+pub fn put_message<T>(
+    output: &mut BytesMut,
+    kind: u8,
+    write: impl FnOnce(&mut BytesMut) -> T,
+) -> T {
     output.put_u8(kind);
     let start = output.len();
     output.put_u32(0);
-    write(output);
+    let outcome = write(output);
     let length = (output.len() - start) as u32;
     output[start..start + 4].copy_from_slice(&length.to_be_bytes());
+    outcome
 }
 
 /// The version to ask of a backend for this client, and what the client must be told first.

@@ -88,6 +88,7 @@ pub struct Relay<'a> {
     has_early_replies: bool,
     is_ready_for_query: bool,
     is_waiting: bool,
+    has_waited_for_client: bool,
     is_parked: bool,
     is_asleep: bool,
     has_client_ended: bool,
@@ -118,6 +119,7 @@ impl<'a> Relay<'a> {
             ends_after: None,
             is_ready_for_query: true,
             is_waiting: false,
+            has_waited_for_client: false,
             is_parked: false,
             is_asleep: false,
             has_client_ended: false,
@@ -155,6 +157,7 @@ impl<'a> Relay<'a> {
         }
         self.wait.set(self.waits_for_backend(), self.progress);
         let is_waiting = self.waits_for_client();
+        self.has_waited_for_client |= is_waiting;
         if std::mem::take(&mut self.is_parked) {
             Poll::Ready(Ok(Event::Parked))
         } else if std::mem::replace(&mut self.is_waiting, is_waiting) != is_waiting {
@@ -218,6 +221,19 @@ impl<'a> Relay<'a> {
             self.request_bytes_left = header.bytes;
             self.note_request(header.kind);
         }
+    }
+
+    /// For a visit whose client's first `bytes` have come here in a batch.
+    pub fn note_sent(&mut self, bytes: usize) -> io::Result<()> {
+        let later = self.client.input.split_off(bytes);
+        self.pass_requests()?;
+        self.backend.link.output.clear();
+        self.client.input = later;
+        Ok(())
+    }
+
+    pub fn has_waited_for_client(&self) -> bool {
+        self.has_waited_for_client
     }
 
     fn note_request(&mut self, kind: u8) {
@@ -295,7 +311,7 @@ mod tests {
     #[tokio::test]
     async fn an_error_of_ours_never_lands_inside_a_message_however_the_stream_is_cut() {
         let report =
-            message(MESSAGE_SESSION, &[&[0; 8][..], &[POOLING_VERSION, FLAG_HOLDS_LOCKS]].concat());
+            message(MESSAGE_SESSION, &[&[0; 8][..], &[REPORT_VERSION, FLAG_HOLDS_LOCKS]].concat());
         let (parsed, ready, error) =
             (message(b'1', b""), message(b'Z', b"I"), fatal("57P01", "gone"));
         let stream = [&parsed[..], &report, &ready, &error].concat();

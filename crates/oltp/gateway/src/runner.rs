@@ -15,6 +15,9 @@ use tokio::time::timeout;
 /// A request that runs for longer is not a short one, and is no longer waited for.
 const WAIT_MAX: Duration = Duration::from_millis(2);
 
+/// The shim ends a batch after about so many times as long.
+const BATCH_WAITS_MAX: usize = 3;
+
 #[derive(Default)]
 pub struct Runner {
     /// Otherwise nobody waits: requests are long, or few, and the kernel finds them cores.
@@ -27,6 +30,7 @@ pub struct Runner {
 #[derive(Default)]
 struct Running {
     count: usize,
+    batches: usize,
     /// Runs of an earlier era are not counted.
     era: u64,
 }
@@ -35,6 +39,7 @@ struct Running {
 pub struct Run<'a> {
     runner: &'a Runner,
     era: u64,
+    is_batch: bool,
 }
 
 impl Runner {
@@ -52,14 +57,18 @@ impl Runner {
             return;
         }
         let _first = self.line.lock().await;
-        let free = async {
+        let free = async || {
             while self.running.lock().count > 0 {
                 self.ended.notified().await;
             }
         };
-        if timeout(WAIT_MAX, free).await.is_err() {
+        let mut waits = 0;
+        while timeout(WAIT_MAX, free()).await.is_err() {
             let running = &mut *self.running.lock();
-            *running = Running { count: 0, era: running.era + 1 };
+            waits += 1;
+            if running.batches == 0 || waits == BATCH_WAITS_MAX {
+                *running = Running { era: running.era + 1, ..Running::default() };
+            }
         }
     }
 
@@ -67,7 +76,14 @@ impl Runner {
     pub fn run(&self) -> Run<'_> {
         let running = &mut *self.running.lock();
         running.count += 1;
-        Run { runner: self, era: running.era }
+        Run { runner: self, era: running.era, is_batch: false }
+    }
+
+    pub fn run_batch(&self) -> Run<'_> {
+        let mut run = self.run();
+        self.running.lock().batches += 1;
+        run.is_batch = true;
+        run
     }
 }
 
@@ -76,6 +92,7 @@ impl Drop for Run<'_> {
         let running = &mut *self.runner.running.lock();
         if running.era == self.era {
             running.count -= 1;
+            running.batches -= usize::from(self.is_batch);
             self.runner.ended.notify_one();
         }
     }

@@ -1,5 +1,7 @@
 //! One client's session, from its login on: a turn, and a visit to some backend, for each transaction.
 
+mod batching;
+
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
@@ -12,6 +14,7 @@ use liveness::ABSENT_AFTER;
 use shim::pooling::{DRAIN_TIME_MAX, MESSAGE_CANCELLED};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use self::batching::Start;
 use crate::backend::{Backend, Welcome};
 use crate::cancel::{Name, Request};
 use crate::drain::{self, InFlight};
@@ -19,10 +22,11 @@ use crate::heir::Papers;
 use crate::leader::{self, Leader, LeaderWatch};
 use crate::link::Link;
 use crate::luggage::{FLAG_HAS_WAITED, Identity, Luggage, Origin, Report};
-use crate::pool::{Pool, Seat};
+use crate::parties::{Host, Ticket};
+use crate::pool::{Pool, Seat, Taste};
 use crate::protocol::{self, End, ProcessId};
 use crate::relay::{Event, Relay};
-use crate::shape::{self, Habit};
+use crate::shape::{self, Habit, Length};
 use crate::silence::{self, Wait};
 use crate::turns::Turn;
 use crate::waiting::Waiting;
@@ -36,6 +40,8 @@ const CROWD_PARKS_AFTER: Duration = Duration::from_millis(200);
 const LOOK_FOR_HEIR_EVERY: Duration = Duration::from_millis(100);
 /// PostgreSQL ignores a cancel that overtakes its statement.
 const CANCEL_NOT_BEFORE: Duration = Duration::from_millis(20);
+/// A visit that takes longer, by the gateway's clock, would have stopped a batch.
+const BRIEF_VISIT_MAX: Duration = Duration::from_millis(4);
 
 pub struct Session<'a> {
     client: &'a mut Link,
@@ -53,6 +59,10 @@ pub struct Session<'a> {
     cancelled_requests: usize,
     /// From the beginning of a visit until its last reply has left.
     in_flight: Option<InFlight>,
+    /// Of the request that queues: whether it is likely to be a whole short transaction, and its part in a party.
+    expects_brief: bool,
+    host: Option<Host<'a>>,
+    ticket: Option<Ticket>,
 }
 
 /// What a session has from before its login.
@@ -93,7 +103,7 @@ impl<'a> Session<'a> {
         client.output.extend_from_slice(&protocol::message(b'Z', b"I"));
         let mut session = Session::new(client, gateway, pool, cancels, identity, luggage);
         let Some(report) = report else {
-            session.visit(&mut backend, &mut None).await?;
+            session.visit(&mut backend, &mut None, 0).await?;
             return Err(End::Quietly);
         };
 
@@ -159,6 +169,9 @@ impl<'a> Session<'a> {
             left_at_once: None,
             cancelled_requests: 0,
             in_flight: None,
+            expects_brief: false,
+            host: None,
+            ticket: None,
         }
     }
 
@@ -188,19 +201,25 @@ impl<'a> Session<'a> {
             self.await_request(true).await?;
 
             let queued = self.choose_worker(&mut seat).await;
-            let admission = self.queue(Some(&mut seat), true).await?;
+            let start = self.start(&mut seat).await?;
             drop(queued);
+            let previous = visit;
+            visit.1 += 1;
+            let Start::Visit { admission, shape, sent_bytes } = start else {
+                (turn, last) = (None, None);
+                continue;
+            };
             (turn, last) = (Some(admission.turn), admission.backend);
             let backend = last.as_mut().expect("it has a seat");
-            if backend.last_visit != Some(visit) {
+            if sent_bytes == 0 && backend.last_visit != Some(previous) {
                 if backend.furnishing.warm_for != Some(self.luggage.likeness) {
                     metrics::COLD_MOVES.inc();
                 }
                 self.luggage.unpack(&mut backend.furnishing, &mut backend.link.output);
                 backend.messages_sent += 1;
             }
-            visit.1 += 1;
-            self.visit(backend, &mut turn).await?;
+            let length = self.visit(backend, &mut turn, sent_bytes).await?;
+            shape.inspect(|shape| self.gateway.lengths.note(*shape, length));
             while backend.is_kept {
                 let _kept = metrics::Counted::new(&metrics::KEPT);
                 turn = None;
@@ -269,7 +288,7 @@ impl<'a> Session<'a> {
                 return Err(End::fatal(protocol::ADMIN_SHUTDOWN, text));
             }
         }
-        self.visit(backend, &mut turn).await.map(|()| Stay::GoesOn)
+        self.visit(backend, &mut turn, 0).await.map(|_| Stay::GoesOn)
     }
 
     /// Returns whether the leader has given way.
@@ -315,16 +334,24 @@ impl<'a> Session<'a> {
                 end = &mut give_up => break Err(end),
                 () = has_heir, if may_leave => may_leave = false,
                 // Or a vanished server's requests would take the same lock, one after another.
-                _ = client.until_silent_for(ABSENT_AFTER) => match client.comes_back().await {
-                    true => continue,
-                    false => break Err(End::Quietly),
-                },
+                _ = client.until_silent_for(ABSENT_AFTER) => {
+                    self.leave_party();
+                    match client.comes_back().await {
+                        true => continue,
+                        false => break Err(End::Quietly),
+                    }
+                }
             }
             if self.cancelled_requests == 0 {
                 return Err(self.leave());
             }
         };
         outcome.inspect_err(|_| metrics::REFUSED.inc())
+    }
+
+    fn leave_party(&mut self) {
+        self.host = None;
+        self.ticket.take().map(|it| it.withdraw());
     }
 
     /// Waits for a turn, for the core, and then for a backend if the session has a `seat`.
@@ -348,15 +375,17 @@ impl<'a> Session<'a> {
             turn = gateway.crowd_turns.take_for(&mut luggage.crowding, &pool.turns) => turn,
             turn = pool.preparing.take(), if only_prepares => turn,
             turn = pool.turns.get_by(&gateway.crowds, luggage.shape), if may_get_by => turn,
-            outcome = waiting.until_urgent() => outcome.map(|()| pool.turns.go_without())?,
+            outcome = waiting.until_urgent_with(self.ticket.as_ref()) => outcome.map(|()| pool.turns.go_without())?,
         };
+        self.ticket.take().map(|it| it.withdraw());
         pool.runner.until_free().await;
         let Some(seat) = seat else {
             return waiting.check_client().map(|()| Admission { turn, backend: None });
         };
+        let taste = Taste { likeness: luggage.likeness, is_brief: self.expects_brief };
         let outside_a_pause = async {
             loop {
-                let backend = seat.visit(&mut self.leaders, luggage.likeness, &mut turn).await?;
+                let backend = seat.visit(&mut self.leaders, taste, &mut turn).await?;
                 self.in_flight = InFlight::begin(&backend.leader);
                 if self.in_flight.is_some() {
                     return Ok::<_, End>(backend);
@@ -369,7 +398,8 @@ impl<'a> Session<'a> {
         let backend = tokio::select! {
             biased;
             backend = outside_a_pause => backend?,
-            end = waiting.until_ended() => return Err(end),
+            // If it must wait for one, its guests may do better by themselves.
+            end = async { self.host = None; waiting.until_ended().await } => return Err(end),
         };
         match waiting.check_client() {
             Ok(()) => Ok(Admission { turn, backend: Some(backend) }),
@@ -428,12 +458,14 @@ impl<'a> Session<'a> {
         End::Leaving(Box::new(Papers { id, key, report, input: Vec::new() }))
     }
 
-    /// Returns between two transactions, when the backend has nothing more to say.
+    /// Returns between two transactions, when the backend has nothing more to say. The first `sent_bytes` of the
+    /// client's input have come here in a batch.
     async fn visit(
         &mut self,
         backend: &mut Backend,
         turn: &mut Option<Turn<'_>>,
-    ) -> Result<(), End> {
+        sent_bytes: usize,
+    ) -> Result<Length, End> {
         let (leader, key, started) = (backend.leader.clone(), backend.cancel_key, Instant::now());
         for _ in 0..std::mem::take(&mut self.cancelled_requests) {
             protocol::put_message(&mut backend.link.output, MESSAGE_CANCELLED, |_| {});
@@ -447,10 +479,13 @@ impl<'a> Session<'a> {
             self.client.watch(),
             control,
             &leader,
-            key,
+            (key, backend.pooling_version),
             &may_be_ended
         ));
         let mut relay = Relay::new(self.client, backend, &mut self.luggage, self.pool, &wait);
+        if sent_bytes > 0 {
+            relay.note_sent(sent_bytes)?;
+        }
         let mut dead = pin!(wait.until_dead(control, &leader, key));
         let mut review = pin!(sleep_until(started + REVIEW_EVERY));
         let mut replaced = pin!(leader::replaced(&leader, &mut self.leaders));
@@ -470,11 +505,16 @@ impl<'a> Session<'a> {
                 event = poll_fn(next_event) => match (event?, &mut *turn) {
                     (Event::Idle, turn) => {
                         relay.backend.is_spent |= may_be_ended.load(Relaxed);
+                        let length = match started.elapsed() > BRIEF_VISIT_MAX || relay.backend.is_kept {
+                            _ if relay.has_waited_for_client() => Length::Open,
+                            true => Length::Long,
+                            false => Length::Brief,
+                        };
                         turn.iter().for_each(|turn| turn.note_outcome(self.luggage.crowding));
                         if self.luggage.crowding.was_just_met() {
                             self.gateway.crowds.note(self.luggage.shape);
                         }
-                        return Ok(());
+                        return Ok(length);
                     }
                     (_, None) | (Event::Asleep, _) => {}
                     (Event::Parked, Some(turn)) if !is_in_crowd => {

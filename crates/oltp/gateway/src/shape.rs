@@ -1,5 +1,6 @@
 //! What the outside of a request tells of it. That only decides who waits for whom.
 
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -16,6 +17,10 @@ const CROWD_VISITS_MIN: u32 = 3;
 const REMEMBERED_FOR: Duration = Duration::from_secs(5);
 const SHAPES_MAX: usize = 4096;
 
+/// A shape is taken for brief while it has fewer strikes. Each brief visit takes one away.
+const BRIEF_STRIKES_BELOW: u8 = 8;
+const STRIKES_MAX: u8 = 16;
+
 /// The messages that begin in `input`. The last may be cut short.
 fn messages(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
@@ -28,6 +33,17 @@ fn messages(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
 pub fn only_prepares(input: &[u8]) -> bool {
     let mut rest = messages(input).skip_while(|it| matches!(it[0], b'P' | b'D' | b'C'));
     rest.next().is_some_and(|it| it[0] == b'S') && rest.next().is_none()
+}
+
+/// How many messages there are, if all are whole, the last is answered, and none is of `COPY` or ends the session.
+pub fn count_if_whole_requests(input: &[u8]) -> Option<u64> {
+    let (mut count, mut bytes, mut last) = (0, 0, 0);
+    for message in messages(input) {
+        let Header { kind, bytes: length } = Header::read(message).ok()??;
+        (count, bytes, last) = (count + 1, bytes + length, kind);
+        b"PBDECSQ".contains(&kind).then_some(())?;
+    }
+    (bytes == input.len() && matches!(last, b'S' | b'Q')).then_some(count)
 }
 
 /// The same for statements that differ only in their constants.
@@ -74,6 +90,18 @@ impl Habit {
         messages(input).take(MESSAGES_MAX).fold(known, Shape::with_message)
     }
 
+    /// Of the request alone, whatever came before it.
+    pub fn shape_of(&self, input: &[u8]) -> Shape {
+        messages(input).take(MESSAGES_MAX).fold(self.role, Shape::with_message)
+    }
+
+    /// For a visit that was nothing but these messages.
+    pub fn note_visit(&mut self, input: &[u8]) {
+        self.messages = MESSAGES_MAX;
+        self.last_visit =
+            messages(input).take(MESSAGES_MAX).fold(Shape::default(), Shape::with_message);
+    }
+
     /// For the message that `input` begins with.
     pub fn note_message(&mut self, input: &[u8]) {
         if self.messages < MESSAGES_MAX
@@ -114,6 +142,48 @@ impl Crowds {
         let (seen, is_recent) = (self.0.lock(), |at: Instant| at.elapsed() < REMEMBERED_FOR);
         seen.last_crowd.is_some_and(is_recent)
             && !seen.shapes.get(&shape).is_some_and(|(at, _)| is_recent(*at))
+    }
+}
+
+/// What a visit was like, for a batch.
+#[derive(Clone, Copy)]
+pub enum Length {
+    Brief,
+    /// It slept or ran long, or it left something behind. That may be chance.
+    Long,
+    /// It waited for its client, as after a `BEGIN`.
+    Open,
+}
+
+/// Which shapes have lately been brief. The others would only stop a batch. Shapes that share a place share their record.
+pub struct Lengths(Box<[AtomicU8]>);
+
+impl Default for Lengths {
+    fn default() -> Lengths {
+        Lengths((0..=u16::MAX).map(|_| AtomicU8::new(0)).collect())
+    }
+}
+
+impl Lengths {
+    fn strikes(&self, shape: Shape) -> &AtomicU8 {
+        &self.0[(shape.0 >> (u64::BITS - u16::BITS)) as usize]
+    }
+
+    pub fn is_brief(&self, shape: Shape) -> bool {
+        self.strikes(shape).load(Relaxed) < BRIEF_STRIKES_BELOW
+    }
+
+    /// It seldom writes, since all workers read.
+    pub fn note(&self, shape: Shape, length: Length) {
+        let before = self.strikes(shape).load(Relaxed);
+        let after = match length {
+            Length::Brief => before.saturating_sub(1),
+            Length::Long => STRIKES_MAX.min(before + 3),
+            Length::Open => STRIKES_MAX,
+        };
+        if after != before {
+            self.strikes(shape).store(after, Relaxed);
+        }
     }
 }
 

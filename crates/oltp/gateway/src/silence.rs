@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use liveness::{ABSENT_AFTER, GONE_AFTER, Watch};
+use shim::pooling::BATCHES_VERSION;
 use tokio::time::{sleep, timeout};
 
 use crate::control::Control;
@@ -101,10 +102,13 @@ pub async fn until_vanished(
     mut client: Watch,
     control: &Control,
     leader: &Leader,
-    backend: CancelKey,
+    (backend, pooling_version): (CancelKey, u8),
     has_asked: &AtomicBool,
 ) {
     while client.until_silent_for(ABSENT_AFTER).await < GONE_AFTER {
+        if pooling_version < BATCHES_VERSION {
+            continue;
+        }
         has_asked.store(true, Relaxed);
         if timeout(ANSWER_WITHIN, control.end_if_holding(leader, backend)).await == Ok(true) {
             return;

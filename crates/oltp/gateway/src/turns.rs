@@ -143,6 +143,10 @@ impl Turns {
         self.count * SHARES
     }
 
+    pub fn is_one_free(&self) -> bool {
+        self.free_shares.available_permits() >= SHARES
+    }
+
     /// Succeeds only if nobody queues, and then nobody is left to presume anything of.
     fn try_take(&self) -> Option<Turn<'_>> {
         self.free_shares.try_acquire_many(SHARES as u32).ok()?.forget();
@@ -159,6 +163,14 @@ impl Turns {
     pub fn go_without(&self) -> Turn<'_> {
         let given_up = Some(Counted::new(&metrics::LONG_VISITS));
         Turn { turns: self, shares: 0, is_overdue: false, given_up, pass: None }
+    }
+
+    /// For a request that is at a backend already. Those who queue wait until it has been paid for.
+    pub fn take_on_credit(&self) -> Turn<'_> {
+        let mut turn = self.turn();
+        turn.shares = 0;
+        turn.keep(SHARES);
+        turn
     }
 
     /// Returns if there is a crowd that this request is unlike. It may be heading for the same lock all

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::cancel::Request;
 use crate::link::Link;
+use crate::parties::Ticket;
 use crate::protocol::{self, End, Header};
 
 /// A client that has shut its side by then never meant to wait, and counts on its request being carried out.
@@ -45,6 +46,7 @@ pub struct Waiting<'a> {
     /// What the first look at the client has found.
     left_at_once: &'a mut Option<bool>,
     cancelled_requests: &'a mut usize,
+    ticket: Option<Ticket>,
 }
 
 impl<'a> Waiting<'a> {
@@ -59,7 +61,22 @@ impl<'a> Waiting<'a> {
         let hurries_at =
             timeouts.statement.map(|it| now + it).into_iter().chain(timeouts.awake_by).min();
         let looks_at = now + FIRST_LOOK_AFTER;
-        Waiting { client, requests, hurries_at, looks_at, left_at_once, cancelled_requests }
+        Waiting {
+            client,
+            requests,
+            hurries_at,
+            looks_at,
+            left_at_once,
+            cancelled_requests,
+            ticket: None,
+        }
+    }
+
+    /// As [`Waiting::until_urgent`], for a party's guest. Its host cannot [check its client](Waiting::check_client),
+    /// so it leaves the party at any sign from there.
+    pub async fn until_urgent_with(&mut self, ticket: Option<&Ticket>) -> Result<(), End> {
+        self.ticket = ticket.cloned();
+        self.until_urgent().await
     }
 
     /// Returns when the request should go on without a turn, or the session should end.
@@ -67,18 +84,22 @@ impl<'a> Waiting<'a> {
         loop {
             let wakes_at = self.hurries_at.map_or(self.looks_at, |at| at.min(self.looks_at));
             tokio::select! {
-                            biased;
-                            Some(request) = self.requests.recv() => match request {
-                                Request::Terminate(_) => return Err(End::terminated()),
-                                Request::Wake => continue,
-                                Request::Cancel(_) => {
-                                    self.client.read_arrived();
-            *self.cancelled_requests = count_requests(&self.client.input);
-                                    return Ok(());
-                                }
-                            },
-                            () = sleep_until(wakes_at) => {}
-                        }
+                biased;
+                Some(request) = self.requests.recv() => match request {
+                    Request::Terminate(_) => return Err(End::terminated()),
+                    Request::Wake => continue,
+                    Request::Cancel(_) => {
+                        self.client.read_arrived();
+                        *self.cancelled_requests = count_requests(&self.client.input);
+                        return Ok(());
+                    }
+                },
+                () = self.client.until_stirred(), if self.ticket.is_some() => {
+                    self.ticket.take().map(|it| it.withdraw());
+                    continue;
+                }
+                () = sleep_until(wakes_at) => {}
+            }
             let now = Instant::now();
             if self.hurries_at.take_if(|at| *at <= now).is_some() {
                 return Ok(());

@@ -41,6 +41,9 @@ static char handed_type;
 static uint64 messages_taken;
 static bool is_mid_request;
 
+/* By the last report, and nothing has been said or taken since but its ReadyForQuery. */
+static bool is_free_for_any_session;
+
 /* The types of the messages that must not reach the client just now. */
 static const char *muted = "";
 
@@ -152,6 +155,11 @@ static bool begin_message(void)
     if (available < (message[0] == MESSAGE_SESSION ? length : Min(length, HEADER_BYTES + 1)))
         return false;
 
+    is_free_for_any_session = false;
+    if (message[0] == MESSAGE_SESSION && length > HEADER_BYTES && message[HEADER_BYTES] == SECTION_ENVELOPE) {
+        batches_begin(message + HEADER_BYTES, length - HEADER_BYTES, &input);
+        return true;
+    }
     messages_taken++;
     if (message[0] == MESSAGE_CANCELLED) {
         cancels_add_request();
@@ -194,6 +202,8 @@ static ssize_t hand_over(void *bytes, size_t room)
             return count;
         }
         if (bytes_left == 0 && begin_message())
+            continue;
+        if (batches_go_on(is_free_for_any_session, &input))
             continue;
         if (input.cursor > 0)
             memmove(input.data, input.data + input.cursor, available);
@@ -247,6 +257,16 @@ bool exchange_has_decrypted_input(void)
     return client_tls != NULL && REAL(SSL_pending)(client_tls) > 0;
 }
 
+static bool has_section(StringInfoData sections, char tag)
+{
+    while (sections.cursor < sections.len) {
+        if (pq_getmsgbyte(&sections) == tag)
+            return true;
+        pq_getmsgbytes(&sections, pq_getmsgint(&sections, 4));
+    }
+    return false;
+}
+
 /* The count of messages lets the gateway see whether it has sent any that this does not cover. */
 static void report_session(void)
 {
@@ -255,8 +275,10 @@ static void report_session(void)
 
     resetStringInfo(&report);
     pq_sendint64(&report, messages_taken);
-    pq_sendbyte(&report, POOLING_VERSION);
+    pq_sendbyte(&report, REPORT_VERSION);
     pq_sendbyte(&report, 0);
+    if (stage == LOGGING_IN)
+        add_section(&report, SECTION_POOLING_VERSION, &(uint8) {POOLING_VERSION}, 1);
     if (StatementTimeout > 0 || IdleSessionTimeout > 0) {
         uint32 timeouts[] = {pg_hton32(StatementTimeout), pg_hton32(IdleSessionTimeout)};
 
@@ -266,6 +288,9 @@ static void report_session(void)
     report.data[flags_at] = (may_leave ? FLAG_MAY_LEAVE : 0) | (session_is_worn() ? FLAG_WORN : 0) |
                             (caches_are_mixed() ? FLAG_MIXED : 0) | (waits_take_contention() ? FLAG_CONTENDED : 0) |
                             (session_holds_locks() ? FLAG_HOLDS_LOCKS : 0);
+    /* A batch's next envelope leaves out the settings if they are those that this session came with. */
+    is_free_for_any_session = (report.data[flags_at] & ~FLAG_MIXED) == FLAG_MAY_LEAVE &&
+                              !has_section((StringInfoData) {.data = report.data, .len = report.len, .cursor = flags_at + 1}, SECTION_SETTINGS);
     if (stage == LOGGING_IN && may_leave)
         limits_leave_to_gateway();
     if (stage == LOGGING_IN)
@@ -288,6 +313,7 @@ static int put_message(char type, const char *body, size_t length)
     if (muted[0] != '\0' && strchr(muted, type) != NULL)
         return 0;
     is_mid_request &= type != 'Z';
+    is_free_for_any_session = false;
     cancels_note_reply(type);
     if (type == 'Z' && input.cursor == input.len)
         cancels_forget();

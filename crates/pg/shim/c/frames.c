@@ -36,13 +36,18 @@ bool frames_are_being_encrypted(void)
     return is_writing && MyProcPort->ssl_in_use;
 }
 
-static void make_frame(const char *payload, size_t length, XLogRecPtr needed)
+void frames_put_header(char *header, size_t length, XLogRecPtr needed)
 {
     uint32 length_field = pg_hton32(length);
     uint64 needed_field = pg_hton64(needed);
 
-    memcpy(frame.bytes, &length_field, sizeof(length_field));
-    memcpy(frame.bytes + sizeof(length_field), &needed_field, sizeof(needed_field));
+    memcpy(header, &length_field, sizeof(length_field));
+    memcpy(header + sizeof(length_field), &needed_field, sizeof(needed_field));
+}
+
+static void make_frame(const char *payload, size_t length, XLogRecPtr needed)
+{
+    frames_put_header(frame.bytes, length, needed);
     memcpy(frame.bytes + FRAME_HEADER_BYTES, payload, length);
     frame.payload_bytes = length;
     frame.length = FRAME_HEADER_BYTES + length;
@@ -56,6 +61,8 @@ static ssize_t write_frame(void)
     ssize_t count = 1;
 
     is_writing = true;
+    if (batches_take_frame(frame.bytes, frame.length))
+        frame.sent = frame.length;
     while (frame.sent < frame.length && count > 0) {
         const char *rest = frame.bytes + frame.sent;
         size_t length = frame.length - frame.sent;
@@ -96,6 +103,7 @@ static void interject(const char *bytes, size_t length, XLogRecPtr position)
     int error = errno;
 
     if (is_framing && !is_writing && frame.sent == frame.length) {
+        batches_stop();
         make_frame(bytes, length, position);
         write_frame();
     }

@@ -95,6 +95,15 @@ typedef struct {
     uint64 word;
 } Tenancy;
 
+/* batches.c */
+void batches_begin(const char *sections, size_t length, StringInfo input);
+bool batches_go_on(bool has_session_left, StringInfo input);
+bool batches_take_frame(const char *frame, size_t length);
+void batches_stop(void);
+
+/* frames.c */
+void frames_put_header(char *header, size_t length, XLogRecPtr needed);
+
 /* control.c */
 void control_init(void);
 void control_note_backend(void);

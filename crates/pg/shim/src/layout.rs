@@ -62,7 +62,12 @@ pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
 
 /// What the shim and the gateway say to each other, in order to share backends among sessions.
 pub mod pooling {
-    pub const POOLING_VERSION: u8 = 10;
+    /// A backend names its own in [`SECTION_POOLING_VERSION`], and the gateway asks nothing of it that came later.
+    pub const POOLING_VERSION: u8 = 11;
+    /// The version that last changed how a session is described. Two sides that differ in this refuse each other.
+    pub const REPORT_VERSION: u8 = 10;
+    /// The first that has batches, and [`CONTROL_END_HOLDER`].
+    pub const BATCHES_VERSION: u8 = 11;
 
     /// The first parameter of a startup packet from the gateway. Its value asks for a backend that may be
     /// shared after a client's login, for one with no login, or for a control connection.
@@ -91,6 +96,14 @@ pub mod pooling {
     pub const FRAME_HEADER_BYTES: usize = 12;
     /// As an empty frame's position: the backend is not parked, and has only left the worker's core for now.
     pub const FRAME_ASLEEP: u64 = 1;
+    /// Likewise, in a batch: the frames since the last of these are a whole answer, and its session has left.
+    pub const FRAME_SESSION_LEFT: u64 = 2;
+    /// It ends a batch after one of those. No later envelope has been opened, and none will be.
+    pub const FRAME_BATCH_OVER: u64 = 3;
+    /// It ends a batch with the next envelope's session in the backend. No later one has been opened, and none will be.
+    pub const FRAME_BATCH_STOPPED: u64 = 4;
+    /// Of a batch's frames, with the one that ends it.
+    pub const BATCH_REPLY_BYTES_MAX: usize = 32 << 10;
     /// The size of PostgreSQL's own buffer.
     pub const FRAME_PAYLOAD_BYTES_MAX: usize = 8192;
 
@@ -112,7 +125,7 @@ pub mod pooling {
     pub const DRAIN_TIME_MAX: std::time::Duration = std::time::Duration::from_secs(3);
 
     /// From the gateway: the sections of a session that moves in. From the shim, before a
-    /// ReadyForQuery: the count of messages that it has taken in 64 bits, the version, the flags, and
+    /// ReadyForQuery: the count of messages that it has taken in 64 bits, [`REPORT_VERSION`], the flags, and
     /// the sections that have changed. A section is a tag, a length in 32 bits, and its bytes.
     pub const MESSAGE_SESSION: u8 = b'~';
     /// Empty. A cancel came while requests waited in the gateway. There is one of these for each of them, before the first.
@@ -159,6 +172,11 @@ pub mod pooling {
     pub const SECTION_CURSORS: u8 = b'C';
     /// When and how it logged in, in [`ORIGIN_BYTES`]. The shim sends it once.
     pub const SECTION_ORIGIN: u8 = b'O';
+    /// From the shim only, at a login: its [`POOLING_VERSION`]. Without this it is [`REPORT_VERSION`].
+    pub const SECTION_POOLING_VERSION: u8 = b'V';
+    /// From the gateway only: the message that moves a session in, and its client's messages. A message with nothing but
+    /// these is a batch, and is not counted itself. Nothing follows it until the shim has ended the batch.
+    pub const SECTION_ENVELOPE: u8 = b'&';
     pub const ORIGIN_BYTES: usize = 104;
     pub const DEFINITION_ID_BYTES: usize = 16;
 
@@ -369,6 +387,14 @@ pub fn c_header() -> String {
         VERB_COUNT_DATABASE,
         VERB_CANCEL,
         VERB_TERMINATE
+    ) + &defines!(
+        REPORT_VERSION,
+        SECTION_POOLING_VERSION,
+        SECTION_ENVELOPE,
+        FRAME_SESSION_LEFT,
+        FRAME_BATCH_OVER,
+        FRAME_BATCH_STOPPED,
+        BATCH_REPLY_BYTES_MAX
     );
     let words: String =
         WORD_NAMES.iter().map(|name| format!("_Alignas(64) _Atomic uint64 {name}; ")).collect();

@@ -80,6 +80,11 @@ pub async fn run(
             .map(|it| machines.cluster.metric(&it.name, "tidemark_pageserver_rebuilt_pages_total"));
         let rebuilt: f64 = join_all(rebuilt).await.into_iter().sum();
         eprintln!("Since they last started, pageservers rebuilt {rebuilt} pages from Parquet.");
+        let batched = machines.config.with_role(Role::Gateway).map(|it| {
+            machines.cluster.reported_metric(&it.name, "tidemark_gateway_batched_requests_total")
+        });
+        let batched: f64 = join_all(batched).await.into_iter().flatten().sum();
+        eprintln!("Since they last started, gateways sent {batched} requests in batches.");
     }
     crashes.look(&machines, &clients.shared.recorder);
     clients.shared.recorder.inspect("every image agrees with the lake", find_refusals(&machines));

@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use testkit::Cluster;
 
-use crate::stage::{Company, differences, start, transcript};
+use crate::stage::{Company, assert_has_batched, differences, start, transcript};
 
 const CONVERSATIONS: &str = include_str!("conversations.txt");
 const TENANTS: &str = include_str!("tenants.txt");
@@ -30,9 +30,19 @@ async fn compare(
 
 #[tokio::test]
 async fn written_conversations_get_the_same_answers() {
+    compare_written(&[(CONVERSATIONS, Company::Noisy), (TENANTS, Company::None)]).await;
+}
+
+#[tokio::test]
+async fn written_conversations_get_the_same_answers_in_batches() {
+    let cluster = compare_written(&[(CONVERSATIONS, Company::Batched)]).await;
+    assert_has_batched(&cluster).await;
+}
+
+async fn compare_written(files: &[(&str, Company)]) -> Cluster {
     let (cluster, primary) = start().await;
     let mut differences = Vec::new();
-    for (file, company) in [(CONVERSATIONS, Company::Noisy), (TENANTS, Company::None)] {
+    for &(file, company) in files {
         for conversation in file.split("\n\n") {
             let lines: Vec<_> =
                 conversation.lines().filter(|line| !line.starts_with('#')).collect();
@@ -40,6 +50,7 @@ async fn written_conversations_get_the_same_answers() {
         }
     }
     assert!(differences.is_empty(), "{}", differences.join("\n"));
+    cluster
 }
 
 /// None of these waits for another session, and none has an answer that is left to chance.
@@ -87,13 +98,27 @@ const MOVES: &[&str] = &[
 
 #[tokio::test]
 async fn random_conversations_get_the_same_answers() {
+    compare_random(MOVES, Company::Noisy).await;
+}
+
+/// Only sessions with equal settings meet in a batch, and a custom setting is there for good.
+#[tokio::test]
+async fn random_conversations_get_the_same_answers_in_batches() {
+    let moves = Vec::from_iter(
+        MOVES.iter().copied().filter(|it| !it.contains("'me'") && !it.contains("'this'")),
+    );
+    assert_has_batched(&compare_random(&moves, Company::Batched).await).await;
+}
+
+async fn compare_random(moves: &[&str], company: Company) -> Cluster {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let (cluster, primary) = start().await;
     let mut rng = StdRng::seed_from_u64(number("TIDEMARK_SEED", 1));
     let mut draw =
-        |_| format!("{} {}", rng.random_range('a'..='c'), MOVES.choose(&mut rng).unwrap());
+        |_| format!("{} {}", rng.random_range('a'..='c'), moves.choose(&mut rng).unwrap());
     let lines: Vec<_> = (0..number("TIDEMARK_LINES", 600)).map(&mut draw).collect();
     let lines: Vec<_> = lines.iter().map(String::as_str).collect();
-    let differences = compare(&cluster, &primary, Company::Noisy, &lines).await;
+    let differences = compare(&cluster, &primary, company, &lines).await;
     assert!(differences.is_empty(), "{}", differences.join("\n"));
+    cluster
 }

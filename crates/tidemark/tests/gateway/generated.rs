@@ -2,12 +2,12 @@
 //! list, so none is left out because we did not think of it.
 
 use rand::rngs::StdRng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use testkit::Cluster;
 
 use crate::gauge;
-use crate::stage::{Company, differences, start, transcript};
+use crate::stage::{Company, assert_has_batched, differences, start, transcript};
 
 const SCHEMA: &str = include_str!("generated.sql");
 const SETTINGS_PER_CONVERSATION: usize = 4;
@@ -55,6 +55,9 @@ const KEEPING_CONSTANTS: &str = "'01/02/2020 03:04'::timestamptz,
     '2020-01-02 03:04 EST'::timestamptz, '-1 2:03'::interval, '{NULL}'::text[], NULL::int = NULL,
     (1 / 3.0)::float8::text, 'ab'::bytea::text, quote_ident('a'),";
 const KEEPING_DECLARATION: &str = "amount account.balance%TYPE := 19.4949; feeling mood := 'glad';";
+const MOVING_DECLARATION: &str = "amount numeric(12, 0) := 19.4949; feeling text := 'glad';";
+
+const APART: &[Company] = &[Company::None, Company::Displacing];
 
 const PROBES: &[&str] = &[
     "SELECT public.settings()",
@@ -103,6 +106,8 @@ struct Generator<'a> {
     user: &'static str,
     probes: Vec<String>,
     habits: [Habit; SESSIONS],
+    /// After each transaction, so many probes are transactions of their own.
+    lone_probes: usize,
     lines: Vec<String>,
 }
 
@@ -189,6 +194,15 @@ impl Generator<'_> {
         let ends = ["Q COMMIT", "Q ROLLBACK", "Q ROLLBACK TO s | Q COMMIT"];
         messages.push(ends.choose(self.rng).unwrap().to_string());
         self.say(session, &messages.join(" | "));
+        // A backend of its own would answer them by what it has made under the transaction's settings.
+        let has_habit = !matches!(self.habits[session], Habit::None);
+        for _ in 0..if has_habit { 0 } else { self.lone_probes } {
+            let reads = self.probes.iter().enumerate().filter(|it| it.1.starts_with("SELECT"));
+            let (number, probe) = reads.choose(self.rng).unwrap();
+            let ways = [format!("B p{number} | E | S"), format!("Q {probe}")];
+            let way = ways.choose(self.rng).unwrap();
+            self.say(session, way);
+        }
     }
 
     /// No session speaks twice in a row, so each finds the backend as another has left it.
@@ -226,18 +240,23 @@ fn answers(mut said: Vec<Vec<String>>) -> Vec<Vec<String>> {
 
 #[tokio::test]
 async fn sessions_with_other_settings_leave_no_trace() {
-    compare(KEEPING_CONSTANTS, KEEPING_DECLARATION).await;
+    compare(KEEPING_CONSTANTS, KEEPING_DECLARATION, APART).await;
 }
 
 #[tokio::test]
 async fn sessions_with_other_settings_leave_no_trace_though_none_keeps_its_backend() {
-    let declaration = "amount numeric(12, 0) := 19.4949; feeling text := 'glad';";
-    let cold_share = compare("", declaration).await;
+    let cold_share = compare("", MOVING_DECLARATION, APART).await;
     assert!(cold_share > 0.25, "the sessions have hardly shared backends: {cold_share}");
 }
 
+#[tokio::test]
+async fn sessions_with_other_settings_leave_no_trace_in_batches() {
+    compare("", MOVING_DECLARATION, &[Company::Twins]).await;
+}
+
 /// Returns how often a session has met another's caches, for each transaction.
-async fn compare(more_constants: &str, declaration: &str) -> f64 {
+async fn compare(more_constants: &str, declaration: &str, companies: &[Company]) -> f64 {
+    let has_batches = companies.contains(&Company::Twins);
     let constants = CONSTANTS.replace(":keeping", more_constants);
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let (seed, count) = (number("TIDEMARK_SEED", 1), number("TIDEMARK_CONVERSATIONS", 8));
@@ -266,6 +285,7 @@ async fn compare(more_constants: &str, declaration: &str) -> f64 {
             settings,
             probes: PROBES.iter().map(|it| it.replace(":constants", &constants)).collect(),
             habits: Default::default(),
+            lone_probes: if has_batches { 6 } else { 0 },
             lines: Vec::new(),
         }
         .conversation();
@@ -275,7 +295,7 @@ async fn compare(more_constants: &str, declaration: &str) -> f64 {
             answers(transcript(&cluster, node, &schema, company, &lines).await)
         };
         let own = hold(&primary, Company::None).await;
-        for company in [Company::None, Company::Displacing] {
+        for &company in companies {
             let before = gauge(&cluster, "cold_moves_total").await;
             let all = differences(&lines, &own, &hold("gateway-1", company).await);
             if matches!(company, Company::None) {
@@ -291,5 +311,8 @@ async fn compare(more_constants: &str, declaration: &str) -> f64 {
         "with the seed {seed}, conversation {}",
         found.join("\n\nconversation ")
     );
+    if has_batches {
+        assert_has_batched(&cluster).await;
+    }
     cold_moves as f64 / (count as f64 * TRANSACTIONS as f64)
 }

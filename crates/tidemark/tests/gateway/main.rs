@@ -1,6 +1,7 @@
 //! The gateway, and the security of every port.
 
 mod admission;
+mod batches;
 mod conversations;
 mod cores;
 mod draining;
@@ -17,6 +18,7 @@ mod several;
 mod signals;
 mod silence;
 mod stage;
+mod together;
 mod vanishing;
 mod waiting;
 

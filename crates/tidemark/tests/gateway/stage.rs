@@ -5,12 +5,17 @@ use std::collections::{HashMap, HashSet};
 use testkit::Cluster;
 
 use crate::raw::{Raw, encode};
+use crate::together::{Pilot, encode_all};
 use crate::{TIGHT, gauge};
 
 /// All that a session can leave behind, under the names that the conversations use.
 const NOISE: &str = "Q DEALLOCATE ALL; PREPARE s AS SELECT 'noise'; PREPARE s2 AS SELECT 'noise';
     SET TimeZone = 'Pacific/Chatham'; SET app.who = 'noise'; SET work_mem = '77MB';
     SELECT nextval('noise') | P _ SELECT 'noise' | B _ | E | S";
+
+/// The same without the settings, which would keep its session out of the others' batches.
+const QUIET_NOISE: &str = "Q DEALLOCATE ALL; PREPARE s AS SELECT 'noise'; SELECT nextval('noise') | \
+    P s2 SELECT 'noise' | P _ SELECT 'noise' | B _ | E | S";
 
 /// What other sessions do between the lines of a conversation.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -20,6 +25,10 @@ pub enum Company {
     Noisy,
     /// One of them sits in the backend that a session used last, so that it must go to another.
     Displacing,
+    /// Each line goes in a batch between two of theirs, for as long as its session has their settings.
+    Batched,
+    /// Each session but `admin` has a twin, which says the same in the same batch. The transcript has their answers in turn.
+    Twins,
 }
 
 struct Stage<'a> {
@@ -28,6 +37,8 @@ struct Stage<'a> {
     sessions: HashMap<String, Raw>,
     /// For each role, sessions that take the backend which was used last.
     bystanders: Vec<[Raw; 2]>,
+    twins: HashMap<String, Raw>,
+    pilot: Option<Pilot>,
     lines_spoken: usize,
     company: Company,
     /// Each session's role, as an index into `bystanders`.
@@ -76,6 +87,9 @@ impl Stage<'_> {
         if let Some(parameters) = rest.strip_prefix("logs in") {
             let (session, said) = self.log_in(parameters).await;
             self.sessions.insert(name.to_owned(), session);
+            if self.company == Company::Twins && name != "admin" {
+                self.twins.insert(name.to_owned(), self.log_in(parameters).await.0);
+            }
             self.roles.insert(name.to_owned(), parameters.contains("user=visitor").into());
             return said;
         }
@@ -83,7 +97,7 @@ impl Stage<'_> {
             self.sessions.insert(name.to_owned(), self.log_in("").await.0);
         }
         match self.company {
-            Company::None => {}
+            Company::None | Company::Batched | Company::Twins => {}
             Company::Noisy => self.interfere().await,
             Company::Displacing => self.displace(name).await,
         }
@@ -91,9 +105,44 @@ impl Stage<'_> {
             rest.split_once(" => ").map_or((rest, None), |it| (it.0, Some(it.1)));
         let messages: Vec<_> = messages.split(" | ").map(encode).collect();
         let session = self.sessions.get_mut(name).expect("it has logged in");
-        session.send(&messages.concat()).await;
         let answered = messages.iter().filter(|it| matches!(it.first(), Some(b'Q' | b'S'))).count();
-        session.until(last.map_or(b'Z', |it| it.as_bytes()[0]), last.map_or(answered, |_| 1)).await
+        let (last, count) = last.map_or((b'Z', answered), |it| (it.as_bytes()[0], 1));
+        let (bytes, mut twin) = (messages.concat(), self.twins.get_mut(name));
+        let Some(pilot) = &mut self.pilot else {
+            session.send(&bytes).await;
+            return session.until(last, count).await;
+        };
+
+        let role = self.roles.get(name).copied().unwrap_or(0);
+        let mut around = self.bystanders.get_mut(role).filter(|_| self.company == Company::Batched);
+        let noise = encode_all(QUIET_NOISE);
+        let send_all = async || {
+            if let Some([before, _]) = &mut around {
+                before.send(&noise).await;
+            }
+            if let Some(twin) = &mut twin {
+                twin.send(&bytes).await;
+            }
+            session.send(&bytes).await;
+            if let Some([_, after]) = &mut around {
+                after.send(&noise).await;
+            }
+        };
+        pilot.lead(send_all).await;
+        pilot.await_own_reply().await;
+        for bystander in around.into_iter().flatten() {
+            let said = bystander.until(b'Z', 2).await;
+            assert!(said[said.len() - 3].ends_with("noise"), "{line}: {said:?}");
+        }
+        let mut said = session.until(last, count).await;
+        if let Some(twin) = twin {
+            let to_twin = twin.until(last, count).await;
+            self.lines_spoken += 1;
+            if self.lines_spoken.is_multiple_of(2) {
+                said = to_twin;
+            }
+        }
+        said
     }
 }
 
@@ -107,12 +156,18 @@ pub async fn transcript(
 ) -> Vec<Vec<String>> {
     let config = cluster.config();
     let (address, password) = (&config.member(node).unwrap().address, &config.postgres.password);
-    let (sessions, bystanders, roles, in_free_backend) = Default::default();
+    let (sessions, bystanders, twins, roles, in_free_backend) = Default::default();
+    let pilot = match company {
+        Company::Batched | Company::Twins => Some(Pilot::new(cluster).await),
+        _ => None,
+    };
     let mut stage = Stage {
         address,
         password: password.reveal(),
         sessions,
         bystanders,
+        twins,
+        pilot,
         lines_spoken: 0,
         company,
         roles,
@@ -120,7 +175,10 @@ pub async fn transcript(
     };
     let outcome = stage.log_in("").await.0.query(schema).await;
     assert!(!outcome.iter().any(|line| line.starts_with('E')), "{outcome:?}");
-    for role in ["", "user=visitor"].into_iter().filter(|_| company != Company::None) {
+    for role in ["", "user=visitor"]
+        .into_iter()
+        .filter(|_| ![Company::None, Company::Twins].contains(&company))
+    {
         let mut pair = [stage.log_in(role).await.0, stage.log_in(role).await.0];
         if company == Company::Displacing {
             pair[1].query("BEGIN").await;
@@ -142,7 +200,7 @@ pub async fn transcript(
             said.push(stage.speak(line).await);
         }
     }
-    for session in stage.sessions.values_mut() {
+    for session in stage.sessions.values_mut().chain(stage.twins.values_mut()) {
         session.send(&encode("X")).await;
     }
     drop(stage);
@@ -172,4 +230,12 @@ pub async fn start() -> (Cluster, String) {
     cluster.psql(&format!("{roles}; GRANT other TO visitor")).await;
     let primary = cluster.leader().await.name;
     (cluster, primary)
+}
+
+/// How many there are depends on the machine, since requests that have lately been slow go by themselves.
+pub async fn assert_has_batched(cluster: &Cluster) {
+    let batches = gauge(cluster, "batches_total").await;
+    let requests = gauge(cluster, "batched_requests_total").await;
+    println!("{requests} requests were begun in {batches} batches");
+    assert!(requests > batches, "no session has followed another in a batch");
 }
