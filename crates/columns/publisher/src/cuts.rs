@@ -112,7 +112,7 @@ impl Cuts {
     }
 
     fn new(around: Surroundings, newest: &Cut, suspects: &BTreeMap<TableId, Duration>) -> Cuts {
-        let (feed, mut cursor) = (FeedClient::new(&around.config), newest.cursor.clone());
+        let (feed, mut cursor) = (FeedClient::yielding(&around.config), newest.cursor.clone());
         hold_back_suspects(&mut cursor, suspects);
         let cuts = Cuts {
             pace: Pace::new(around.config.pageserver.cut_interval),

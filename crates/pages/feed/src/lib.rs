@@ -26,6 +26,8 @@ use streams::Streams;
 
 /// How long one replica has before the other is asked as well.
 const OPENING_HEAD_START: Duration = Duration::from_millis(100);
+/// A reader that yields is slow when the cores are full, and asking twice would only fill them further.
+const YIELDING_HEAD_START: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct Request {
@@ -73,11 +75,17 @@ pub struct Target {
 #[derive(Clone)]
 pub struct FeedClient {
     shards: Arc<Routes<Replicas>>,
+    can_wait: bool,
 }
 
 impl FeedClient {
     pub fn new(cluster: &ClusterConfig) -> FeedClient {
-        FeedClient { shards: Routes::new(cluster, Replicas::new) }
+        FeedClient { shards: Routes::new(cluster, Replicas::new), can_wait: false }
+    }
+
+    /// For a reader that no statement waits for. Its differences yield the cores to those of others.
+    pub fn yielding(cluster: &ClusterConfig) -> FeedClient {
+        FeedClient { can_wait: true, ..FeedClient::new(cluster) }
     }
 
     /// The catalog alone, and its position.
@@ -123,13 +131,15 @@ impl FeedClient {
         };
         let fingerprint = from.fingerprint;
         let (from, scope, first) = (from.into(), scope.into(), Default::default());
-        let shards = self.shards.cluster.shard_count();
-        let question = Question { from, fingerprint, to, is_step, scope, opening, first, shards };
+        let (shards, can_wait) = (self.shards.cluster.shard_count(), self.can_wait);
+        let question =
+            Question { from, fingerprint, to, is_step, can_wait, scope, opening, first, shards };
 
         // The first shard chooses the position, and the others must follow.
+        let head_start = if can_wait { YIELDING_HEAD_START } else { OPENING_HEAD_START };
         let open = |shards| {
             let question = Question { shards, ..question.clone() };
-            async move { (self.shards.to(0).ask(None, &question, OPENING_HEAD_START).await, question) }
+            async move { (self.shards.to(0).ask(None, &question, head_start).await, question) }
         };
         let (opened, mut question) = self.shards.cluster.with_shard_count(open).await;
         let (link, reply) = opened?;

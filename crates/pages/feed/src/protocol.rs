@@ -17,7 +17,7 @@ use crate::born;
 
 /// A piece holds at least one row, and a row can have several values of a gigabyte.
 pub const PROTOCOL: wire::Protocol =
-    wire::Protocol { name: "feed", version: 15, frame_bytes_max: u32::MAX as usize };
+    wire::Protocol { name: "feed", version: 16, frame_bytes_max: u32::MAX as usize };
 
 /// How often a pageserver shows that it is still at work.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,6 +30,8 @@ pub struct Question {
     pub to: ReadAt,
     /// See [`crate::Request::is_step`].
     pub is_step: bool,
+    /// No statement waits for it.
+    pub can_wait: bool,
     pub scope: Arc<Scope>,
     pub opening: Opening,
     /// All before this is left out.

@@ -98,7 +98,9 @@ impl Stream {
             return Ok(());
         }
         let replicas = routes.to(self.shard);
-        match replicas.ask(self.link.take(), &self.question, PIECE_HEAD_START).await? {
+        let head_start =
+            if self.question.can_wait { crate::YIELDING_HEAD_START } else { PIECE_HEAD_START };
+        match replicas.ask(self.link.take(), &self.question, head_start).await? {
             (link, Reply::Piece(piece)) => {
                 self.question.first = piece.progress.next;
                 (self.link, self.head) = (Some(link), Some(piece));
@@ -166,9 +168,9 @@ mod tests {
             first_count in 1..4u32,
             turns in prop::collection::vec((prop_oneof![12 => Just(1), 1 => 2..4u32], 1..6usize, any::<u32>()), 0..80),
         ) {
-            let (from, fingerprint, is_step, scope, first) = Default::default();
+            let (from, fingerprint, is_step, can_wait, scope, first) = Default::default();
             let (to, opening) = (ReadAt::exactly(base::Lsn(1)), Opening::None);
-            let question = Question { from, fingerprint, to, is_step, scope, opening, first, shards: first_count };
+            let question = Question { from, fingerprint, to, is_step, can_wait, scope, opening, first, shards: first_count };
             let mut all = Vec::from_iter((0..first_count).map(|it| Stream::new(it, &question)));
             let (mut count, mut sent, mut read) = (first_count, HashMap::new(), Vec::new());
             for (factor, rows_max, answered) in turns.into_iter().chain(std::iter::repeat((1, 2, u32::MAX))) {

@@ -19,7 +19,7 @@ use crate::disk::{Disk, Owner};
 use crate::layer::{self, Entry, EntryKind, Key, Layer, LayerKind, Span};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Generation, Manifest, Published};
-use crate::memtable::MemTable;
+use crate::memtable::{MemTable, Records};
 use crate::merging::{self, Policy};
 use crate::read::{ReadError, Reader, View};
 use crate::relations::{RelationChange, Relations};
@@ -144,11 +144,12 @@ impl Replica {
         if lsn <= self.table.start {
             return;
         }
+        let mut records = Records::default();
         if let Some((page, slot)) = write.filter(|it| holds(&self.catalog)(Stripe::of(it.0))) {
             let (key, bytes) = (Key { page, lsn }, &change_bytes(page, slot, lsn));
-            self.table.write().add(Entry { key, kind: EntryKind::Modify, bytes });
+            records.add(Entry { key, kind: EntryKind::Modify, bytes });
         }
-        self.table.write().advance(lsn, &[]);
+        self.table.append(&mut records, lsn, &mut Vec::new());
     }
 }
 
@@ -268,10 +269,10 @@ impl World {
     fn flush(&mut self, replica: usize) {
         let oldest = self.view(replica).layers.oldest();
         let Replica { catalog, table, relations, .. } = &mut self.replicas[replica];
-        let span = table.read().span();
+        let span = table.span();
         if span.start < span.end {
             let mut writer = self.disk.create_layer().unwrap();
-            table.read().write_to(&mut writer).unwrap();
+            table.write_to(&mut writer).unwrap();
             catalog.add(admit(&self.disk, writer.finish(LayerKind::Changes, span).unwrap()));
             *table = Arc::new(table.successor());
             relations.lifetimes.forget_before(oldest);

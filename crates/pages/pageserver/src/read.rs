@@ -164,7 +164,7 @@ impl<'a> Reader<'a> {
         let mut newest = wanted;
         for table in view.tables.iter() {
             if table.start < newest.lsn && first <= newest.lsn && !self.chain.is_whole {
-                table.read().walk_back(newest, |entry| self.chain.add_since(first, entry));
+                table.walk_back(newest, |entry| self.chain.add_since(first, entry));
                 newest.lsn = table.start;
             }
         }
@@ -377,10 +377,8 @@ impl<'a> Reader<'a> {
             }
         }
         for table in self.view.tables.iter().rev() {
-            // Each piece is copied, so that ingest does not wait while it is replayed.
-            let next_piece = |after| table.read().journal_after(after);
             while after < at
-                && let Some(piece) = next_piece(after).filter(|it| it.start < at)
+                && let Some(piece) = table.journal_after(after).filter(|it| it.start < at)
             {
                 if visit(piece.start, &piece.bytes)?.is_break() {
                     return Ok(());

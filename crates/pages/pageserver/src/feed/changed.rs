@@ -23,8 +23,7 @@ pub fn blocks(
     let is_wanted = |page: &PageId| page.relation.fork == Fork::Main && matters(page.relation.file);
     let mut changed = ChangedBlocks::new();
     for table in view.tables.iter() {
-        // They are copied out, so that ingest does not wait while they are sorted in.
-        let pages = table.read().changed_pages(after, up_to, is_wanted);
+        let pages = table.changed_pages(after, up_to, is_wanted);
         pages.into_iter().for_each(|page| add(&mut changed, page));
     }
 

@@ -25,6 +25,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::chores;
 use crate::ledger::Ledger;
 use crate::memory::Shares;
 use crate::metrics::{Counted, METRICS};
@@ -39,6 +40,8 @@ use work::{Job, Work};
 
 /// A difference of more blocks than this waits for its turn on a core.
 const SMALL_BLOCKS_MAX: u64 = 8192;
+/// Likewise, if no statement waits for it.
+const SMALL_YIELDING_BLOCKS_MAX: u64 = 256;
 
 /// A reader that takes nothing for this long is dropped, to free its memory. It asks again.
 const STALL_MAX: Duration = Duration::from_secs(30);
@@ -49,6 +52,8 @@ pub struct Feed {
     pages: PageSource,
     shared: Shared,
     large_tasks: Semaphore,
+    /// A chore takes one of these first.
+    yielding_tasks: chores::Turns,
 }
 
 /// What an opening tells of where a difference ends. The last is whether that is known to be safe.
@@ -63,6 +68,7 @@ impl Feed {
             pages: PageSource::new(cluster),
             shared: Shared::new(Shares::of(cluster).cache / 2),
             large_tasks: Semaphore::new(Shares::of(cluster).large_tasks),
+            yielding_tasks: chores::Turns::new(),
         }
     }
 
@@ -189,16 +195,18 @@ async fn stream(
         Some(from) => replica.feed.shared.next_step(from, question.to.not_before..=newest),
         None => (newest, Duration::ZERO),
     };
-    let (planner, scope) = (replica.clone(), question.scope.clone());
+    let (planner, scope, can_wait) = (replica.clone(), question.scope.clone(), question.can_wait);
     let plan =
         shard.read(move |shard, reader| planner.feed.plan(&question, position, shard, reader));
-    let (mut plan, catalog) = plan.await?;
+    let (mut plan, catalog) =
+        if can_wait { chores::run(chores::with_own_turn(plan)).await } else { plan.await }?;
 
     plan.tables.retain(|it| it.table >= first.table);
     let too_large = scope.patience.map(|it| plan.tables_beyond(it.blocks)).unwrap_or_default();
     let deadline = scope.patience.map(|patience| Instant::now() + patience.time);
     let wanted = plan.tables.iter().filter(|it| !too_large.contains(&it.table));
-    let is_large = wanted.map(|it| it.cost).sum::<u64>() > SMALL_BLOCKS_MAX;
+    let small = if can_wait { SMALL_YIELDING_BLOCKS_MAX } else { SMALL_BLOCKS_MAX };
+    let is_large = wanted.map(|it| it.cost).sum::<u64>() > small;
     let is_first = work::to_begin_with(&plan.tables, &too_large);
     let jobs_of = |table: TablePlan| match too_large.contains(&table.table) {
         true => Either::Left(std::iter::once(Job::Leave(table.table))),
@@ -208,7 +216,7 @@ async fn stream(
             Either::Right(tasks.map(Job::Compare))
         }
     };
-    let work = Work { replica, is_large, is_shared: scope.foresees.is_some(), deadline };
+    let work = Work { replica, is_large, can_wait, is_shared: scope.foresees.is_some(), deadline };
     let begin = |table: TablePlan| {
         let is_early = deadline.is_some() && is_first.contains(&table.table);
         let mut jobs = jobs_of(table);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use feed::protocol::EncodedPiece;
+use futures::future::OptionFuture;
 use node::worker::{Job, Never, Node};
 use pageclient::protocol::Refusal;
 use rows::diff::{Piece, Task};
@@ -18,7 +19,7 @@ use crate::metrics::METRICS;
 use crate::read::{ReadError, Reader};
 use crate::replica::Replica;
 use crate::shard::Shard;
-use crate::{cache, workers};
+use crate::{cache, chores, workers};
 
 /// Of stored rows, for one piece of a small difference and of a large one.
 const SMALL_PORTION: Portion = Portion { bytes: 1 << 20, rows: usize::MAX, row_bytes_max: 1 << 20 };
@@ -107,18 +108,22 @@ async fn make_in_turn(
     replica: &Replica,
     task: &Task,
 ) -> Result<Result<(Piece, Bytes), String>, Refusal> {
-    let (shard, turns) = (&replica.shard, &replica.feed.large_tasks);
+    let (shard, feed) = (&replica.shard, &replica.feed);
     let portion =
         Portion { bytes: LARGE_PORTION_BYTES, rows: usize::MAX, row_bytes_max: shard.shares.row };
-    let (mut turn, compare) = (turns.acquire().await, comparison(replica, task, portion));
+    let take_turn = async || {
+        let first = OptionFuture::from(chores::is_chore().then(|| feed.yielding_tasks.take()));
+        (first.await, feed.large_tasks.acquire().await)
+    };
+    let (mut turn, compare) = (take_turn().await, comparison(replica, task, portion));
     until_room(2 * shard.shares.row).await?;
-    let piece = match shard.blocking(|shard| shard.read_local(compare)).await {
+    let piece = match chores::with_own_turn(shard.blocking(|it| it.read_local(compare))).await {
         Ok(piece) => piece,
         Err(_) => {
             // A task that must wait for the bucket gives up its turn, or a slow store could take them all.
             drop(turn);
             let piece = compare_fetching(replica, task, portion).await?;
-            turn = turns.acquire().await;
+            turn = take_turn().await;
             piece
         }
     };

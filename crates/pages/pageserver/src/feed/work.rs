@@ -28,6 +28,7 @@ pub enum Job {
 pub struct Work<'a> {
     pub replica: &'a Arc<Replica>,
     pub is_large: bool,
+    pub can_wait: bool,
     /// Other query nodes are likely to ask for the same pieces.
     pub is_shared: bool,
     /// Tables that are not done by then are left behind.
@@ -94,7 +95,7 @@ impl Work<'_> {
         let (replica, key) = (self.replica.clone(), self.is_shared.then(|| task.key()));
         let piece = super::piece::make(replica.clone(), task.clone(), self.is_large);
         let work = async move { replica.feed.shared.piece(key, piece).await };
-        let work = match self.is_large && !self.is_shared {
+        let work = match self.is_large && self.can_wait {
             true => tokio::spawn(crate::chores::run(work)),
             false => tokio::spawn(work),
         };

@@ -4,6 +4,8 @@
 //! that changes earn, best gain first, and a stripe that does not change is never imaged again.
 
 use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use base::Lsn;
@@ -22,8 +24,9 @@ const CREDIT_PER_CHANGE_BYTE: u64 = 8;
 const BUSY_CREDIT_PER_CHANGE_BYTE: u64 = 2;
 const CREDIT_BYTES_MAX: u64 = 4 << 30;
 
-/// A stripe is worth imaging once a read may have to look in this many change layers...
-const DEPTH_WORTH_IMAGING: u64 = 12;
+/// A stripe is worth imaging once a read may have to look in so many change layers. Each has its own number, or all
+/// stripes of an index would come due together...
+const DEPTHS_WORTH_IMAGING: Range<u64> = 9..17;
 /// ...or in this many, if they are larger than the image would be.
 const DEPTH_WORTH_IMAGING_IF_LARGER: u64 = 4;
 
@@ -162,7 +165,7 @@ impl Candidate {
             it.dead_rows >= DEAD_ROWS_MIN.max(it.live_rows / 4)
                 || is_full && it.loose_rows * 2 > it.live_rows
         };
-        self.depth >= DEPTH_WORTH_IMAGING
+        self.depth >= depth_worth_imaging(self.stripe)
             || self.depth >= DEPTH_WORTH_IMAGING_IF_LARGER && self.change_bytes >= self.cost_bytes()
             || self.untidy.is_some_and(tidies_much)
     }
@@ -182,6 +185,11 @@ impl Candidate {
         (self.depth * self.change_bytes) as f64 / self.cost_bytes() as f64
             + self.untidy.map_or(0.0, tidied)
     }
+}
+
+fn depth_worth_imaging(stripe: Stripe) -> u64 {
+    let Range { start, end } = DEPTHS_WORTH_IMAGING;
+    start + BuildHasherDefault::<DefaultHasher>::new().hash_one(stripe) % (end - start)
 }
 
 pub fn candidates(
@@ -357,6 +365,16 @@ mod tests {
         let chosen = choose(candidates, Urgency::OlderThan(at(500)), &mut credit, 5);
         assert_eq!(numbers(&chosen), [200, 199, 0, 198, 1]);
         assert_eq!(credit.bytes, STRIPE_BYTES * 8);
+    }
+
+    #[test]
+    fn stripes_that_deepen_together_come_due_at_different_times() {
+        let due = |depth| {
+            let stripes = (0..800).map(|it| full_stripe(it, depth, 1, SystemTime::now()));
+            stripes.filter(Candidate::is_worth_imaging).count()
+        };
+        assert_eq!([due(8), due(16)], [0, 800]);
+        assert!((9..=16).all(|depth| due(depth) - due(depth - 1) < 150));
     }
 
     fn numbers(chosen: &[Candidate]) -> Vec<u32> {

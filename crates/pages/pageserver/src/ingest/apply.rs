@@ -18,7 +18,7 @@ use super::{Input, Writers};
 use crate::health::Concern;
 use crate::layer::{Entry, EntryKind, Key};
 use crate::ledger::{JournalEntry, Ledger, Mark};
-use crate::memtable::MemTable;
+use crate::memtable::{MemTable, Records};
 use crate::metrics::METRICS;
 use crate::relations::RelationChange;
 use crate::shard::Shard;
@@ -40,7 +40,7 @@ pub struct Applier {
 pub(super) struct Batch {
     pub table: Arc<MemTable>,
     splitter: Splitter,
-    journal: Vec<u8>,
+    records: Records,
     to_fold: Vec<Key>,
 }
 
@@ -85,9 +85,9 @@ impl Applier {
             }
             self.send_folds()?;
             let tables = self.shard.view().tables;
-            let sizes = tables.iter().map(|table| table.read().memory_bytes() as i64);
+            let sizes = tables.iter().map(|table| table.memory_bytes() as i64);
             METRICS.table_bytes.set(sizes.sum());
-            if self.batch.table.read().memory_bytes() >= self.shard.shares.memory_table {
+            if self.batch.table.memory_bytes() >= self.shard.shares.memory_table {
                 self.change_table()?;
             }
         }
@@ -145,15 +145,19 @@ impl Applier {
 
 impl Batch {
     pub fn new(table: Arc<MemTable>) -> Batch {
-        Batch { table, splitter: Splitter::default(), journal: Vec::new(), to_fold: Vec::new() }
+        Batch {
+            table,
+            splitter: Splitter::default(),
+            records: Records::default(),
+            to_fold: Vec::new(),
+        }
     }
 
     /// Moves the table on to the ledger's position. False if no record was added.
     pub fn end(&mut self, ledger: &Ledger) -> bool {
-        let has_records = !self.journal.is_empty();
+        let has_records = !self.records.journal.is_empty();
         if has_records {
-            self.table.write().advance(ledger.position(), &self.journal);
-            self.journal.clear();
+            self.table.append(&mut self.records, ledger.position(), &mut self.to_fold);
         }
         has_records
     }
@@ -187,9 +191,7 @@ impl Batch {
                 let key = Key { page: change.page, lsn: raw.end };
                 let replaces = change.effect == Effect::Replace;
                 let kind = if replaces { EntryKind::Replace } else { EntryKind::Modify };
-                if self.table.write().add(Entry { key, kind, bytes: change.bytes }) {
-                    self.to_fold.push(key);
-                }
+                self.records.add(Entry { key, kind, bytes: change.bytes });
             }
         }
         if let Some(writers) = writers {
@@ -202,7 +204,7 @@ impl Batch {
         let log_bytes = raw.end.bytes_since(ledger.position());
         let mark = Mark::of_commit(&record).unwrap_or(Mark::Checksum(raw.checksum()));
         ledger.pass(raw.log_end(), mark, state.as_ref());
-        JournalEntry { log_bytes, mark, state, relations }.append_to(&mut self.journal);
+        JournalEntry { log_bytes, mark, state, relations }.append_to(&mut self.records.journal);
         Ok(())
     }
 }

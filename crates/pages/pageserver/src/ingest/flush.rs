@@ -42,9 +42,8 @@ pub fn run(shard: &Shard, tables: Receiver<Arc<MemTable>>, free_room: Receiver<(
 
 fn flush(shard: &Shard, table: &MemTable) -> Result<()> {
     let mut writer = shard.disk.create_layer()?;
-    let contents = table.read();
-    contents.write_to(&mut writer)?;
-    Ok(shard.add_layer(Arc::new(writer.finish(LayerKind::Changes, contents.span())?))?)
+    table.write_to(&mut writer)?;
+    Ok(shard.add_layer(Arc::new(writer.finish(LayerKind::Changes, table.span())?))?)
 }
 
 fn wait_for_disk(shard: &Shard) {

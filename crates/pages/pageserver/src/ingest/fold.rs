@@ -45,7 +45,7 @@ pub fn run(shard: &Shard, jobs: Receiver<Job>, flush_jobs: SyncSender<Arc<MemTab
                         out_of_reach.insert(key.page);
                         METRICS.folds_skipped.inc();
                     } else {
-                        table.write().fold(key, &page);
+                        table.fold(key, &page);
                         METRICS.folds.inc();
                     }
                 }

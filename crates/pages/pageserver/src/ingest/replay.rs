@@ -42,7 +42,7 @@ impl Replay {
                 self.batch.add(&holds, None, &mut self.ledger, &record)?;
             }
             self.batch.end(&self.ledger);
-            if self.batch.table.read().memory_bytes() >= TABLE_BYTES {
+            if self.batch.table.memory_bytes() >= TABLE_BYTES {
                 self.write_table(disk)?;
             }
         }
@@ -51,7 +51,7 @@ impl Replay {
 
     fn write_table(&mut self, disk: &Disk) -> Result<()> {
         let mut writer = disk.create_layer()?;
-        self.batch.table.read().write_to(&mut writer)?;
+        self.batch.table.write_to(&mut writer)?;
         self.pieces.push(writer.finish_unnamed(&self.lost)?);
         self.batch = Batch::new(MemTable::new(self.ledger.position()).into());
         Ok(())
