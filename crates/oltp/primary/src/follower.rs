@@ -33,7 +33,8 @@ const OTHER_SHARED_PAGES: usize = (576 << 20) / PAGE_BYTES;
 
 const BATCH_PAGES: usize = 512;
 const HUGE_PAGES_PER_BATCH: usize = 4;
-const REQUESTS_IN_FLIGHT: usize = 2;
+/// Hot pages are scattered, so most requests are for one, and pageservers may be milliseconds away.
+const REQUESTS_IN_FLIGHT: usize = 64;
 /// Pages that take longer are coming from the object store, and are asked for again with the next list.
 const BATCH_TIME_MAX: Duration = Duration::from_millis(500);
 /// While transactions keep the machine busy, fetching rests for so many times as long as it took.

@@ -5,6 +5,13 @@
 
 #define BUFFERS_PER_TICK 2048
 
+/*
+ * Usage counts fall only once the buffers are full, and a dirty page has at least been used since the last checkpoint.
+ * But one that was written once must not rank above a clean one that every transaction reads.
+ */
+#define HEAT_OF_USE 2
+#define HEAT_OF_DIRT 3
+
 /* No lock is taken: a torn entry costs a needless fetch at most. */
 void warmth_watch(void)
 {
@@ -18,8 +25,7 @@ void warmth_watch(void)
         BufferTag tag = buffer->tag;
 
         if ((state & BM_VALID) && (state & BM_PERMANENT) && (tag.forkNum == MAIN_FORKNUM || tag.forkNum == VISIBILITYMAP_FORKNUM)) {
-            /* Usage counts fall only once the buffers are full. A dirty page has been used since the last checkpoint. */
-            heat = 1 + BUF_STATE_GET_USAGECOUNT(state) + (state & BM_DIRTY ? BM_MAX_USAGE_COUNT : 0);
+            heat = 1 + HEAT_OF_USE * BUF_STATE_GET_USAGECOUNT(state) + (state & BM_DIRTY ? HEAT_OF_DIRT : 0);
             used_end = Max(used_end, next + count);
         }
         entries[i] = (HotEntry) {file_in_tag(tag).dbNode, file_in_tag(tag).relNode, tag.forkNum, tag.blockNum, heat};
