@@ -27,6 +27,8 @@ pub struct Metrics {
     pub compared_pages: IntCounter,
     pub recent_pages: IntGauge,
     pub unreadable_tables: IntCounter,
+    pub large_changes: IntCounter,
+    pub late_tables: IntCounter,
 
     pub layers: IntGaugeVec,
     pub index_bytes: IntGauge,
@@ -83,6 +85,8 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     compared_pages: counter("compared_pages_total", "Pages read for differences"),
     recent_pages: gauge("recent_pages", "Pages kept in memory for the next difference"),
     unreadable_tables: counter("unreadable_tables_total", "Times that a table could not be read"),
+    large_changes: counter("large_changes_total", "Times that a step left a table for its size"),
+    late_tables: counter("late_tables_total", "Times that a step left a table for its slowness"),
 
     layers: register(IntGaugeVec::new(options("layers", "Layers retained"), &["kind"])),
     index_bytes: gauge("index_bytes", "Indexes of open layers in memory"),

@@ -346,3 +346,35 @@ async fn nothing_counts_as_published_that_a_parent_lacks() {
     assert_eq!(cluster.snapshot_summary("parent").await.unwrap()["total-records"], "0");
     assert!(cluster.complete_through().await < positions[0]);
 }
+
+#[tokio::test]
+async fn a_backlog_of_small_commits_is_not_taken_for_a_large_change() {
+    let cluster = Cluster::start_with(&["--step-blocks", "64", "--shards", "1"]).await;
+    let writer = cluster.connect().await;
+    // Each row has a page to itself.
+    answer(&writer, "CREATE TABLE t (n integer, padding char(600)) WITH (fillfactor = 10)").await;
+    let large_changes = async || {
+        let mut count = 0.0;
+        for member in cluster.config().with_role(Role::Pageserver) {
+            count += cluster.metric(&member.name, "tidemark_pageserver_large_changes_total").await;
+        }
+        count
+    };
+    let count_after_backlog = async |statement: &str, times| {
+        cluster.olap("TABLE t LIMIT 1").await;
+        let is_level = async || query_metric(&cluster, "tables_behind").await == 0.0;
+        wait_until("no laggard", is_level).await;
+        cluster.pause("query-1").await;
+        for _ in 0..times {
+            answer(&writer, statement).await;
+        }
+        cluster.resume("query-1").await;
+        cluster.olap("SELECT count(*) FROM t").await
+    };
+
+    assert_eq!(count_after_backlog("INSERT INTO t VALUES (1, '')", 200).await, "200");
+    assert_eq!(large_changes().await, 0.0);
+    let bulk = "INSERT INTO t SELECT generate_series(1, 200), ''";
+    assert_eq!(count_after_backlog(bulk, 2).await, "600");
+    assert!(large_changes().await > 0.0);
+}

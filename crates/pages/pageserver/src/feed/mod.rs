@@ -6,6 +6,7 @@
 pub mod changed;
 mod ledgers;
 mod pages;
+mod patience;
 mod piece;
 mod shared;
 mod work;
@@ -22,7 +23,6 @@ use rows::Snapshot;
 use rows::catalog::{CatalogCache, CatalogUpdate};
 use rows::diff::{Plan, TablePlan};
 use tokio::sync::{Semaphore, mpsc, watch};
-use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::chores;
@@ -34,6 +34,7 @@ use crate::replica::Replica;
 use crate::shard::Shard;
 pub use ledgers::Ledgers;
 use pages::PageSource;
+use patience::{Detours, Limits};
 pub use piece::Decode;
 use shared::Shared;
 use work::{Job, Work};
@@ -51,6 +52,7 @@ pub struct Feed {
     catalogs: CatalogCache,
     pages: PageSource,
     shared: Shared,
+    detours: Detours,
     large_tasks: Semaphore,
     /// A chore takes one of these first.
     yielding_tasks: chores::Turns,
@@ -67,6 +69,7 @@ impl Feed {
             catalogs: CatalogCache::default(),
             pages: PageSource::new(cluster),
             shared: Shared::new(Shares::of(cluster).cache / 2),
+            detours: Detours::default(),
             large_tasks: Semaphore::new(Shares::of(cluster).large_tasks),
             yielding_tasks: chores::Turns::new(),
         }
@@ -105,13 +108,14 @@ impl Feed {
         Ok(Snapshot { position: at, ledger, catalog })
     }
 
+    /// Also gives how many transactions began on the way.
     fn plan(
         &self,
         question: &Question,
         position: Lsn,
         shard: &Shard,
         reader: &mut Reader,
-    ) -> Result<(Plan, Option<FarEnd>), ReadError> {
+    ) -> Result<(Plan, u64, Option<FarEnd>), ReadError> {
         shard.require_part_of(question.shards, reader.view)?;
         let from = question.from.position();
         if let Some((position, theirs)) = from.zip(question.fingerprint)
@@ -125,15 +129,17 @@ impl Feed {
         let plan = Plan::new(&question.from, before.as_ref(), &after, &question.scope, |files| {
             changed::blocks(shard, reader.view, files, from.unwrap_or(position), position)
         })?;
+        let next_xid = |at: &Snapshot| at.ledger.state().next_xid().0;
+        let begun = before.as_ref().map_or(0, |it| next_xid(&after).saturating_sub(next_xid(it)));
         let known = match question.opening {
-            Opening::None => return Ok((plan, None)),
+            Opening::None => return Ok((plan, begun, None)),
             Opening::WholeCatalog => Arc::default(),
             Opening::CatalogChanges => before.map(|before| before.catalog).unwrap_or_default(),
             Opening::NoCatalog => after.catalog.clone(),
         };
         let (ledger, update) =
             (self.ledger(position, reader)?, CatalogUpdate::new(&after.catalog, &known));
-        Ok((plan, Some((update, ledger.fingerprint(), !ledger.is_contested))))
+        Ok((plan, begun, Some((update, ledger.fingerprint(), !ledger.is_contested))))
     }
 }
 
@@ -198,15 +204,16 @@ async fn stream(
     let (planner, scope, can_wait) = (replica.clone(), question.scope.clone(), question.can_wait);
     let plan =
         shard.read(move |shard, reader| planner.feed.plan(&question, position, shard, reader));
-    let (mut plan, catalog) =
+    let (mut plan, transactions, catalog) =
         if can_wait { chores::run(chores::with_own_turn(plan)).await } else { plan.await }?;
 
     plan.tables.retain(|it| it.table >= first.table);
-    let too_large = scope.patience.map(|it| plan.tables_beyond(it.blocks)).unwrap_or_default();
-    let deadline = scope.patience.map(|patience| Instant::now() + patience.time);
+    let transactions = if can_wait { 0 } else { transactions };
+    let limits = scope.patience.map(|it| Limits::new(&plan, it, transactions)).unwrap_or_default();
+    let too_large = limits.too_large.clone();
     let wanted = plan.tables.iter().filter(|it| !too_large.contains(&it.table));
     let small = if can_wait { SMALL_YIELDING_BLOCKS_MAX } else { SMALL_BLOCKS_MAX };
-    let is_large = wanted.map(|it| it.cost).sum::<u64>() > small;
+    let is_large = wanted.map(|it| it.cost).sum::<u64>() > small.max(limits.ordinary_blocks);
     let is_first = work::to_begin_with(&plan.tables, &too_large);
     let jobs_of = |table: TablePlan| match too_large.contains(&table.table) {
         true => Either::Left(std::iter::once(Job::Leave(table.table))),
@@ -216,9 +223,10 @@ async fn stream(
             Either::Right(tasks.map(Job::Compare))
         }
     };
-    let work = Work { replica, is_large, can_wait, is_shared: scope.foresees.is_some(), deadline };
+    let mut work =
+        Work { replica, is_large, can_wait, is_shared: scope.foresees.is_some(), limits };
     let begin = |table: TablePlan| {
-        let is_early = deadline.is_some() && is_first.contains(&table.table);
+        let is_early = work.limits.has_deadline() && is_first.contains(&table.table);
         let mut jobs = jobs_of(table);
         let early = jobs.by_ref().take(is_early.into()).next().map(|job| work.start(job));
         early.into_iter().chain(jobs.map(|job| (job, None)))

@@ -11,11 +11,12 @@ use pageclient::{PageClient, ReadAt, Stripe};
 use pgformat::redo::ApplyError;
 use pgformat::relation::{PageId, RelFile};
 use quick_cache::sync::Cache;
-use rows::Error;
 use rows::diff::ChangedBlocks;
+use rows::{Error, TableId};
 use tokio::runtime::Handle;
 
 use super::changed;
+use super::patience::Detours;
 use crate::layer::Layer;
 use crate::memory::Shares;
 use crate::metrics::METRICS;
@@ -48,7 +49,7 @@ impl PageSource {
     /// For a thread that may block.
     pub fn open<'a, 'v>(&'a self, shard: &'a Shard, reader: &'a mut Reader<'v>) -> Pages<'a, 'v> {
         METRICS.recent_pages.set(self.recent.len() as i64);
-        Pages { source: self, shard, reader, run: None }
+        Pages { source: self, shard, reader, run: None, detours: None }
     }
 }
 
@@ -58,6 +59,8 @@ pub struct Pages<'a, 'v> {
     reader: &'a mut Reader<'v>,
     /// What another shard sent last.
     run: Option<Run>,
+    /// Where to say that this table waits for another shard.
+    pub detours: Option<(&'a Detours, TableId)>,
 }
 
 struct Run {
@@ -144,6 +147,7 @@ impl Pages<'_, '_> {
     }
 
     fn wait_for<T>(&self, answer: impl Future<Output = T>) -> Option<T> {
+        let _detour = self.detours.map(|(detours, table)| detours.begin(table));
         let in_time = async { tokio::time::timeout(OTHER_SHARD_WAIT_MAX, answer).await };
         self.source.runtime.block_on(self.shard.closing.run_until_cancelled(in_time))?.ok()
     }

@@ -9,7 +9,7 @@ use futures::future::OptionFuture;
 use node::worker::{Job, Never, Node};
 use pageclient::protocol::Refusal;
 use rows::diff::{Piece, Task};
-use rows::{BatchBuilder, Portion, Tuples};
+use rows::{BatchBuilder, Portion, TableId, Tuples};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -111,6 +111,7 @@ async fn make_in_turn(
     let (shard, feed) = (&replica.shard, &replica.feed);
     let portion =
         Portion { bytes: LARGE_PORTION_BYTES, rows: usize::MAX, row_bytes_max: shard.shares.row };
+    let _detour = awaited(task).map(|table| feed.detours.begin(table));
     let take_turn = async || {
         let first = OptionFuture::from(chores::is_chore().then(|| feed.yielding_tasks.take()));
         (first.await, feed.large_tasks.acquire().await)
@@ -169,6 +170,7 @@ async fn compare_fetching(
     };
     let fetch_ahead = async {
         missed.notified().await;
+        let _detour = awaited(task).map(|table| replica.feed.detours.begin(table));
         let (feed, task) = (replica.feed.clone(), task.clone());
         let find = move |shard: &Shard, reader: &mut Reader| {
             feed.pages.open(shard, reader).absent_for(task.reads())
@@ -188,8 +190,15 @@ fn comparison(
     task: &Task,
     portion: Portion,
 ) -> impl Fn(&Shard, &mut Reader) -> Result<Piece, ReadError> + use<> {
-    let (feed, task) = (replica.feed.clone(), task.clone());
+    let (feed, table, task) = (replica.feed.clone(), awaited(task), task.clone());
     move |shard, reader| {
-        task.run(&mut feed.pages.open(shard, reader), portion).map_err(pages::unwrap_error)
+        let mut pages = feed.pages.open(shard, reader);
+        pages.detours = table.map(|table| (&feed.detours, table));
+        task.run(&mut pages, portion).map_err(pages::unwrap_error)
     }
+}
+
+/// Its table, unless no step waits for the task.
+fn awaited(task: &Task) -> Option<TableId> {
+    (!chores::is_chore()).then(|| task.table())
 }

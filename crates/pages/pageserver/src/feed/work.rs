@@ -7,17 +7,21 @@ use feed::protocol::{EncodedPiece, Reply};
 use itertools::Itertools;
 use pageclient::Error;
 use pageclient::protocol::Refusal;
+use prometheus::IntCounter;
 use rows::TableId;
 use rows::diff::{Place, Progress, Stop, TablePlan, Task};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::patience::Limits;
 use crate::metrics::METRICS;
 use crate::replica::Replica;
 
 /// How far one difference works ahead of its reader.
 const TASKS_AHEAD_MAX: usize = 8;
+
+/// If fewer fill a piece, most of it is values that are stored out of line.
+const BLOCKS_PER_PIECE_MIN: usize = 64;
 
 pub enum Job {
     Compare(Task),
@@ -31,8 +35,7 @@ pub struct Work<'a> {
     pub can_wait: bool,
     /// Other query nodes are likely to ask for the same pieces.
     pub is_shared: bool,
-    /// Tables that are not done by then are left behind.
-    pub deadline: Option<Instant>,
+    pub limits: Limits,
 }
 
 /// Tables are sent in the order of their ids. The cheapest are begun at once, so that they are done in
@@ -48,7 +51,7 @@ type Running = AbortOnDropHandle<Result<EncodedPiece, Refusal>>;
 impl Work<'_> {
     /// `reply` goes first. Some jobs have been started. `sent` is how far the reader has got.
     pub async fn send(
-        &self,
+        &mut self,
         mut reply: Option<Reply>,
         mut jobs: impl Iterator<Item = (Job, Option<Running>)>,
         mut sent: Place,
@@ -70,14 +73,20 @@ impl Work<'_> {
                 let _ = replies.send(reply).await;
             }
             let Some((job, work)) = running.pop_front() else { return Ok(()) };
-            let piece = match (job, self.finish(work).await?) {
-                (Job::Compare(task), Some(piece)) => {
-                    let rest = task.rest(&piece.progress).map(Job::Compare);
-                    rest.into_iter().for_each(|rest| running.push_front(self.start(rest)));
-                    piece
-                }
-                (Job::Compare(task), None) => late(task.table()),
-                (Job::Leave(table), _) => late(table),
+            let piece = match job {
+                Job::Compare(task) => match self.finish(task.table(), work).await? {
+                    Some(piece) => {
+                        if let Some(rest) = task.rest(&piece.progress) {
+                            if task.blocks() - rest.blocks() < BLOCKS_PER_PIECE_MIN {
+                                self.limits.note_unusual(task.table());
+                            }
+                            running.push_front(self.start(Job::Compare(rest)));
+                        }
+                        piece
+                    }
+                    None => self.leave(task.table(), &METRICS.late_tables),
+                },
+                Job::Leave(table) => self.leave(table, &METRICS.large_changes),
             };
             sent = piece.progress.next;
             // What is only foreseen can lack the chunks that another subtransaction wrote.
@@ -90,8 +99,10 @@ impl Work<'_> {
     }
 
     pub fn start(&self, job: Job) -> (Job, Option<Running>) {
-        let is_in_time = self.deadline.is_none_or(|deadline| Instant::now() < deadline);
-        let (Job::Compare(task), true) = (&job, is_in_time) else { return (job, None) };
+        let task = match &job {
+            Job::Compare(task) if self.limits.is_in_time(task.table()) => task,
+            _ => return (job, None),
+        };
         let (replica, key) = (self.replica.clone(), self.is_shared.then(|| task.key()));
         let piece = super::piece::make(replica.clone(), task.clone(), self.is_large);
         let work = async move { replica.feed.shared.piece(key, piece).await };
@@ -103,18 +114,29 @@ impl Work<'_> {
     }
 
     /// `None` if the table is to be left behind.
-    async fn finish(&self, work: Option<Running>) -> Result<Option<EncodedPiece>, Refusal> {
+    async fn finish(
+        &self,
+        table: TableId,
+        work: Option<Running>,
+    ) -> Result<Option<EncodedPiece>, Refusal> {
         let Some(work) = work else { return Ok(None) };
         let piece = async { work.await.map_err(|error| Refusal::Unavailable(error.to_string()))? };
-        let Some(deadline) = self.deadline else { return piece.await.map(Some) };
-        match timeout_at(deadline, piece).await {
-            Ok(Err(expired @ Refusal::Error(Error::OutsideRetention { .. }))) => Err(expired),
-            // Pages that cannot be had are one table's trouble. Its own difference will say what it is.
-            outcome => Ok(outcome.ok().and_then(Result::ok)),
+        if !self.limits.has_deadline() {
+            return piece.await.map(Some);
+        }
+        tokio::select! {
+            biased;
+            outcome = piece => match outcome {
+                Err(expired @ Refusal::Error(Error::OutsideRetention { .. })) => Err(expired),
+                // Pages that cannot be had are one table's trouble. Its own difference will say what it is.
+                outcome => Ok(outcome.ok()),
+            },
+            () = self.limits.until_late(table, &self.replica.feed.detours) => Ok(None),
         }
     }
-}
 
-fn late(table: TableId) -> EncodedPiece {
-    EncodedPiece::without_rows(Progress::late(table))
+    fn leave(&self, table: TableId, count: &IntCounter) -> EncodedPiece {
+        count.inc_by((!self.can_wait).into());
+        EncodedPiece::without_rows(Progress::late(table))
+    }
 }
