@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::layer_map::LayerMap;
 use crate::ledger::Ledger;
@@ -99,7 +100,19 @@ impl Ingest {
 
     /// Feeds the log to the threads. Ends only if the safekeepers no longer have what is needed.
     /// A replica that may have the last copy of something then reads the archive instead.
-    pub async fn follow_log(&self, has_last_copy: bool) {
+    ///
+    /// It is a task of its own, since the caller's also signs uploads and checks what it fetches, a layer at a time.
+    pub async fn follow_log(self: &Arc<Self>, has_last_copy: bool) {
+        let this = self.clone();
+        let task = self.shard.work.spawn(async move { this.feed_log(has_last_copy).await });
+        if let Err(error) = AbortOnDropHandle::new(task).await {
+            // Unless it has panicked, the runtime is shutting down.
+            error.try_into_panic().map(std::panic::resume_unwind).ok();
+            std::future::pending().await
+        }
+    }
+
+    async fn feed_log(&self, has_last_copy: bool) {
         let mut log = LogReader::new(&self.shard.config, self.shard.applied());
         loop {
             match log.next().await {
