@@ -1,0 +1,34 @@
+# Small commits stay in the step
+
+## The problem
+
+A step left a table behind if it had over 4,096 blocks, or was not done in 200 ms. That is meant for a table that would hold up the others.
+But on full cores an ordinary difference takes 113 to 275 ms ([journal 288](288-where-the-time-goes.md)), and a stall piles up blocks. So the busiest tables were left just when cores were short.
+The step's work on them was thrown away, each query waited for a leap and a difference of its own, and some failed with "it is still taking in a large change".
+
+| Where a backlog was taken for a large change | Now |
+|---|---|
+| The step's bound on blocks | Four for each transaction that began in it, if that is more, up to four times the bound |
+| The step's 200 ms | Tables within those blocks have 2 s |
+| A bridge to a new cut, which has the same patience | The same |
+| Over 8,192 blocks went to the workers of low priority, behind cuts | Not if they are ordinary |
+| A leap behind a cut's pieces | [Journal 310](310-ingest-and-steps-wait-for-no-chore.md) |
+
+A table still goes after 200 ms if it is itself the cause: a piece waits for the store or for another shard, needs a large worker, or is filled by fewer than 64 blocks.
+Such *detours* are kept by table in the pageserver, not by step, since one query node's step may be waiting for a piece that another's began.
+
+## Options
+
+| | |
+|---|---|
+| Raise both bounds | A bulk load or a cold table would then hold up all others for as long |
+| Shorter steps through a backlog | `latest` needs the backlog's end, and hot pages would be compared once in each |
+| Count the step's CPU time | It misses waits for the store, which is the case that the bound is for |
+| **Let transactions explain blocks** | Taken. The count is a subtraction of two ledgers' next ids |
+
+## Costs
+
+A table with more small commits than steps can compare delays the others by up to 2 s, not 200 ms. Subtransactions count as transactions, so a bulk change with a savepoint for each row passes for ordinary, up to the same bounds.
+
+`tidemark_pageserver_large_changes_total` and `late_tables_total` count the tables that are left. A test pauses the query node for 200 commits on a page each, under a bound of 64 blocks:
+none is left, while two commits of 200 pages are. The gain at 40,000 writes a second was not measured.
