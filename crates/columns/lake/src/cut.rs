@@ -141,9 +141,17 @@ impl Cut {
     pub fn outdated_tables(&self) -> BTreeSet<TableId> {
         let scales = Scales::new(&self.catalog, &self.tables);
         let is_outdated = |(id, table): &(&TableId, &Arc<Table>)| {
-            self.untidy.contains(id) && table.is_misread() || scales.would_change(**id, table)
+            self.untidy.contains(id) && table.is_outdated() || scales.would_change(**id, table)
         };
         self.tables.iter().filter(is_outdated).map(|(id, _)| *id).collect()
+    }
+
+    /// The tables that the next cut compares with their pages, and writes anew only if they differ.
+    pub fn unproven_tables(&self) -> impl Iterator<Item = TableId> {
+        self.untidy
+            .iter()
+            .copied()
+            .filter(|id| self.tables.get(id).is_some_and(|it| it.is_unproven))
     }
 
     /// Whether the table is about to be written anew, and has so few places meanwhile that DuckDB rounds sums.
@@ -255,9 +263,11 @@ impl Table {
 
     /// Only a table that an older version wrote is.
     pub(crate) fn is_misread(&self) -> bool {
-        self.is_unproven
-            || !self.suits(&self.columns)
-            || self.files().any(DataFile::has_shared_vector)
+        self.is_unproven || self.is_outdated()
+    }
+
+    fn is_outdated(&self) -> bool {
+        !self.suits(&self.columns) || self.files().any(DataFile::has_shared_vector)
     }
 
     /// Whether it was written with no regard to that earlier state, which may have had wrong rows.

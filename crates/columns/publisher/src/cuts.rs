@@ -140,6 +140,7 @@ impl Cuts {
     async fn until_due(&mut self, publisher: &mut Publisher) {
         let newest = &*publisher.newest().clone();
         let mut outdated = newest.outdated_tables();
+        outdated.extend(newest.unproven_tables());
         outdated.retain(|table| !newest.is_held_back(*table));
         loop {
             let (orders, offer) =
