@@ -32,6 +32,7 @@ A prototype of that had 0 wrong in the same 135 sessions, and 199 refusals for 1
 | For functions, refuse any literal that *looks* as if it went by a setting, once the session has had two zones. The prototype did, with the detector of pooling | It refuses `'Feb 1 2024'::date`, and cannot tell `'today'` from tomorrow's. Comparing values refuses only what has changed |
 | Raise that error in the row store | A handler could catch it. A notice cannot be caught |
 | Keep `'now'` for good | That is PostgreSQL's answer only until the table's next `ANALYZE`, which autovacuum does unseen. From then on it is wrong, and ever staler |
+| Keep `'now'` until the catalogs change, and refuse only then | Not built. A query node is sent the definitions, and neither the catalogs' version nor a table's statistics. An `ANALYZE` leaves those as they were, so this would be the row above |
 | Refuse `'now'` whenever the clock has moved since the statement was prepared | tokio-postgres, pgx and lib/pq prepare in one transaction and run in the next, so none of their queries with `'now'` would be answered |
 | A real PostgreSQL for each analyst | The row store lasts for one position |
 
@@ -39,8 +40,10 @@ So the first run keeps the clock of its `Parse`, and later runs must agree with 
 
 ## What it costs
 
-A statement with no table is now refused after a change of zone too. The error names `RevalidateCachedQuery` as its routine, by which asyncpg and JDBC prepare again. psycopg does not, so in autocommit
-a query with `'now'` that it has prepared is refused from its seventh run, where PostgreSQL gives the sixth run's time. Values are known by their text and not by their function, so two functions with one literal are refused together.
+A statement with no table is now refused after a change of zone too. The error names `RevalidateCachedQuery` as its routine, by which asyncpg and JDBC prepare again, but only outside a transaction.
+That was first overlooked (B293). A query with `'now'` fails in every second transaction of asyncpg, in JDBC without autocommit once it is prepared, and at psycopg's seventh run, where PostgreSQL gives the sixth run's time.
+To mend it, the feed must carry the database's `CatalogVersion`, which moves with each commit that invalidates. `VACUUM` invalidates with no commit, and would have to move it too.
+The clock could then be kept while that stands still, and only a run after it has moved be refused. Values are known by their text and not by their function, so two functions with one literal are refused together.
 
 Not covered: a constant that a kept plan has *printed* by `extra_float_digits` or `bytea_output`, and a literal in a function whose type is an extension's and reads dates by itself.
 

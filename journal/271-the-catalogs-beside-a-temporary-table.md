@@ -21,12 +21,20 @@ Three things would have made it wrong:
 The first version refused two everyday queries. JDBC's `getTables` has the kind and the schema in one `OR`, so a row's schema is now taken along with it.
 psql's `\d index` has an `EXISTS`, which the planner tries a second time without its correlation.
 
+It also refused asyncpg's lookup of types, and so each of its queries with an array, an enum or a composite (B292). An independent check found that, since no test ran asyncpg beside a temporary table.
+The first guess was the lookup's recursion, but that was proved. What failed was `c.reltype = t.oid`: an index, a sequence or a TOAST table has no type, so its `reltype` is zero and not an oid of its own.
+That is now known of the row, and no `pg_type.oid` is zero. Any other lasting value may be, as `typelem` mostly is, so the rule names that one column.
+SQLAlchemy's `get_sequence_names` was refused because each name was tried as a sequence's. Now only those with `_seq` are, as all of a `serial` or identity column's have.
+
 **Cost.** In a session with a temporary table: `\dt`, `\di`, `\dD`, a list of all types, and queries that are right but not provably so, such as one that filters a materialized `WITH` query on `pg_class` only outside it.
+
+JDBC's `getTypeInfo` stays refused there. It lists all types, and in PostgreSQL the table's array type `_work` is among them, so e56d42f9's answer was short and no proof can pass it.
+So does `get_sequence_names` with no schema, if a temporary table has a sequence.
 
 **Left.** A list of schemas alone is answered, and has none for the session. Which `pg_temp_N` exist is chance in PostgreSQL too.
 
 **Tests.** `query/catalogs_are_read_beside_a_temporary_table` has queries that must not be short, and queries of psql, dbt and `information_schema` that must be answered. It fails at e56d42f9.
-`analytic tools::` now runs SQLAlchemy, pandas and JDBC beside a temporary table. dbt itself was not run.
+`analytic tools::` now runs SQLAlchemy, pandas and JDBC beside a temporary table. `query/asyncpg_cannot_look_types_up_beside_a_temporary_table` runs asyncpg. dbt itself was not run.
 
 ## A table that is hidden
 

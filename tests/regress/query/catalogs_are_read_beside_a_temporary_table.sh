@@ -42,6 +42,11 @@ SELECT count(*) FROM pg_depend WHERE refobjid = 'mood'::regtype;
 SELECT count(*) FROM pg_index WHERE indisprimary;
 SELECT count(*) FROM pg_constraint WHERE contype = 'p';
 SELECT count(*) FROM pg_type;
+SELECT count(*) FROM pg_class WHERE relkind = 'S';
+SELECT count(*) FROM pg_class c JOIN pg_type t ON reltype = t.oid;
+SELECT count(*) FROM pg_class c JOIN pg_type t ON reltype = t.typelem WHERE typname = 'mood';
+SELECT (SELECT count(*) FROM pg_class WHERE reltype = t.typrelid) FROM pg_type t WHERE typname = 'mood';
+SELECT (SELECT count(*) FROM pg_class WHERE reltype = oid_of) FROM unnest('{0}'::oid[]) oid_of;
 SELECT count(*) FROM information_schema.tables WHERE table_type = 'LOCAL TEMPORARY';
 SELECT count(*) FROM information_schema.columns WHERE column_name = 'rare';
 SQL
@@ -71,5 +76,14 @@ SELECT column_name, is_identity, identity_start FROM information_schema.columns 
 SELECT constraint_name FROM information_schema.table_constraints WHERE table_name = 'ship' ORDER BY 1;
 SELECT column_name FROM information_schema.key_column_usage WHERE table_name = 'ship' ORDER BY 1;
 SELECT obj_description('ship'::regclass, 'pg_class'), col_description('ship'::regclass, 1);
+SELECT relname FROM pg_class c JOIN pg_type t ON reltype = t.oid WHERE typname = 'ship';
+SELECT (SELECT relname FROM pg_class WHERE reltype = t.oid) FROM pg_type t WHERE typname = 'ship';
+SQL
+SEQUENCES="SELECT relname FROM pg_class WHERE relkind = 'S' ORDER BY 1;"
+MUST_ANSWER=1 same "CREATE TEMP TABLE work (id int PRIMARY KEY); $SEQUENCES"
+each <<SQL
+CREATE TEMP TABLE work (id int GENERATED ALWAYS AS IDENTITY (SEQUENCE NAME own)); $SEQUENCES
+CREATE TEMP TABLE work_id_seq (); CREATE TEMP TABLE work (id serial); DROP TABLE work_id_seq; $SEQUENCES
+CREATE TEMP TABLE $(printf 'w%.0s' {1..63}) (id serial); $SEQUENCES
 SQL
 exit $FAILED

@@ -2,9 +2,10 @@
  * The catalogs of a query node's PostgreSQL lack the session's temporary tables. So a query may read them only if
  * its conditions prove that the missing rows would not count. Any other is refused.
  *
- * A `Missing` is what is known of one such row. A condition rules it out in one of two ways. It is false or null for
+ * A `Missing` is what is known of one such row. A condition rules it out in one of three ways. It is false or null for
  * those values, as `relkind = 'v'` is. Or it equates an oid that only a temporary object has with a value that comes
- * from lasting objects, as `attrelid = c.oid` does once the missing rows of `c` are ruled out.
+ * from lasting objects, as `attrelid = c.oid` does once the missing rows of `c` are ruled out. Or it equates a zero
+ * with a type's oid, as `reltype = t.oid` does for an index.
  *
  * This looks at each level of a query as the planner leaves it: with views flattened, conditions pushed down and
  * parameters known. A value from another level is of lasting objects, since that level must pass too.
@@ -26,11 +27,12 @@
 #include "nodes/nodeFuncs.h"
 #include "nodes/pathnodes.h"
 #include "optimizer/optimizer.h"
+#include "parser/parsetree.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 
-#define COLUMNS_MAX 3
+#define COLUMNS_MAX 4
 
 typedef struct Missing {
     Oid catalog;
@@ -70,11 +72,19 @@ static Datum schema_name(bool is_of_toast)
 static List *add_relation(List *rows, const char *name, const char *kinds)
 {
     for (; *kinds != '\0'; kinds++) {
-        ADD(RelationRelationId, {Anum_pg_class_oid, Anum_pg_class_relnamespace, *kinds == RELKIND_RELATION ? Anum_pg_class_reltype : 0},
-            {Anum_pg_class_relname, Anum_pg_class_relkind, Anum_pg_class_relpersistence},
-            {name_of(name), CharGetDatum(*kinds), CharGetDatum(RELPERSISTENCE_TEMP)});
+        bool has_type = *kinds == RELKIND_RELATION;
+
+        ADD(RelationRelationId, {Anum_pg_class_oid, Anum_pg_class_relnamespace, has_type ? Anum_pg_class_reltype : 0},
+            {Anum_pg_class_relname, Anum_pg_class_relkind, Anum_pg_class_relpersistence, has_type ? 0 : Anum_pg_class_reltype},
+            {name_of(name), CharGetDatum(*kinds), CharGetDatum(RELPERSISTENCE_TEMP), ObjectIdGetDatum(InvalidOid)});
     }
     return rows;
+}
+
+/* A session's only sequences are those of its tables' columns, whose names end in "_seq" and perhaps a number. */
+static bool may_be_sequence(const char *name)
+{
+    return strstr(name, "_seq") != NULL;
 }
 
 static List *missing_rows(List *names, bool is_of_toast)
@@ -101,7 +111,7 @@ static List *missing_rows(List *names, bool is_of_toast)
     foreach (cell, names) {
         char *name = strVal(&lfirst_node(A_Const, cell)->val);
 
-        rows = add_relation(rows, name, "riS");
+        rows = add_relation(rows, name, may_be_sequence(name) ? "riS" : "ri");
         ADD(TypeRelationId, {Anum_pg_type_oid, Anum_pg_type_typnamespace, Anum_pg_type_typrelid},
             {Anum_pg_type_typname, Anum_pg_type_typtype}, {name_of(name), CharGetDatum(TYPTYPE_COMPOSITE)});
         ADD(TypeRelationId, {Anum_pg_type_oid, Anum_pg_type_typnamespace, Anum_pg_type_typelem},
@@ -201,6 +211,35 @@ static bool equates_with_lasting(Node *oid, Node *other, const Proof *proof)
            !asks_for_schema(other, NULL);
 }
 
+/* Whether it is the column `pg_type.oid`, of this level or of one around it. */
+static bool is_oid_of_type(Node *node, PlannerInfo *root)
+{
+    Var *column = (Var *) node;
+    ListCell *cell;
+
+    if (IsA(node, Var))
+        return column->varlevelsup == 0 && column->varattno == Anum_pg_type_oid && rt_fetch(column->varno, root->parse->rtable)->relid == TypeRelationId;
+    if (!IsA(node, Param) || ((Param *) node)->paramkind != PARAM_EXEC)
+        return false;
+    while ((root = root->parent_root) != NULL) {
+        foreach (cell, root->plan_params) {
+            PlannerParamItem *passed = lfirst(cell);
+
+            if (passed->paramId == ((Param *) node)->paramid)
+                return is_oid_of_type(passed->item, root);
+        }
+    }
+    return false;
+}
+
+/* No type has the oid zero. */
+static bool equates_zero_with_type(Node *oid, Node *other, const Proof *proof)
+{
+    int place = place_among(proof->row->known, oid, proof);
+
+    return place >= 0 && DatumGetObjectId(proof->row->values[place]) == InvalidOid && is_oid_of_type(other, proof->root);
+}
+
 static int schema_equated(Node *oid, Node *other, const Proof *proof)
 {
     Var *column = (Var *) other;
@@ -252,7 +291,8 @@ static bool rules_out(Node *condition, Proof *proof)
     if (IsA(condition, OpExpr) && get_opcode(((OpExpr *) condition)->opno) == F_OIDEQ) {
         Node *left = get_leftop(condition), *right = get_rightop(condition);
 
-        if (equates_with_lasting(left, right, proof) || equates_with_lasting(right, left, proof))
+        if (equates_with_lasting(left, right, proof) || equates_with_lasting(right, left, proof) ||
+            equates_zero_with_type(left, right, proof) || equates_zero_with_type(right, left, proof))
             return true;
     }
     if (IsA(condition, ScalarArrayOpExpr)) {
