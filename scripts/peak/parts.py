@@ -77,6 +77,8 @@ WRITES: dict[str, Measure] = {
     "k/s": lambda it: it["job"]["transactions"] / 1e3,
     "late": lambda it: it["job"]["late"],
     "gw.queue": lambda it: at_gateway(it, "queued_sessions"),
+    "batched": lambda it: ratio(it["counts"]["gateway_batched_requests_total"], it["job"]["transactions"]),
+    "batch": lambda it: ratio(it["counts"]["gateway_batched_requests_total"], it["counts"]["gateway_batches_total"]),
     "gw.ran": lambda it: each(it, it["ran"]["gateway"]),
     "gw.runq": lambda it: each(it, it["queued"]["gateway"]),
     "be.ran": lambda it: each(it, it["ran"]["backends"]),
