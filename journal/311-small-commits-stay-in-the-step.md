@@ -32,3 +32,17 @@ A table with more small commits than steps can compare delays the others by up t
 
 `tidemark_pageserver_large_changes_total` and `late_tables_total` count the tables that are left. A test pauses the query node for 200 commits on a page each, under a bound of 64 blocks:
 none is left, while two commits of 200 pages are. The gain at 40,000 writes a second was not measured.
+
+## What is left
+
+The job ran for 90 s at 4,000 writes a second, in a debug build on a machine with a load of 200, with the store at 2 to 5 s. No answer was wrong or refused, and no table was left for its size.
+**Tables were still left for their slowness five times**, loading included. *Guess:* those were tables with few blocks in a step in which no transaction began, since a transaction counts only where it begins.
+
+On that machine, the control of `load_of_many_partitions_fails_other_tables_latest.sh` still had its small table refused beside a load of values that are slow to decode. Debug builds, side by side:
+
+| In 12 s | Answered | Refused |
+|---|--:|--:|
+| Without this and journal 310 | 1 · 5 · 23 | 3 · 2 · 2 |
+| With them | 45 · 53 · 49 | 1 · 1 · 1 |
+
+*Guess:* the small table's pieces queue for the four quick workers behind the large table's attempts there. A table whose pieces have turned out large should skip those workers.
