@@ -11,6 +11,7 @@ mod cold_reads;
 mod comparisons;
 mod contents;
 mod cuts;
+mod date_filters;
 mod differences;
 mod drawn;
 mod endpoint;

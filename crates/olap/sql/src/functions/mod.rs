@@ -10,7 +10,7 @@ pub mod cast;
 pub mod collation;
 pub mod collator;
 pub mod compare;
-mod datetime;
+pub mod datetime;
 pub mod decimal;
 mod enums;
 pub mod folds;

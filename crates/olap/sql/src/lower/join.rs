@@ -10,8 +10,9 @@ use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use super::Lowering;
 use super::own::own;
 use super::sieves::{self, Sifting};
-use crate::physical::join::{Join, JoinExec, Lone, Origin, PairFilter};
-use crate::plan::{Column, Comparison, JoinKind, Op, Rel, Scalar, held_side};
+use crate::Sieve;
+use crate::physical::join::{Bounds, Join, JoinExec, Lone, Origin, PairFilter};
+use crate::plan::{Column, Comparison, JoinKind, Op, Rel, Scalar, estimate_rows, held_side};
 
 impl Lowering {
     /// It gives only the `wanted` columns.
@@ -45,12 +46,16 @@ impl Lowering {
         }
 
         let (mut below, mut own_sieves) = (sieves::below(rel, streamed, from_above), vec![]);
+        let mut bounded = vec![];
         if matches!(lone[streamed], Lone::Never | Lone::Matched) && self.recursions == 0 {
             let is_fragile = keys.iter().any(|key| key[1].may_fail());
             for (number, key) in keys.iter().enumerate() {
                 let sieve = Arc::default();
                 below.extend(Sifting::new(key[1], Arc::clone(&sieve), is_fragile));
                 own_sieves.push((number, sieve));
+            }
+            if estimate_rows(&rel.inputs[held]) <= 1.0 {
+                bounded = sieves::for_bounds(conditions, &columns[1], &mut below);
             }
         }
         let inputs = vec![
@@ -59,6 +64,7 @@ impl Lowering {
         ];
         drop(below);
         own_sieves.retain(|(_, sieve)| Arc::strong_count(sieve) > 1);
+        bounded.retain(|(_, sieve)| Arc::strong_count(sieve) > 1);
 
         let [held_keys, streamed_keys] = [0, 1].map(|side| {
             let compiled =
@@ -72,6 +78,7 @@ impl Lowering {
             streamed_keys: streamed_keys?,
             matches_nulls,
             sieves: own_sieves,
+            bounds: self.bounds(conditions, bounded, &inputs),
             filter: filter.transpose()?,
             gives_pairs,
             lone_held: lone[held],
@@ -80,6 +87,24 @@ impl Lowering {
             columns: self.origins(&wanted, &inputs),
         });
         own(inputs, join.schema.clone(), move |inputs, _| JoinExec::over(join.clone(), inputs))
+    }
+
+    fn bounds(
+        &mut self,
+        conditions: &[Scalar],
+        sieves: Vec<(Column, Arc<Sieve>)>,
+        inputs: &[LogicalPlan],
+    ) -> Option<Bounds> {
+        if sieves.is_empty() {
+            return None;
+        }
+        let read = each_once(conditions.iter().flat_map(Scalar::columns).collect());
+        let held = self.origins(&read, inputs).into_iter().zip(read).filter_map(|it| match it {
+            (Origin::Held(place), column) => Some((place, column)),
+            _ => None,
+        });
+        let (conditions, session) = (conditions.to_vec(), self.session.clone());
+        Some(Bounds { conditions, held: held.collect(), sieves, session })
     }
 
     fn pair_filter(&mut self, conditions: &[Scalar], inputs: &[LogicalPlan]) -> Result<PairFilter> {

@@ -38,7 +38,7 @@ use crate::error::external;
 use crate::physical::{GatherExec, LeadingExec, Sieve, SpreadExec, recursion_name};
 use crate::plan::{
     Column, Id, Named, Node, ORDERED_ROWS_MAX, Op, Optimized, Rel, Scalar, Scan, SortKey,
-    estimate_rows, filters,
+    estimate_rows, extremes, filters,
 };
 
 const GATHERED_ROWS_FOR_ONE_THREAD: f64 = 32_000.0;
@@ -109,7 +109,13 @@ impl Lowering {
                 self.join(rel, (kind, conditions), rel.columns(), siftings)?
             }
             Node::Aggregate { keys, aggregates } => {
-                let mut input = self.read_by_scalars(rel, siftings)?;
+                let mut input = match (&keys[..], &aggregates[..]) {
+                    ([], [only]) if let Some(order) = extremes::order_of(&only.value) => {
+                        let is_scouted = extremes::is_unfiltered(&rel.inputs[0]);
+                        self.leading(&rel.inputs[0], &order, Some(1), is_scouted)?
+                    }
+                    _ => self.read_by_scalars(rel, siftings)?,
+                };
                 if is_of_one_large_window(&rel.inputs[0])
                     && !aggregates.iter().any(|it| it.value.keeps_rows())
                 {
@@ -333,7 +339,7 @@ impl Lowering {
     /// Any plan, of which only the first `fetch` rows will be read.
     fn sort(&mut self, rel: &Rel, fetch: Option<usize>) -> Result<LogicalPlan> {
         let Node::Sort(keys) = &rel.node else { return self.rel(rel) };
-        let input = Arc::new(self.leading(&rel.inputs[0], &keys[0], fetch)?);
+        let input = Arc::new(self.leading(&rel.inputs[0], &keys[0], fetch, false)?);
         let varying = keys.iter().filter(|sort| sort.key.value().is_none());
         let expr = varying
             .map(|sort| self.sort_key(&sort.key, sort.direction))
@@ -344,8 +350,14 @@ impl Lowering {
         Ok(LogicalPlan::Sort(Sort { expr, input, fetch }))
     }
 
-    /// It may leave out rows that so many others come before.
-    fn leading(&mut self, rel: &Rel, by: &SortKey, rows: Option<usize>) -> Result<LogicalPlan> {
+    /// It may leave out rows that so many others come before. If it `is_scouted`, they come in any order.
+    fn leading(
+        &mut self,
+        rel: &Rel,
+        by: &SortKey,
+        rows: Option<usize>,
+        is_scouted: bool,
+    ) -> Result<LogicalPlan> {
         const ROWS_MAX: usize = 4096;
         let is_number = by.key.ty.arrow().is_signed_integer() || by.key.ty.decimal().is_some();
         let (Op::Column(id), Some(rows @ 1..=ROWS_MAX)) = (&by.key.op, rows) else {
@@ -363,7 +375,8 @@ impl Lowering {
         let schema = input.schema().inner().clone();
         let column = schema.index_of(&self.name(*id))?;
         own::own(vec![input], schema, move |inputs, _| {
-            Arc::new(LeadingExec { input: inputs[0].clone(), column, rows, sieve: sieve.clone() })
+            let (input, begun) = (inputs[0].clone(), is_scouted.then(Arc::default));
+            Arc::new(LeadingExec { input, column, rows, sieve: sieve.clone(), begun })
         })
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::Sieve;
 use crate::functions::cast::unwidened;
-use crate::plan::{Comparison, Id, JoinKind, Named, Node, Op, Rel, Scalar};
+use crate::plan::{Column, Comparison, Id, JoinKind, Named, Node, Op, Rel, Scalar};
 
 #[derive(Clone)]
 pub struct Sifting {
@@ -23,6 +23,28 @@ impl Sifting {
         let Op::Column(column) = unwidened(key).op else { return None };
         Some(Sifting { column, sieve, is_fragile })
     }
+}
+
+/// A sieve for each integer, date or timestamp among `streamed` that a join's conditions read.
+pub fn for_bounds(
+    conditions: &[Scalar],
+    streamed: &[Column],
+    siftings: &mut Vec<Sifting>,
+) -> Vec<(Column, Arc<Sieve>)> {
+    if conditions.iter().any(Scalar::is_volatile) {
+        return vec![];
+    }
+    let is_fragile = conditions.iter().any(Scalar::may_fail);
+    let is_bounded = |column: &&Column| {
+        column.ty.arrow().is_signed_integer()
+            && conditions.iter().any(|it| it.reads_any(std::slice::from_ref(column)))
+    };
+    let with_sieve = |column: &Column| {
+        let sieve = Arc::<Sieve>::default();
+        siftings.push(Sifting { column: column.id, sieve: sieve.clone(), is_fragile });
+        (column.clone(), sieve)
+    };
+    streamed.iter().filter(is_bounded).map(with_sieve).collect()
 }
 
 /// What the siftings of `rel`'s rows become for one of its inputs.

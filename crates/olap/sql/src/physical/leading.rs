@@ -12,7 +12,8 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PhysicalExpr, PlanProperties,
 };
-use futures::TryStreamExt;
+use futures::lock::Mutex;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::join::keys::with_integers;
 use super::sieve::decimals;
@@ -26,6 +27,9 @@ pub struct LeadingExec {
     pub rows: usize,
     /// From [`Sieve::for_first_rows`].
     pub sieve: Arc<Sieve>,
+    /// How many of the input's partitions have begun, if the first is to give a batch before any other does.
+    /// It has the likeliest rows, so the others then skip most of theirs.
+    pub begun: Option<Arc<Mutex<usize>>>,
 }
 
 impl LeadingExec {
@@ -84,8 +88,21 @@ impl ExecutionPlan for LeadingExec {
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
         let (own, mut leading) = (self.clone(), vec![]);
-        let rows = self.input.execute(partition, context)?;
-        let rows = rows.inspect_ok(move |batch| own.watch(batch.column(own.column), &mut leading));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), rows)))
+        let watched = move |partition| -> Result<_> {
+            let rows = own.input.execute(partition, context)?;
+            Ok(rows.inspect_ok(move |batch| own.watch(batch.column(own.column), &mut leading)))
+        };
+        let Some(begun) = self.begun.clone() else {
+            return Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), watched(partition)?)));
+        };
+        // Whichever is asked first takes the first, so none waits for one that nobody reads.
+        let start = async move {
+            let mut begun = begun.lock().await;
+            *begun += 1;
+            let mut rows = watched(*begun - 1)?.fuse();
+            let first = if *begun == 1 { rows.next().await } else { None };
+            Result::<_>::Ok(stream::iter(first).chain(rows))
+        };
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), start.try_flatten_stream())))
     }
 }

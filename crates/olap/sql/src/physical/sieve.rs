@@ -29,6 +29,8 @@ const PASSING_SHARE_MAX: f64 = 0.75;
 #[derive(Debug, Default)]
 pub struct Sieve {
     keys: OnceLock<Keys>,
+    /// Of a join that holds one row. It spares only whole files and row groups.
+    ends: OnceLock<(i64, i64)>,
     /// Of a sort.
     direction: Direction,
     /// The greatest [rank](Sieve::rank) that passes.
@@ -69,6 +71,10 @@ impl Sieve {
         }
     }
 
+    pub(super) fn confine(&self, ends: (i64, i64)) {
+        self.ends.get_or_init(|| ends);
+    }
+
     fn last(&self) -> Option<i128> {
         *self.last.lock().ok()?
     }
@@ -102,6 +108,9 @@ impl Sieve {
         if let Some(last) = self.last() {
             let ends = [i128::MIN, last].map(|rank| self.rank(rank));
             return Some((ends[0].min(ends[1])..=ends[0].max(ends[1]), self.direction.nulls_first));
+        }
+        if let Some((low, high)) = self.ends.get() {
+            return Some(((*low).into()..=(*high).into(), false));
         }
         let Keys { range, passes_nulls, .. } = self.keys.get()?;
         range.as_ref().map(|it| ((*it.start()).into()..=(*it.end()).into(), *passes_nulls))

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use types::{PgType, Value};
 
-use super::{Column, Comparison, Id, JoinKind, Named, Node, Op, Rel, Scalar, Scan};
+use super::{Column, Comparison, Id, JoinKind, Named, Node, Op, Rel, Scalar, Scan, spans};
 use crate::functions::cast::unwidened;
 
 const UNKNOWN_ROWS: f64 = 1000.0;
@@ -232,6 +232,12 @@ pub fn estimate_rows(rel: &Rel) -> f64 {
         Node::Scan(scan) => stored_rows(scan),
         Node::Values { rows, .. } => rows.len() as f64,
         Node::Reader(reader) => reader.rows,
+        Node::Filter(conditions)
+            if let Node::Scan(scan @ Scan { storage: Some(_), .. }) = &rel.inputs[0].node =>
+        {
+            let rest = conditions.iter().filter(|it| !spans::is_hinted(it, &scan.hints));
+            inputs[0] * passing(&rel.inputs[0], &Vec::from_iter(rest.cloned()))
+        }
         Node::Filter(conditions) => inputs[0] * passing(&rel.inputs[0], conditions),
         Node::Join { kind, conditions } => {
             let columns = [0, 1].map(|at| rel.inputs[at].columns());

@@ -3,7 +3,7 @@
 use types::Value;
 
 use super::{
-    Column, Comparison, JoinKind, Named, Node, Op, Rel, Scalar, Substitution, fold, joins,
+    Column, Comparison, JoinKind, Named, Node, Op, Rel, Scalar, Substitution, fold, joins, spans,
 };
 use crate::Session;
 
@@ -32,7 +32,9 @@ pub fn push(mut rel: Rel, conditions: Vec<Scalar>, session: &Session) -> Rel {
             }
         }
         Node::Scan(scan) if scan.storage.is_some() => {
-            for hint in conditions.extract_if(.., |c| is_plain(c) && !c.columns().is_empty()) {
+            let plain = conditions.extract_if(.., |c| is_plain(c) && !c.columns().is_empty());
+            let plain = Vec::from_iter(plain);
+            for hint in plain.into_iter().chain(spans::hints(&conditions, session)) {
                 if !scan.hints.contains(&hint) {
                     scan.hints.push(hint);
                 }
@@ -46,7 +48,8 @@ pub fn push(mut rel: Rel, conditions: Vec<Scalar>, session: &Session) -> Rel {
             below[0] = take_through(keys, &mut conditions, session)
         }
         Node::Barrier if !inputs[0].any(&computes_what_may_fail) => {
-            below[0] = conditions.extract_if(.., |condition| is_plain(condition)).collect()
+            below[0] = conditions.extract_if(.., |condition| is_plain(condition)).collect();
+            below[0].extend(spans::hints(&conditions, session));
         }
         Node::Unnest(_) | Node::Sort(_) => below[0] = take_for(&inputs[0], &mut conditions),
         Node::Window(calls)

@@ -7,6 +7,7 @@ pub mod bounds;
 mod collation;
 mod eager;
 mod estimate;
+pub mod extremes;
 pub mod failure;
 pub mod filters;
 pub mod fold;
@@ -16,6 +17,7 @@ mod joins;
 mod prune;
 mod scalar;
 mod sharing;
+pub mod spans;
 pub mod subquery;
 pub mod totals;
 mod volatile;
@@ -446,6 +448,7 @@ impl Rel {
         self.inputs.iter_mut().try_for_each(|input| input.simplify(uses, session))?;
         self.node.scalars_mut().into_iter().try_for_each(|scalar| fold::fold(scalar, session))?;
         self.compute_keys_first();
+        extremes::split(self);
         Ok(())
     }
 

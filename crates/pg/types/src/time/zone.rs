@@ -195,6 +195,21 @@ impl Zone {
         }
     }
 
+    /// The least and the greatest offset in force within three days of an instant, in seconds east.
+    pub fn offsets_around(&self, instant: i64) -> (i32, i32) {
+        const REACH_SECONDS: i64 = 3 * 86_400;
+        let rules = match &self.rules {
+            Rules::Fixed { seconds_east, .. } => return (*seconds_east, *seconds_east),
+            Rules::Changing(rules) => rules,
+        };
+        let start = within_rules(instant.saturating_sub(REACH_SECONDS * MICROS_PER_SECOND));
+        let first = rules.to_offset(start).seconds();
+        (rules.following(start))
+            .take_while(|it| it.timestamp().as_second() <= start.as_second() + 2 * REACH_SECONDS)
+            .map(|change| change.offset().seconds())
+            .fold((first, first), |(least, most), offset| (least.min(offset), most.max(offset)))
+    }
+
     pub fn abbreviation_at(&self, instant: i64) -> String {
         match &self.rules {
             Rules::Fixed { abbreviation, .. } => abbreviation.clone(),

@@ -13,6 +13,9 @@ use super::cast::{midnight, to_instant, to_local};
 use super::memo::Memo;
 use super::{Call, Declared, Function, Table, functions, interval};
 
+pub use truncate::{micros_in, truncate};
+pub use unit::Unit;
+
 pub fn register(table: &mut Table) {
     extract::register(table);
     truncate::register(table);

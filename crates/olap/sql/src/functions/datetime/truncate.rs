@@ -47,7 +47,7 @@ fn truncate_any(call: &Call, unit: &str, moment: i64, zone: Option<&Zone>) -> Re
 
 /// The length of a unit that is shorter than a day.
 #[inline]
-fn micros_in(unit: Unit) -> Option<i64> {
+pub fn micros_in(unit: Unit) -> Option<i64> {
     match unit {
         Unit::Microsecond => Some(1),
         Unit::Millisecond => Some(1000),
@@ -80,7 +80,7 @@ fn truncate_all(call: &Call, zone: Option<&Zone>) -> Result<ArrayRef> {
 }
 
 #[inline]
-fn truncate(unit: Unit, moment: i64, zone: Option<&Zone>) -> Result<i64> {
+pub fn truncate(unit: Unit, moment: i64, zone: Option<&Zone>) -> Result<i64> {
     let (day, time) = on_clocks(moment, zone);
     // Within a day the offset is kept, even if the clocks changed meanwhile.
     if let Some(length) = micros_in(unit) {

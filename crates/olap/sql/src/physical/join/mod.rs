@@ -4,6 +4,7 @@
 //! filled. Without keys, all held rows are in one chain, which makes it a nested loop. A held side that does not
 //! fit in memory is [`split`].
 
+mod bounds;
 mod gather;
 pub(super) mod keys;
 mod probe;
@@ -33,6 +34,7 @@ use super::parallel::Once;
 use super::spilling::Batches;
 use super::spilling::room::Room;
 use super::{Operator, Sieve};
+pub use bounds::Bounds;
 use probe::{Probe, lone_rows};
 use split::{Held, Joining};
 use table::Table;
@@ -47,6 +49,7 @@ pub struct Join {
     pub matches_nulls: Vec<bool>,
     /// Each is filled from the key with this number.
     pub sieves: Vec<(usize, Arc<Sieve>)>,
+    pub bounds: Option<Bounds>,
     pub filter: Option<PairFilter>,
     pub gives_pairs: bool,
     pub lone_held: Lone,

@@ -60,6 +60,9 @@ impl Joining {
         let threads = self.room.context.session_config().target_partitions();
         // A part has only some of the keys.
         let sieves = if self.splits == 0 { &self.join.sieves[..] } else { &[] };
+        if let (Some(bounds), 0) = (&self.join.bounds, self.splits) {
+            bounds.fill(&batches);
+        }
         let building = Building { join: &self.join, schema: &self.schemas[HELD], sieves, threads };
         building.table(batches, partitions, memory).await.map(Held::Whole)
     }
