@@ -17,7 +17,7 @@ pub use batch::{Batch, BatchBuilder, bytes_of};
 pub use catalog::{Catalog, Column, Database, Table, TableId, TableKind};
 pub use conform::{Unconvertible, conform};
 pub use cursor::{Cursor, Lag};
-pub use diff::{Changes, Patience, Scope};
+pub use diff::{Changes, ColumnNumbers, Patience, Scope};
 pub use pgformat::heap::HeapAddress;
 pub use pgformat::state::Xid;
 pub use source::{Error, Ledger, Pages, Snapshot};

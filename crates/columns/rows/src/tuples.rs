@@ -98,6 +98,7 @@ impl Portion {
 
 pub struct Gatherer<'a> {
     table: &'a Table,
+    columns: Arc<[Column]>,
     toast: ToastReader<'a>,
     portion: Portion,
     rows: usize,
@@ -109,7 +110,18 @@ impl<'a> Gatherer<'a> {
     /// For tuples that are visible at `at`, of a table that has rows of its own.
     pub fn new(table: &'a Table, at: Lsn, state: &'a ClusterState, portion: Portion) -> Self {
         let toast = ToastReader::new(table.storage.as_ref().and_then(|it| it.toast), at, state);
-        Gatherer { table, toast, portion, rows: 0, bytes: Vec::new(), longest_value_bytes: 0 }
+        let (columns, bytes) = (table.columns.clone(), Vec::new());
+        Gatherer { table, columns, toast, portion, rows: 0, bytes, longest_value_bytes: 0 }
+    }
+
+    /// For only some of the table's columns, in their order.
+    pub(crate) fn of_columns(self, columns: Arc<[Column]>) -> Self {
+        Gatherer { columns, ..self }
+    }
+
+    /// Whether pushing it would read no other page.
+    pub(crate) fn is_inline(&self, tuple: Tuple) -> bool {
+        !tuple.has_pointers() || self.pointers(tuple).is_ok_and(|it| it.is_empty())
     }
 
     pub fn is_full(&self) -> bool {
@@ -144,7 +156,7 @@ impl<'a> Gatherer<'a> {
 
     fn pointers(&self, tuple: Tuple) -> Result<Vec<Pointer>, Malformed> {
         let (mut datums, mut pointers) = (tuple.attributes(), Vec::new());
-        let columns = &self.table.columns;
+        let columns = &self.columns;
         for (number, layout) in (1..).zip(self.table.layouts()).take(tuple.attribute_count()) {
             if let Some(Datum::External(pointer)) = datums.read(*layout)?
                 && columns.binary_search_by_key(&number, |column| column.number).is_ok()
@@ -156,7 +168,7 @@ impl<'a> Gatherer<'a> {
     }
 
     pub fn finish(self) -> Tuples {
-        let (columns, layouts) = (self.table.columns.clone(), self.table.layouts().to_vec());
+        let (columns, layouts) = (self.columns, self.table.layouts().to_vec());
         Tuples {
             columns,
             layouts,

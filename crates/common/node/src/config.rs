@@ -202,7 +202,7 @@ impl QueryConfig {
         self.shared_bytes() / 32
     }
 
-    /// The share of the totals that are kept of the lake's files.
+    /// The share of the totals that are kept, and again of the recent changes that they are moved by.
     pub fn totals_bytes(&self) -> u64 {
         self.shared_bytes() / 32
     }

@@ -74,7 +74,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     space.register_metrics()?;
     let positions = Arc::new(Positions::new(cluster, lake.clone(), space, &config.dir));
 
-    let files = Files::new(lake.clone(), limits)?;
+    let files = Files::new(lake.clone(), positions.history.clone(), limits)?;
     let watched = positions.clone();
     let listed = positions.clone();
     let list_tables = async move || {
@@ -98,6 +98,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     .await?;
     let threads = Threads::start()?;
     let engine = Engine::new(limits, &spill, &threads)?;
+    threads.large.spawn(scan::totals::keep_up(files.clone(), positions.clone()));
     let row_store = Arc::new(RowStore::new(cluster.clone(), spill));
     let server = Arc::new(Server::new(&config, positions.clone(), files, engine, row_store)?);
     let watch = async {
@@ -106,6 +107,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
             server.row_store.stop_idle_servers();
             METRICS.decoded_bytes.set(server.files.decoded.bytes() as i64);
             METRICS.totals_bytes.set(server.files.kept.bytes() as i64);
+            METRICS.history_bytes.set(positions.history.bytes() as i64);
         }
     };
 

@@ -26,6 +26,9 @@ pub struct Metrics {
     pub decoded_bytes: IntGauge,
     pub temporary_bytes: IntGauge,
     pub totals_bytes: IntGauge,
+    pub history_bytes: IntGauge,
+    pub totals: IntCounterVec,
+    pub totals_rechecks: IntCounterVec,
     pub columns_decoded: IntCounter,
     pub damaged_spills: IntCounter,
     pub shares: IntCounterVec,
@@ -84,7 +87,21 @@ fn register() -> prometheus::Result<Metrics> {
             name("temporary_bytes"),
             "Memory of sessions' temporary tables"
         )?,
-        totals_bytes: register_int_gauge!(name("totals_bytes"), "Files' totals that are kept")?,
+        totals_bytes: register_int_gauge!(name("totals_bytes"), "Totals that are kept")?,
+        history_bytes: register_int_gauge!(
+            name("history_bytes"),
+            "Recent changes that totals are moved by"
+        )?,
+        totals: register_int_counter_vec!(
+            name("totals_total"),
+            "Totals that were scanned for, moved by a statement, advanced in the background, or given up",
+            &["outcome"]
+        )?,
+        totals_rechecks: register_int_counter_vec!(
+            name("totals_rechecks_total"),
+            "Totals that were compared with a scan, and found equal or different",
+            &["outcome"]
+        )?,
         columns_decoded: register_int_counter!(
             name("columns_decoded_total"),
             "Columns of row groups that were not in memory"

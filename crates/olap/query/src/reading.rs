@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use base::Lsn;
-use feed::{FeedClient, Known, ReadAt, Request, Target};
+use feed::{Known, ReadAt, Request, Target};
 use futures::{Stream, StreamExt, TryStreamExt};
 use pageclient::{Hold, Holder};
 use parking_lot::Mutex;
@@ -16,7 +16,6 @@ use types::{Error, SqlState};
 use crate::follower::Laggard;
 use crate::positions::Positions;
 use crate::snapshot::Snapshot;
-use crate::tail::Space;
 
 const LOADS_AT_ONCE: usize = 8;
 
@@ -130,31 +129,34 @@ impl View {
         self.reached(table).is_some() && self.snapshot_for(table).is_none()
     }
 
-    fn reached(&self, table: TableId) -> Option<Arc<Snapshot>> {
-        let nearest = match self.laggards.get(&table) {
+    /// As far as the table can be had without waiting. It may be [unproven](Snapshot::is_unproven).
+    pub fn nearest(&self, table: TableId) -> Option<Arc<Snapshot>> {
+        match self.laggards.get(&table) {
             Some(laggard) => Some(laggard.furthest()),
             None => (!self.start.is_behind(table)).then(|| self.start.clone()),
-        };
+        }
+    }
+
+    fn reached(&self, table: TableId) -> Option<Arc<Snapshot>> {
         let loaded = || self.loaded.lock().get(&table)?.get().cloned();
-        nearest.filter(|nearest| nearest.position == self.position).or_else(loaded)
+        self.nearest(table).filter(|nearest| nearest.position == self.position).or_else(loaded)
     }
 
     /// Brings the tables to the position, each once however many statements ask.
     pub async fn load(&self, tables: &BTreeSet<TableId>, positions: &Positions) -> Result<()> {
-        let Positions { feed, space, .. } = positions;
         let missing = tables.iter().copied().filter(|table| self.reached(*table).is_none());
         let (behind, level): (BTreeSet<_>, BTreeSet<_>) =
             missing.partition(|it| self.start.is_behind(*it) || self.laggards.contains_key(it));
         let together = async {
             if !level.is_empty() {
-                let snapshot = self.bring(&self.start, level.clone(), feed, space).await?;
+                let snapshot = self.bring(&self.start, level.clone(), positions).await?;
                 for table in level {
                     let _ = self.cell(table).set(snapshot.clone());
                 }
             }
             Ok(())
         };
-        let alone = |table| self.load_laggard(table, feed, space);
+        let alone = |table| self.load_laggard(table, positions);
         let apart = futures::stream::iter(behind).map(alone).buffer_unordered(LOADS_AT_ONCE);
         tokio::try_join!(together, apart.try_collect::<()>())?;
         let proofs = futures::stream::iter(tables.clone()).map(|it| self.prove(it, positions));
@@ -166,25 +168,25 @@ impl View {
         let Some(reached) = self.reached(table).filter(|it| it.is_unproven(table)) else {
             return Ok(());
         };
-        let Positions { feed, space, proofs, holder, .. } = positions;
+        let Positions { proofs, holder, .. } = positions;
         let find = async {
             if proofs.is_sound(reached.cut_of(table), table, holder).await? {
                 return Ok(reached.clone());
             }
             let nothing = Snapshot::of_one(Arc::default(), table).into();
-            self.bring(&nothing, [table].into(), feed, space).await
+            self.bring(&nothing, [table].into(), positions).await
         };
         let cell = self.proven.lock().entry(table).or_default().clone();
         cell.get_or_try_init(|| find).await.map(drop)
     }
 
-    async fn load_laggard(&self, table: TableId, feed: &FeedClient, space: &Space) -> Result<()> {
+    async fn load_laggard(&self, table: TableId, positions: &Positions) -> Result<()> {
         let bring = async {
             let nearest = match self.laggards.get(&table) {
                 Some(laggard) => laggard.after_its_leap().await,
                 None => Snapshot::of_one(self.start.cut.clone(), table).into(),
             };
-            self.bring(&nearest, [table].into(), feed, space).await
+            self.bring(&nearest, [table].into(), positions).await
         };
         self.cell(table).get_or_try_init(|| bring).await.map(drop)
     }
@@ -193,14 +195,13 @@ impl View {
         &self,
         from: &Arc<Snapshot>,
         tables: BTreeSet<TableId>,
-        feed: &FeedClient,
-        space: &Space,
+        positions: &Positions,
     ) -> Result<Arc<Snapshot>> {
         if from.position == self.position {
             return Ok(from.clone());
         }
         let target = Target { position: self.position, catalog: self.catalog.clone() };
-        Ok(from.leap(tables, &target, None, feed, space).await?.into())
+        Ok(from.leap(tables, &target, None, positions).await?.into())
     }
 
     fn cell(&self, table: TableId) -> Arc<OnceCell<Arc<Snapshot>>> {

@@ -7,12 +7,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use base::Lsn;
-use feed::{Diff, FeedClient, News, Request, Target};
+use feed::{Diff, News, Request, Target};
 use lake::{Cut, DataFile};
 use rows::{Catalog, Cursor, Table, TableId, Xid};
 use types::{Error, SqlState};
 
+use crate::positions::Positions;
 use crate::scan::TableScan;
+use crate::scan::totals::{History, Standing};
 use crate::spill::Full;
 use crate::tail::{Space, Tail};
 
@@ -152,14 +154,15 @@ impl Snapshot {
         tables: BTreeSet<TableId>,
         to: &Target,
         foresees: Option<u64>,
-        feed: &FeedClient,
-        space: &Space,
+        Positions { feed, space, history, .. }: &Positions,
     ) -> Result<Snapshot> {
         let mut request = Request::only(tables.clone(), self.cursor.clone(), to);
         request.scope.foresees = foresees;
+        let history = Some(&**history).filter(|it| it.reaches(self.position));
+        request.scope.ended_values = history.map(History::wanted).unwrap_or_default();
         let diff = feed.diff_or_whole(request).await?;
         let Advanced { mut snapshot, mut refused } =
-            self.advanced(diff, &space.for_leaps()).await?;
+            self.advanced(diff, &space.for_leaps(), history).await?;
         refused.pop_first().map_or(Ok(()), |(_, error)| Err(error))?;
         for table in tables {
             let leaps = &mut Arc::make_mut(snapshot.changed.entry(table).or_default()).leaps;
@@ -171,7 +174,14 @@ impl Snapshot {
         Ok(snapshot)
     }
 
-    pub async fn advanced(&self, mut diff: Diff, space: &Space) -> Result<Advanced> {
+    /// The difference is added to the `history`, if one is given.
+    pub async fn advanced(
+        &self,
+        mut diff: Diff,
+        space: &Space,
+        history: Option<&History>,
+    ) -> Result<Advanced> {
+        let mut entry = history.and_then(|history| history.begin(&diff));
         let (position, catalog, mut all) =
             (diff.position, diff.catalog.clone(), self.changed.clone());
         if !Arc::ptr_eq(&catalog, &self.catalog) {
@@ -199,6 +209,9 @@ impl Snapshot {
                     let Changed { tail, foreseen, .. } =
                         Arc::make_mut(all.entry(table).or_default());
                     let rows = foreseen.remove(&xid).context("foreseen rows are missing");
+                    if let (Some(entry), Ok(rows)) = (&mut entry, &rows) {
+                        entry.note_addresses(table, rows.addresses());
+                    }
                     let appended = rows.and_then(|rows| tail.append(rows, position, space));
                     appended.unwrap_or_else(|error| refuse(&mut diff, table, error));
                 }
@@ -207,7 +220,8 @@ impl Snapshot {
             let Changed { tail, foreseen, .. } =
                 Arc::make_mut(all.entry(news.table()).or_default());
             match news {
-                News::Committed(it) => {
+                News::Committed(it, ended_values) => {
+                    entry.iter_mut().for_each(|entry| entry.note(&it, ended_values.as_ref()));
                     let applied = tail.apply(position, it.ended, it.born, space);
                     applied.unwrap_or_else(|error| refuse(&mut diff, it.table, error));
                 }
@@ -222,6 +236,7 @@ impl Snapshot {
         }
 
         let cursor = diff.into_cursor();
+        entry.into_iter().for_each(|entry| entry.finish(&cursor));
         all.retain(|table, changed| {
             if changed.foreseen.keys().any(|xid| !cursor.foresees(*table, *xid)) {
                 Arc::make_mut(changed).foreseen.retain(|xid, _| cursor.foresees(*table, *xid));
@@ -348,6 +363,11 @@ impl Snapshot {
         sizes
     }
 
+    fn standing(&self, table: &Table) -> Standing {
+        let (columns, cut) = (table.columns.clone(), self.cut_of(table.id).position);
+        Standing { table: table.id, position: self.position, columns, cut }
+    }
+
     /// Fills in where the table's own rows are.
     pub fn scan(&self, table: &Table, empty: TableScan) -> types::Result<TableScan> {
         let name = || format!("table \"{}\" at position {}", table.name, self.position);
@@ -356,6 +376,7 @@ impl Snapshot {
         }
         assert!(!self.is_behind(table.id), "{} is read before it is there", name());
         let tail = self.tail(table.id).cloned().unwrap_or_default();
+        let empty = TableScan { standing: Some(self.standing(table)), ..empty };
         if tail.is_reset() {
             return Ok(TableScan { tail: tail.parts(), ..empty });
         }

@@ -15,6 +15,7 @@ use types::{Error, Result, SqlState};
 
 use crate::reading::Reading;
 use crate::rights::Rights;
+use crate::scan::totals::TableTotals;
 use crate::scan::{Selection, Stripes, TableScan};
 
 /// Grouping by a primary key lets a query name the other columns too. Tables that inherit may repeat it.
@@ -88,7 +89,7 @@ impl Storage for Source {
     }
 
     fn kept_totals(&self, signature: String) -> Option<Arc<dyn KeptTotals>> {
-        self.loaded.get()?.kept_totals(self.member.id, signature, self.keeping_statement?)
+        TableTotals::of(self.loaded.get()?, signature, self.keeping_statement?)
     }
 
     fn replicated(&self) -> Option<&dyn Replicated> {

@@ -229,16 +229,21 @@ pub trait KeptTotals: Debug + Send + Sync {
     /// If not, they do no harm beside another table's that are.
     fn is_worthwhile(&self) -> bool;
 
-    /// As many as would take as long to scan.
-    fn rows_to_read(&self, filters: &[Expr]) -> usize;
-
-    /// An operator that gives the totals of the rows that the table's `scan` would give.
-    fn plan(
+    /// Chooses how to come by the totals of the rows that such a scan of the table would give.
+    fn route(
         &self,
-        scan: &Arc<dyn ExecutionPlan>,
+        projection: &[usize],
+        filters: &[Expr],
         recipe: Arc<Recipe>,
-        threads: usize,
-    ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>>;
+    ) -> datafusion::common::Result<Arc<dyn RouteToTotals>>;
+}
+
+pub trait RouteToTotals: Debug + Send + Sync {
+    /// As many as would take as long to scan.
+    fn rows_to_read(&self) -> usize;
+
+    /// An operator that gives the totals, in the place of that `scan`.
+    fn plan(self: Arc<Self>, scan: &dyn ExecutionPlan, threads: usize) -> Arc<dyn ExecutionPlan>;
 }
 
 #[derive(Clone, Debug)]

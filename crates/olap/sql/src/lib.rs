@@ -28,8 +28,8 @@ mod totals;
 
 pub use bind::read_only;
 pub use catalog::{
-    Blocks, Catalog, Estimates, KeptTotals, Part, Policy, Relation, Replicated, Storage,
-    TableColumn, VirtualColumn, collation_oids,
+    Blocks, Catalog, Estimates, KeptTotals, Part, Policy, Relation, Replicated, RouteToTotals,
+    Storage, TableColumn, VirtualColumn, collation_oids,
 };
 pub use copy::CopyFormat;
 pub use encode::{Format, decode, encode};

@@ -18,7 +18,7 @@ use node::ClusterConfig;
 use pageclient::Routes;
 pub use pageclient::{Error, ReadAt};
 use rows::diff::{Outline, Place};
-use rows::{Catalog, Changes, Cursor, HeapAddress, Scope, TableId, Xid};
+use rows::{Batch, Catalog, Changes, Cursor, HeapAddress, Scope, TableId, Xid};
 
 use protocol::{Opening, Question, Reply};
 use replicas::Replicas;
@@ -155,7 +155,8 @@ impl FeedClient {
         cursor.begin(&outline, &catalog);
         (cursor.fingerprint, cursor.is_known_safe) = (Some(fingerprint), is_known_safe);
         let Outline { position, reset, fulfilled, .. } = outline;
-        Ok(Diff { position, age, catalog, reset, fulfilled, start: question.from, cursor, streams })
+        let Question { from: start, scope, .. } = question;
+        Ok(Diff { position, age, catalog, reset, fulfilled, scope, start, cursor, streams })
     }
 }
 
@@ -174,6 +175,7 @@ pub struct Diff {
     pub reset: BTreeSet<TableId>,
     /// See [`Outline::fulfilled`].
     pub fulfilled: Vec<(TableId, Xid)>,
+    pub scope: Arc<Scope>,
     start: Arc<Cursor>,
     cursor: Cursor,
     streams: Streams,
@@ -181,20 +183,16 @@ pub struct Diff {
 
 /// One piece of a difference.
 pub enum News {
-    Committed(Changes),
+    /// With the [values of the ended rows](Scope::ended_values), if they are at hand.
+    Committed(Changes, Option<Batch>),
     /// Of what an open transaction's commit would do. `changes` are to the rows that it would add.
-    Foreseen {
-        table: TableId,
-        xid: Xid,
-        doomed: Vec<HeapAddress>,
-        changes: Option<Changes>,
-    },
+    Foreseen { table: TableId, xid: Xid, doomed: Vec<HeapAddress>, changes: Option<Changes> },
 }
 
 impl News {
     pub fn table(&self) -> TableId {
         match self {
-            News::Committed(Changes { table, .. }) | News::Foreseen { table, .. } => *table,
+            News::Committed(Changes { table, .. }, _) | News::Foreseen { table, .. } => *table,
         }
     }
 }
@@ -207,7 +205,7 @@ impl Diff {
     /// For a reader that has asked for nothing to be foreseen.
     pub async fn next(&mut self) -> Result<Option<Changes>, Error> {
         match self.news().await? {
-            Some(News::Committed(changes)) => Ok(Some(changes)),
+            Some(News::Committed(changes, _)) => Ok(Some(changes)),
             Some(News::Foreseen { .. }) => Err(out_of_turn()),
             None => Ok(None),
         }
@@ -220,18 +218,26 @@ impl Diff {
             let Some(mut piece) = self.streams.next().await? else { return Ok(None) };
             let (Place { table, foreseen, .. }, changes) =
                 (piece.progress.next, piece.changes(&self.catalog));
+            let ended_values = piece.ended_values(&self.catalog, &self.scope);
             let doomed = std::mem::take(&mut piece.progress.doomed);
             self.cursor.record(piece.progress, &self.start);
             match (changes, foreseen) {
                 _ if self.is_behind(table) => {}
                 (Err(error), _) => self.leave(table, Some(error.to_string())),
-                (Ok(Some(changes)), None) => return Ok(Some(News::Committed(changes))),
+                (Ok(Some(changes)), None) => {
+                    return Ok(Some(News::Committed(changes, ended_values)));
+                }
                 (Ok(changes), Some(xid)) if self.cursor.foresees(table, xid) => {
                     return Ok(Some(News::Foreseen { table, xid, doomed, changes }));
                 }
                 _ => {}
             }
         }
+    }
+
+    /// The cursor that it began at.
+    pub fn start(&self) -> &Cursor {
+        &self.start
     }
 
     /// As far as it has been read.

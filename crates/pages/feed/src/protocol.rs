@@ -17,7 +17,7 @@ use crate::born;
 
 /// A piece holds at least one row, and a row can have several values of a gigabyte.
 pub const PROTOCOL: wire::Protocol =
-    wire::Protocol { name: "feed", version: 16, frame_bytes_max: u32::MAX as usize };
+    wire::Protocol { name: "feed", version: 17, frame_bytes_max: u32::MAX as usize };
 
 /// How often a pageserver shows that it is still at work.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -74,19 +74,36 @@ pub struct EncodedPiece {
     ended: Vec<HeapAddress>,
     /// As [`born`] encodes them. Empty if no row began.
     born: Bytes,
+    /// Encoded likewise. Empty if they were not asked for, or are not at hand.
+    ended_values: Bytes,
 }
 
 impl EncodedPiece {
-    pub fn new(progress: Progress, ended: Vec<HeapAddress>, born: Bytes) -> EncodedPiece {
-        EncodedPiece { progress, ended, born }
+    pub fn new(
+        progress: Progress,
+        ended: Vec<HeapAddress>,
+        born: Bytes,
+        ended_values: Bytes,
+    ) -> EncodedPiece {
+        EncodedPiece { progress, ended, born, ended_values }
     }
 
     pub fn without_rows(progress: Progress) -> EncodedPiece {
-        EncodedPiece { progress, ended: Vec::new(), born: Bytes::new() }
+        EncodedPiece::new(progress, Vec::new(), Bytes::new(), Bytes::new())
     }
 
     pub fn bytes(&self) -> usize {
-        self.born.len() + size_of_val(&*self.ended) + size_of_val(&*self.progress.doomed)
+        let addresses = size_of_val(&*self.ended) + size_of_val(&*self.progress.doomed);
+        self.born.len() + self.ended_values.len() + addresses
+    }
+
+    /// `None` unless there is a row for each address that has ended.
+    pub(crate) fn ended_values(&self, catalog: &Catalog, scope: &Scope) -> Option<Batch> {
+        let table =
+            catalog.table(self.progress.next.table).filter(|_| !self.ended_values.is_empty())?;
+        let rows = born::decode(&self.ended_values, &scope.ended_columns(table)?).ok()?;
+        let ended = self.ended.iter().map(|address| address.to_bits());
+        ended.eq(rows.addresses.values().iter().copied()).then_some(rows)
     }
 
     pub(crate) fn changes(&self, catalog: &Catalog) -> Result<Option<Changes>, Error> {

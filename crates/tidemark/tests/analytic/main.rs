@@ -27,6 +27,7 @@ mod temporary;
 mod ties;
 mod tools;
 mod totals;
+mod totals_in_time;
 mod twins;
 mod vacuum;
 mod verify;

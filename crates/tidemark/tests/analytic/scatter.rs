@@ -22,7 +22,7 @@ const ENDLESS: &str =
     "SELECT count(*) FROM account a, account b, account c WHERE a.id + b.id + c.id < 0";
 
 /// A session that scatters whatever it can, once so many nodes take part.
-async fn scattering(url: &str, table: &str, nodes: usize) -> Client {
+pub async fn scattering(url: &str, table: &str, nodes: usize) -> Client {
     let client = connect(url).await;
     answer(&client, "SET tidemark.max_wait = '2min'; SET tidemark.scatter = always").await;
     await_nodes(&client, table, nodes).await;

@@ -8,6 +8,7 @@ mod plan;
 mod task;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use base::Lsn;
@@ -21,7 +22,7 @@ pub use task::{Task, TaskKey};
 
 use crate::cursor::Settled;
 use crate::unsettled::Unsettled;
-use crate::{Batch, TableId, Tuples};
+use crate::{Batch, Column, Table, TableId, Tuples};
 
 /// What a reader wants. The default is every table that is not behind, however long that takes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,6 +34,18 @@ pub struct Scope {
     /// A transaction that has written so many blocks of a table has its rows sent while it runs, and
     /// not again when it commits.
     pub foresees: Option<u64>,
+    /// The rows that end come with their values of these columns, where that takes no further reading.
+    pub ended_values: Arc<ColumnNumbers>,
+}
+
+pub type ColumnNumbers = BTreeMap<TableId, BTreeSet<i16>>;
+
+impl Scope {
+    /// Those of [`Scope::ended_values`] that the table has.
+    pub fn ended_columns(&self, table: &Table) -> Option<Arc<[Column]>> {
+        let wanted = self.ended_values.get(&table.id)?;
+        Some(table.columns.iter().filter(|it| wanted.contains(&it.number)).cloned().collect())
+    }
 }
 
 /// For each shard's part of a difference.
@@ -71,6 +84,8 @@ pub struct Piece {
     /// its commit would add.
     pub ended: Vec<HeapAddress>,
     pub born: Tuples,
+    /// A row for each of `ended`, or `None`. See [`Scope::ended_values`].
+    pub ended_values: Option<Tuples>,
     pub progress: Progress,
 }
 

@@ -14,7 +14,7 @@ use crate::catalog::Storage;
 use crate::conform::is_convertible;
 use crate::cursor::Settled;
 use crate::unsettled::{Foreseen, Prospect, Unsettled, Xids};
-use crate::{Cursor, Snapshot, Table, TableId};
+use crate::{Column, Cursor, Snapshot, Table, TableId};
 
 /// 4 MB of pages.
 const BLOCKS_PER_TASK_MAX: usize = 512;
@@ -46,6 +46,8 @@ pub(super) struct Comparison {
     pub before: Option<Snapshot>,
     pub after: Snapshot,
     pub subject: Subject,
+    /// See [`Scope::ended_values`].
+    pub ended_columns: Option<Arc<[Column]>>,
 }
 
 pub(super) enum Subject {
@@ -158,10 +160,11 @@ impl Plan {
         }
 
         let fulfilled_blocks: u64 = fulfilled.iter().map(|it| it.blocks.len()).sum();
-        let mut parts = vec![(ends.compare(Subject::Visible { fulfilled }), blocks)];
+        let visible = ends.compare(Subject::Visible { fulfilled }, scope.ended_columns(ends.table));
+        let mut parts = vec![(visible, blocks)];
         parts.extend(foreseen.into_iter().map(|(known, blocks)| {
             let assumed = after.ledger.state().assuming_commit_of(known.xid).into();
-            (ends.compare(Subject::Foreseen { known, assumed }), blocks)
+            (ends.compare(Subject::Foreseen { known, assumed }, None), blocks)
         }));
         let compared: u64 = parts.iter().map(|(_, blocks)| blocks.len()).sum();
         let cost = compared + fulfilled_blocks / FULFILLED_BLOCKS_PER_BLOCK;
@@ -214,10 +217,10 @@ struct Ends<'a> {
 }
 
 impl Ends<'_> {
-    fn compare(self, subject: Subject) -> Arc<Comparison> {
+    fn compare(self, subject: Subject, ended_columns: Option<Arc<[Column]>>) -> Arc<Comparison> {
         let (table, storage) = (self.table.clone(), self.storage.clone());
         let (before, after) = (self.before.cloned(), self.after.clone());
-        Arc::new(Comparison { table, storage, before, after, subject })
+        Arc::new(Comparison { table, storage, before, after, subject, ended_columns })
     }
 }
 

@@ -33,10 +33,13 @@ pub struct TaskKey {
     blocks: Vec<BlockNumber>,
     /// For each transaction that the reader holds rows of, on which of the blocks.
     known: Vec<(Xid, Vec<bool>)>,
+    ended_columns: Option<Vec<i16>>,
 }
 
 struct Findings<'a> {
     ended: Vec<HeapAddress>,
+    /// `None` if they are not wanted, or one of them is out of line.
+    ended_values: Option<Gatherer<'a>>,
     born: Gatherer<'a>,
     doomed: Vec<HeapAddress>,
     unsettled: Unsettled,
@@ -81,7 +84,7 @@ impl Task {
     }
 
     pub fn key(&self) -> TaskKey {
-        let Comparison { before, after, .. } = &*self.comparison;
+        let Comparison { before, after, ended_columns, .. } = &*self.comparison;
         let known = |it: &Foresight| {
             (it.xid, self.blocks.iter().map(|block| it.blocks.contains(*block)).collect())
         };
@@ -92,6 +95,9 @@ impl Task {
             first: self.first.to_bits(),
             blocks: self.blocks.clone(),
             known: self.comparison.known().iter().map(known).collect(),
+            ended_columns: ended_columns
+                .as_ref()
+                .map(|all| all.iter().map(|it| it.number).collect()),
         }
     }
 
@@ -109,7 +115,12 @@ impl Task {
             Err(Error::Source(error)) => Err(error),
             Err(Error::Unreadable(why)) => {
                 let born = self.gatherer(portion).finish();
-                Ok(Piece { ended: Vec::new(), born, progress: self.failure(why) })
+                Ok(Piece {
+                    ended: Vec::new(),
+                    born,
+                    ended_values: None,
+                    progress: self.failure(why),
+                })
             }
         }
     }
@@ -124,10 +135,12 @@ impl Task {
     }
 
     fn compare(&self, pages: &mut dyn Pages, portion: Portion) -> Result<Piece, Error> {
-        let Comparison { storage, before, after, .. } = &*self.comparison;
+        let Comparison { storage, before, after, ended_columns, .. } = &*self.comparison;
         let born = self.gatherer(portion);
+        // They take no more than the task's pages, and have no say in where its piece ends.
+        let ended_values = ended_columns.clone().map(|it| self.gatherer(portion).of_columns(it));
         let (ended, doomed, unsettled) = Default::default();
-        let mut findings = Findings { ended, born, doomed, unsettled };
+        let mut findings = Findings { ended, ended_values, born, doomed, unsettled };
         let (mut old, mut new) = ([0; PAGE_BYTES], [0; PAGE_BYTES]);
         let mut next = self.first;
 
@@ -191,8 +204,12 @@ impl Task {
             if was.row.zip(is.row).is_some_and(|(was, is)| was.is_same_version_as(is)) {
                 continue;
             }
-            if was.row.is_some() {
+            if let Some(tuple) = was.row {
                 findings.ended.push(address);
+                findings.ended_values.take_if(|values| !values.is_inline(tuple));
+                if let Some(values) = &mut findings.ended_values {
+                    values.push(address, tuple, pages)?;
+                }
             }
             if let Some(tuple) = is.row {
                 findings.born.push(address, tuple, pages)?;
@@ -202,14 +219,20 @@ impl Task {
     }
 
     fn piece(&self, findings: Findings, next: HeapAddress) -> Piece {
-        let Findings { ended, born, doomed, mut unsettled } = findings;
+        let Findings { ended, ended_values, born, doomed, mut unsettled } = findings;
         let (born, next) = (born.finish(), self.comparison.place(next));
         if let Some(xid) = next.foreseen {
             let done = self.blocks.iter().take_while(|block| **block < next.address.block);
             unsettled.foreseen.insert(xid, Foreseen::Blocks(done.collect()));
         }
         unsettled.bound();
-        Piece { ended, born, progress: Progress { next, doomed, stop: None, unsettled } }
+        let ended_values = ended_values.filter(|_| !ended.is_empty()).map(Gatherer::finish);
+        Piece {
+            ended,
+            born,
+            ended_values,
+            progress: Progress { next, doomed, stop: None, unsettled },
+        }
     }
 }
 

@@ -98,7 +98,7 @@ pub struct Threads {
     /// No query runs here, so a timeout or a cancel is noticed however busy the lanes are.
     pub sessions: Handle,
     small: Handle,
-    large: Handle,
+    pub large: Handle,
 }
 
 impl Threads {

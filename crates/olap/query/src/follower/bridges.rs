@@ -164,7 +164,7 @@ async fn read_bridge(
         None => request.scope.patience = Some(positions.patience),
     }
     let bridge =
-        start.advanced(positions.feed.diff(request).await?, &positions.space).await?.snapshot;
+        start.advanced(positions.feed.diff(request).await?, &positions.space, None).await?.snapshot;
     match only.and_then(|table| bridge.cursor.failure(table)) {
         Some(why) => anyhow::bail!("{why}"),
         None => Ok(bridge),

@@ -125,13 +125,8 @@ impl Laggard {
         let (from, target, positions) = (self.rows.clone(), to.clone(), positions.clone());
         let task = Task::spawn(done.clone(), async move {
             let _turn = turn(table, &target).await;
-            let landed = from.leap(
-                [table].into(),
-                &target,
-                Some(positions.large_blocks),
-                &positions.feed,
-                &positions.space,
-            );
+            let landed =
+                from.leap([table].into(), &target, Some(positions.large_blocks), &positions);
             let landed = landed.await.map_err(|error| format!("{error:#}"))?;
             match landed.cursor.failure(table) {
                 Some(why) => Err(why.to_owned()),

@@ -100,7 +100,7 @@ impl Follower {
         };
         let advanced = tokio::select! {
             biased;
-            advanced = self.current.advanced(diff, &self.positions.space) => advanced,
+            advanced = self.current.advanced(diff, &self.positions.space, Some(&self.positions.history)) => advanced,
             _ = cuts.wait_for(overtaken) => Err(anyhow::anyhow!("a cut has overtaken the step")),
         };
         let mut next = match advanced {
@@ -186,7 +186,9 @@ impl Follower {
         let next = if needs_no_log { *position } else { *position + 1 };
         // Otherwise a slow replica could go on answering, with less than the other has.
         let to = ReadAt::at_least(next.max(*self.positions.wanted().borrow()));
-        let scope = Scope { only: None, patience: Some(patience), foresees: Some(large_blocks) };
+        let (patience, foresees) = (Some(patience), Some(large_blocks));
+        let scope =
+            Scope { only: None, patience, foresees, ended_values: self.positions.history.wanted() };
         let known = Known::AtStart(catalog.clone());
         let request = Request { from: cursor.clone(), to, is_step: true, scope, known };
         let feed = self.positions.feed.clone();

@@ -26,6 +26,7 @@ use crate::lease::Lease;
 use crate::metrics::METRICS;
 use crate::proofs::Proofs;
 use crate::reading::{Reading, View};
+use crate::scan::totals::History;
 use crate::snapshot::Snapshot;
 use crate::tail::Space;
 use crate::vouched::Vouched;
@@ -60,6 +61,7 @@ pub struct Positions {
     pub lake: Arc<Lake>,
     pub space: Space,
     pub feed: FeedClient,
+    pub history: Arc<History>,
     pub holder: Holder,
     pub lease: Lease,
     /// The most that one table can cost the others in a step.
@@ -107,6 +109,7 @@ impl Positions {
             lake,
             space,
             feed,
+            history: History::new(cluster.query.totals_bytes()).into(),
             holder: Holder::start(cluster),
             lease: Lease::default(),
             patience: Patience { blocks: cluster.query.step_blocks, time: STEP_TIME_MAX },

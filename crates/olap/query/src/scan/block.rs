@@ -11,7 +11,7 @@ use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::{FilterBuilder, FilterPredicate};
 use itertools::Itertools;
 use lake::{FileReader, Values};
-use rows::Column;
+use rows::{Batch, Column};
 use types::disk::Withheld;
 
 use super::filter::RowFilter;
@@ -25,9 +25,12 @@ const WHOLE_COLUMNS_MAX: usize = 24;
 /// A filter tests about so many rows in place, in the time that it takes to pick one out.
 const ROWS_TESTED_FOR_ONE_PICKED: usize = 32;
 
+#[derive(Clone)]
 pub enum Block {
     RowGroup(Arc<FileReader>, usize),
     Tail(Part),
+    /// Rows that were born or have ended, in no order.
+    Changed(Batch),
 }
 
 pub type BlockValues = Box<dyn Iterator<Item = Result<Values>> + Send>;
@@ -45,6 +48,7 @@ impl Block {
         let live = match self {
             Block::RowGroup(file, row_group) => file.live_rows(*row_group, &table.ended),
             Block::Tail(part) => part.live(),
+            Block::Changed(rows) => BooleanBuffer::new_set(rows.len()),
         };
         match (&table.only, self) {
             (None, _) => live,
@@ -52,7 +56,8 @@ impl Block {
                 let rows = file.rows_of(*row_group);
                 &live & &own.among(file.addresses(), rows.start as usize..rows.end as usize)
             }
-            (Some(own), Block::Tail(part)) => &live & &own.in_tail(part),
+            (Some(own), Block::Tail(part)) => &live & &own.at(part.addresses()),
+            (Some(own), Block::Changed(rows)) => own.at(rows.addresses.values()),
         }
     }
 
@@ -96,6 +101,7 @@ impl Block {
                     file.row_groups()[*number].may_meet(&filter.failing.files)
                 }
                 Block::Tail(part) => part.statistics().may_meet(&filter.failing.tail),
+                Block::Changed(_) => true,
             };
             if may_fail && selected.count_set_bits() > 0 {
                 let loaded = self.load(&filter.columns, table).await?;
@@ -145,6 +151,7 @@ impl Block {
         let own = match self {
             Block::RowGroup(file, _) => file.columns().clone(),
             Block::Tail(part) => part.columns().clone(),
+            Block::Changed(rows) => rows.columns.clone(),
         };
         let mut values = Vec::new();
         for column in wanted.iter() {
@@ -154,16 +161,19 @@ impl Block {
                 (Some(place), Block::RowGroup(file, row_group)) => {
                     Some((place, table.files_from.decoded.column(file, *row_group, place).await?))
                 }
-                (Some(place), Block::Tail(part)) => {
-                    let whole = part.array(place)?;
-                    let slice = |at| whole.slice(at, BATCH_ROWS.min(whole.len() - at));
-                    let batches = (0..whole.len()).step_by(BATCH_ROWS).map(slice).collect();
-                    Some((place, Packed::Plain(batches).into()))
+                (Some(place), Block::Tail(part)) => Some((place, plain(&part.array(place)?))),
+                (Some(place), Block::Changed(rows)) => {
+                    Some((place, plain(rows.values.column(place))))
                 }
             });
         }
         Ok(Loaded { own, wanted: wanted.clone(), values })
     }
+}
+
+fn plain(whole: &ArrayRef) -> Arc<Packed> {
+    let slice = |at| whole.slice(at, BATCH_ROWS.min(whole.len() - at));
+    Packed::Plain((0..whole.len()).step_by(BATCH_ROWS).map(slice).collect()).into()
 }
 
 /// Every filter and every operator above has a cost for each batch, however few its rows. So a few

@@ -77,11 +77,9 @@ impl Piece {
 }
 
 pub struct Scanning {
-    pub table: Arc<TableScan>,
-    pub condition: Arc<Condition>,
-    pub filters: Arc<[RowFilter]>,
-    /// Those of one file are neighbours.
-    pub pieces: Vec<Piece>,
+    table: Arc<TableScan>,
+    condition: Arc<Condition>,
+    filters: Arc<[RowFilter]>,
     tally: Tally,
 }
 
@@ -101,7 +99,7 @@ impl Scanning {
         let (schema, work) =
             (table.arrow(), pieces.iter().map(|it| (it.clone(), it.rows())).collect());
         let (table, condition) = (Arc::new(table), Arc::new(conditions.files));
-        LeafExec::new(Scanning { table, condition, filters, pieces, tally }, schema, work, threads)
+        LeafExec::new(Scanning { table, condition, filters, tally }, schema, work, threads)
     }
 }
 
@@ -113,7 +111,11 @@ pub fn row_bytes_max(context: &TaskContext) -> usize {
 }
 
 /// Exactly the row groups that may meet the condition, if the file's index is at hand.
-fn rows_to_read(file: &DataFile, condition: &Condition, table: &TableScan) -> Vec<Range<usize>> {
+pub fn rows_to_read(
+    file: &DataFile,
+    condition: &Condition,
+    table: &TableScan,
+) -> Vec<Range<usize>> {
     if !file.statistics.may_meet(condition) {
         return Vec::new();
     }
@@ -212,11 +214,13 @@ impl PieceReader {
 
 impl Leaf for Scanning {
     const NAME: &str = "ScanExec";
+    type Piece = Piece;
+    type Shared = ();
 
     fn stream(
         &self,
-        pieces: Pieces,
-        Place { partition, metrics }: Place,
+        pieces: Pieces<Piece>,
+        Place { partition, metrics, .. }: Place<()>,
         context: &TaskContext,
     ) -> SendableRecordBatchStream {
         let counter = |name| MetricBuilder::new(metrics).counter(name, partition);

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::catalog::Session;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column as Name, DFSchema, Result};
+use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::{BinaryExpr, Expr, binary_expr, lit};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use rows::Column;
@@ -25,7 +25,7 @@ pub struct RowFilter {
 
 impl RowFilter {
     /// It is tried on dead rows too. That does no harm, since comparing cannot fail.
-    pub fn new(filter: &Expr, table: &TableScan, session: &dyn Session) -> Result<RowFilter> {
+    pub fn new(filter: &Expr, table: &TableScan) -> Result<RowFilter> {
         let names = filter.column_refs();
         let is_read = |column: &&Column| names.iter().any(|it| it.name == column.name);
         let columns: Arc<[Column]> = table.columns.iter().filter(is_read).cloned().collect();
@@ -40,17 +40,19 @@ impl RowFilter {
         let test = create_physical_expr(
             &unqualified.data,
             &named,
-            session.execution_props(),
+            &ExecutionProps::new(),
             &Default::default(),
         )?;
-        Ok(RowFilter { columns, schema, test, failing: table.conditions(&[failing(filter)]) })
+        Ok(RowFilter { columns, schema, test, failing: table.conditions(&[failing(filter, &[])]) })
     }
 }
 
 /// A comparison fails if its opposite holds, or a column is null. Of other filters, nothing is said.
-fn failing(filter: &Expr) -> Expr {
+/// It is asked of rows that have no null in the columns `not_null`.
+pub fn failing(filter: &Expr, not_null: &[&Name]) -> Expr {
     let Expr::BinaryExpr(BinaryExpr { left, op, right }) = filter else { return lit(true) };
     let Some(opposite) = op.negate() else { return lit(true) };
-    let nulls = filter.column_refs().into_iter().map(|name| Expr::from(name.clone()).is_null());
+    let nullable = filter.column_refs().into_iter().filter(|name| !not_null.contains(name));
+    let nulls = nullable.map(|name| Expr::from(name.clone()).is_null());
     nulls.fold(binary_expr((**left).clone(), opposite, (**right).clone()), Expr::or)
 }

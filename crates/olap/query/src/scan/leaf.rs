@@ -18,7 +18,7 @@ use datafusion::physical_plan::{
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, future};
 
-use super::exec::{OPEN_AHEAD, Piece};
+use super::exec::OPEN_AHEAD;
 
 /// Fewer rows than this are not worth another thread.
 const PARTITION_ROWS_MIN: usize = 64 << 10;
@@ -26,46 +26,56 @@ const PARTITION_ROWS_MIN: usize = 64 << 10;
 /// What is made of the pieces. It is displayed as its line of `EXPLAIN`.
 pub trait Leaf: fmt::Display + Send + Sync + 'static {
     const NAME: &str;
+    type Piece: Clone + Send + Sync;
+    /// What the partitions share while they run.
+    type Shared: Default + Send + Sync;
 
     fn stream(
         &self,
-        pieces: Pieces,
-        place: Place,
+        pieces: Pieces<Self::Piece>,
+        place: Place<Self::Shared>,
         context: &TaskContext,
     ) -> SendableRecordBatchStream;
 }
 
 /// Of one partition among its node's.
-pub struct Place<'a> {
+pub struct Place<'a, S> {
     pub partition: usize,
+    pub partitions: usize,
+    pub shared: &'a Arc<S>,
     pub metrics: &'a ExecutionPlanMetricsSet,
 }
 
 /// What one partition was dealt.
-struct Hand {
+struct Hand<P> {
     /// Each with whether some partition has taken it.
-    pieces: Vec<(Piece, AtomicBool)>,
+    pieces: Vec<(P, AtomicBool)>,
     is_begun: AtomicBool,
 }
 
-impl FromIterator<Piece> for Hand {
-    fn from_iter<I: IntoIterator<Item = Piece>>(pieces: I) -> Hand {
+impl<P> FromIterator<P> for Hand<P> {
+    fn from_iter<I: IntoIterator<Item = P>>(pieces: I) -> Self {
         let pieces = pieces.into_iter().map(|piece| (piece, false.into())).collect();
         Hand { pieces, is_begun: false.into() }
     }
 }
 
 /// Those that one partition may take.
-pub struct Pieces {
-    hands: Arc<[Hand]>,
+pub struct Pieces<P> {
+    hands: Arc<[Hand<P>]>,
     own: usize,
 }
 
-impl Pieces {
+impl<P: Clone + Send + Sync + 'static> Pieces<P> {
+    /// For a reader that has them to itself.
+    pub fn of(pieces: impl IntoIterator<Item = P>) -> Self {
+        Pieces { hands: [Hand::from_iter(pieces)].into(), own: 0 }
+    }
+
     /// It opens its own ahead, and takes each only when it comes to it. Then it takes the others', from their ends.
     pub fn opened<F: Future<Output: Send> + Send + 'static>(
         self,
-        open: impl Fn(Piece) -> F + Clone + Send + 'static,
+        open: impl Fn(P) -> F + Clone + Send + 'static,
     ) -> BoxStream<'static, F::Output> {
         let Pieces { hands, own } = self;
         let (all, open_ahead, count) = (hands.clone(), open.clone(), hands.len());
@@ -87,16 +97,17 @@ impl Pieces {
     }
 }
 
-pub struct LeafExec<L> {
-    pub leaf: Arc<L>,
-    partitions: Arc<[Hand]>,
+pub struct LeafExec<L: Leaf> {
+    leaf: Arc<L>,
+    partitions: Arc<[Hand<L::Piece>]>,
+    shared: Arc<L::Shared>,
     properties: Arc<PlanProperties>,
     metrics: ExecutionPlanMetricsSet,
 }
 
-impl<L> LeafExec<L> {
+impl<L: Leaf> LeafExec<L> {
     /// Each piece comes with as many rows as would take as long to scan.
-    pub fn new(leaf: L, schema: SchemaRef, pieces: Vec<(Piece, usize)>, threads: usize) -> Self {
+    pub fn new(leaf: L, schema: SchemaRef, pieces: Vec<(L::Piece, usize)>, threads: usize) -> Self {
         let partitions = deal(pieces, threads);
         let properties = Arc::new(PlanProperties::new(
             EquivalenceProperties::new(schema),
@@ -104,13 +115,14 @@ impl<L> LeafExec<L> {
             EmissionType::Incremental,
             Boundedness::Bounded,
         ));
-        LeafExec { leaf: leaf.into(), partitions, properties, metrics: Default::default() }
+        let (shared, metrics) = Default::default();
+        LeafExec { leaf: leaf.into(), partitions, shared, properties, metrics }
     }
 }
 
 /// Each piece, of so many rows, goes to whoever has least. Neighbours, which a condition tends to select together,
 /// so go to different partitions.
-fn deal(pieces: Vec<(Piece, usize)>, threads: usize) -> Arc<[Hand]> {
+fn deal<P: Clone>(pieces: Vec<(P, usize)>, threads: usize) -> Arc<[Hand<P>]> {
     let rows: usize = pieces.iter().map(|(_, rows)| rows).sum();
     let count = (rows / PARTITION_ROWS_MIN).min(threads).min(pieces.len()).max(1);
     let mut partitions = vec![(0, Vec::new()); count];
@@ -144,10 +156,12 @@ impl<L: Leaf> ExecutionPlan for LeafExec<L> {
     }
 
     fn reset_state(self: Arc<Self>) -> Result<Arc<dyn ExecutionPlan>> {
-        let anew = |hand: &Hand| hand.pieces.iter().map(|(piece, _)| piece.clone()).collect();
+        let anew =
+            |hand: &Hand<L::Piece>| hand.pieces.iter().map(|(piece, _)| piece.clone()).collect();
         Ok(Arc::new(LeafExec {
             leaf: self.leaf.clone(),
             partitions: self.partitions.iter().map(anew).collect(),
+            shared: Arc::default(),
             properties: self.properties.clone(),
             metrics: self.metrics.clone(),
         }))
@@ -165,7 +179,8 @@ impl<L: Leaf> ExecutionPlan for LeafExec<L> {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        let place = Place { partition, metrics: &self.metrics };
+        let (partitions, shared) = (self.partitions.len(), &self.shared);
+        let place = Place { partition, partitions, shared, metrics: &self.metrics };
         if self.partitions[partition].is_begun.swap(true, Relaxed) {
             return internal_err!("a scan was run twice");
         }

@@ -9,13 +9,11 @@ mod condition;
 mod decoded;
 mod exec;
 mod filter;
-mod kept;
 mod leaf;
 mod packed;
 mod selection;
 mod stripes;
-mod totaller;
-mod totals;
+pub mod totals;
 mod withheld;
 
 use std::borrow::Borrow;
@@ -35,22 +33,18 @@ use node::config::QueryConfig;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rows::catalog::arrow_schema;
-use rows::{Column, HeapAddress, TableId};
-use sql::{KeptTotals, Sieve};
+use rows::{Column, HeapAddress};
+use sql::Sieve;
 
 use crate::tail::Part;
 use decoded::Decoded;
 use exec::{Piece, Scanning};
 use filter::RowFilter;
-use kept::Kept;
-pub use kept::fresh_id;
 pub use selection::Selection;
 pub use stripes::Stripes;
-use totals::TableTotals;
+use totals::{History, Kept, Standing};
 
 const BATCH_ROWS: usize = 8192;
-/// With fewer rows in its files, a table is scanned in about the time that planning takes.
-const TOTALLED_ROWS_MIN: u64 = 32 << 10;
 
 /// Where the node's scans get the lake's rows from.
 pub struct Files {
@@ -60,9 +54,13 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn new(lake: Arc<Lake>, limits: &QueryConfig) -> anyhow::Result<Arc<Files>> {
+    pub fn new(
+        lake: Arc<Lake>,
+        history: Arc<History>,
+        limits: &QueryConfig,
+    ) -> anyhow::Result<Arc<Files>> {
         let (decoded, kept) =
-            (Decoded::new(limits.decoded_bytes)?, Kept::new(limits.totals_bytes())?);
+            (Decoded::new(limits.decoded_bytes)?, Kept::new(history, limits.totals_bytes())?);
         Ok(Arc::new(Files { lake, decoded, kept }))
     }
 }
@@ -130,6 +128,8 @@ pub struct TableScan {
     /// Each with the one column that it tests.
     pub sieves: Vec<(Arc<[Column]>, Arc<Sieve>)>,
     pub only: Option<Selection>,
+    /// `None` unless they are all the rows of a table.
+    pub standing: Option<Standing>,
 }
 
 impl TableScan {
@@ -139,8 +139,8 @@ impl TableScan {
         tally: Arc<Mutex<Tally>>,
         columns: Arc<[Column]>,
     ) -> TableScan {
-        let (files, ended, tail, sieves, only) = Default::default();
-        TableScan { files_from, tally, columns, files, ended, tail, sieves, only }
+        let (files, ended, tail, sieves, only, standing) = Default::default();
+        TableScan { files_from, tally, columns, files, ended, tail, sieves, only, standing }
     }
 
     /// About so many.
@@ -169,22 +169,6 @@ impl TableScan {
 
     pub fn rows_to_read(&self, filters: &[Expr]) -> usize {
         Piece::all(self, &self.conditions(filters)).1.rows()
-    }
-
-    /// See [`sql::Storage::kept_totals`].
-    pub fn kept_totals(
-        &self,
-        table: TableId,
-        signature: String,
-        statement: u64,
-    ) -> Option<Arc<dyn KeptTotals>> {
-        let aggregate = match self.data_files().map(DataFile::live_rows).sum() {
-            ..TOTALLED_ROWS_MIN => None,
-            _ => {
-                Some(self.files_from.kept.aggregate(table, &self.columns, signature, statement)?)
-            }
-        };
-        Some(Arc::new(TableTotals { table: self.clone(), aggregate }))
     }
 
     /// False if a sieve's range rules out all the rows of a file or a row group.
@@ -258,7 +242,7 @@ impl TableProvider for TableScan {
             Some(wanted) => wanted.iter().map(|at| self.columns[*at].clone()).collect(),
             None => self.columns.clone(),
         };
-        let own = filters.iter().map(|it| RowFilter::new(it, self, session));
+        let own = filters.iter().map(|it| RowFilter::new(it, self));
         let own = own.collect::<Result<_>>()?;
         let (table, threads) =
             (TableScan { columns, ..self.clone() }, session.config().target_partitions());

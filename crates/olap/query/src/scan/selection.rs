@@ -2,14 +2,15 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
+use std::sync::Arc;
 
 use datafusion::arrow::buffer::BooleanBuffer;
 use lake::{AddressMap, DataFile};
+use roaring::RoaringBitmap;
 use rows::HeapAddress;
 use sql::Blocks;
 
 use super::Stripes;
-use crate::tail::Part;
 
 #[derive(Clone)]
 pub enum Selection {
@@ -19,6 +20,8 @@ pub enum Selection {
     Blocks(Range<u32>),
     /// Each block has this chance, and the same luck in every file and in the tail.
     Sample(f64, RandomState),
+    /// A total has yet to learn what became of these.
+    Listed(Arc<RoaringBitmap>),
 }
 
 impl Selection {
@@ -33,6 +36,9 @@ impl Selection {
         match self {
             Selection::Stripes(own) => own.may_be_in(file),
             Selection::Sample(..) => true,
+            Selection::Listed(blocks) => {
+                blocks.range(file.first_address.block..=file.last_address.block).next().is_some()
+            }
             Selection::Blocks(blocks) => {
                 file.first_address.block < blocks.end && blocks.start <= file.last_address.block
             }
@@ -44,6 +50,9 @@ impl Selection {
         let block_of = |row| addresses.spans(row..row + 1, 1).map(|(block, _)| block);
         match self {
             Selection::Stripes(own) => own.are_among(addresses, rows),
+            Selection::Listed(blocks) => {
+                addresses.spans(rows.clone(), 1).any(|(block, _)| blocks.contains(block))
+            }
             Selection::Sample(..) => true,
             Selection::Blocks(blocks) => {
                 !rows.is_empty()
@@ -69,18 +78,20 @@ impl Selection {
         match self {
             Selection::Stripes(_) => true,
             Selection::Blocks(blocks) => blocks.contains(&block),
+            Selection::Listed(blocks) => blocks.contains(block),
             Selection::Sample(chance, luck) => {
                 (luck.hash_one(block) as f64) < chance * u64::MAX as f64
             }
         }
     }
 
-    pub fn in_tail(&self, part: &Part) -> BooleanBuffer {
+    /// A bit for each.
+    pub fn at(&self, addresses: &[u64]) -> BooleanBuffer {
         match self {
-            Selection::Stripes(own) => own.in_tail(part),
+            Selection::Stripes(own) => own.at(addresses),
             _ => {
                 let is_chosen = |bits: &u64| self.has_block(HeapAddress::from_bits(*bits).block);
-                part.addresses().iter().map(is_chosen).collect()
+                addresses.iter().map(is_chosen).collect()
             }
         }
     }

@@ -11,8 +11,6 @@ use lake::{AddressMap, DataFile};
 use pageclient::STRIPE_BLOCKS;
 use rows::{HeapAddress, TableId};
 
-use crate::tail::Part;
-
 #[derive(Clone)]
 pub struct Stripes {
     pub share: sql::Share,
@@ -43,10 +41,14 @@ impl Stripes {
         self.mask(addresses.spans(rows, self.blocks))
     }
 
-    pub fn in_tail(&self, part: &Part) -> BooleanBuffer {
+    pub fn at(&self, addresses: &[u64]) -> BooleanBuffer {
         let stripe = |address: &u64| self.stripe(HeapAddress::from_bits(*address));
-        let spans = part.addresses().chunk_by(|a, b| stripe(a) == stripe(b));
+        let spans = addresses.chunk_by(|a, b| stripe(a) == stripe(b));
         self.mask(spans.map(|span| (stripe(&span[0]), span.len())))
+    }
+
+    pub fn has_block(&self, block: u32) -> bool {
+        self.has(block / self.blocks)
     }
 
     fn mask(&self, spans: impl Iterator<Item = (u32, usize)>) -> BooleanBuffer {

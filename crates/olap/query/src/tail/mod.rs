@@ -172,6 +172,12 @@ impl Tail {
         self.ended.iter().map(|ended| ended.addresses.clone()).collect()
     }
 
+    /// Every address at which it adds or ends a row.
+    pub fn addresses(&self) -> impl Iterator<Item = HeapAddress> {
+        let born = self.parts.iter().flat_map(Part::addresses).copied().map(HeapAddress::from_bits);
+        born.chain(self.ended.iter().flat_map(|ended| ended.addresses.iter().copied()))
+    }
+
     pub fn parts(&self) -> Vec<Part> {
         self.parts.clone()
     }

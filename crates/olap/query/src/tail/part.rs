@@ -78,6 +78,11 @@ impl Part {
         Part { born_in: Some(step), ..self }
     }
 
+    /// The same for parts that have the same rows, whichever of them live, for as long as they are held.
+    pub fn identity(&self) -> usize {
+        Arc::as_ptr(&self.rows).addr()
+    }
+
     pub fn live_rows(&self) -> usize {
         self.live_rows
     }

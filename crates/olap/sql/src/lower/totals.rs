@@ -11,7 +11,7 @@ use datafusion::physical_plan::ExecutionPlan;
 
 use super::Lowering;
 use super::join::compile;
-use crate::KeptTotals;
+use crate::RouteToTotals;
 use crate::plan::totals::{Totalling, slides};
 use crate::plan::{Named, Node, Rel, Scan};
 use crate::totals::{Measure, Recipe, Step};
@@ -21,8 +21,8 @@ struct TotalsTable {
     source: Arc<dyn TableProvider>,
     projection: Vec<usize>,
     filters: Vec<Expr>,
-    kept: Arc<dyn KeptTotals>,
-    recipe: Arc<Recipe>,
+    route: Arc<dyn RouteToTotals>,
+    schema: SchemaRef,
 }
 
 impl Lowering {
@@ -41,14 +41,11 @@ impl Lowering {
             session: own.session,
         };
         let filters = self.hints(scan)?;
-        self.rows += kept.rows_to_read(&filters);
-        let table = TotalsTable {
-            source: scan.source.clone(),
-            projection: scan.columns.iter().map(|(place, _)| *place).collect(),
-            filters,
-            kept: kept.clone(),
-            recipe: recipe.into(),
-        };
+        let projection = Vec::from_iter(scan.columns.iter().map(|(place, _)| *place));
+        let schema = recipe.schema.clone();
+        let route = kept.route(&projection, &filters, recipe.into())?;
+        self.rows += route.rows_to_read();
+        let table = TotalsTable { source: scan.source.clone(), projection, filters, route, schema };
         self.whole_table("totals", Arc::new(table), &rel.columns())
     }
 
@@ -78,7 +75,7 @@ impl Lowering {
 #[async_trait]
 impl TableProvider for TotalsTable {
     fn schema(&self) -> SchemaRef {
-        self.recipe.schema.clone()
+        self.schema.clone()
     }
 
     fn table_type(&self) -> TableType {
@@ -94,6 +91,6 @@ impl TableProvider for TotalsTable {
     ) -> Result<Arc<dyn ExecutionPlan>> {
         // The source checks the reader's privileges here, whoever made the totals that are kept.
         let rows = self.source.scan(session, Some(&self.projection), &self.filters, None).await?;
-        self.kept.plan(&rows, self.recipe.clone(), session.config().target_partitions())
+        Ok(self.route.clone().plan(&*rows, session.config().target_partitions()))
     }
 }

@@ -25,6 +25,8 @@ use crate::functions::folds::{AnyFold, DecimalSum};
 use crate::plan::{Op, Scalar};
 
 const BATCH_ROWS: usize = 8192;
+/// One group in so many may be without rows.
+const EMPTY_GROUPS_SHARE: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Measure {
@@ -114,6 +116,7 @@ pub struct Totals {
     groups: Option<Groups>,
     counters: Counters,
     numbers: Vec<usize>,
+    rows_added: usize,
 }
 
 /// Totals that have been made.
@@ -140,16 +143,29 @@ impl Totals {
         let keys = &recipe.schema.fields()[..recipe.keys()];
         let groups = (!keys.is_empty()).then(|| Groups::new(Schema::new(keys).into()));
         let (groups, counters) = (groups.transpose()?, Counters::new(recipe));
-        Ok(Totals { recipe: recipe.clone(), groups, counters, numbers: vec![] })
+        Ok(Totals { recipe: recipe.clone(), groups, counters, numbers: vec![], rows_added: 0 })
     }
 
-    /// With a `sign` of -1, takes back rows that were added or merged in.
-    pub fn add(&mut self, rows: RecordBatch, sign: i64) -> Result<()> {
+    /// With a `sign` of -1, takes back rows that were added or merged in. Says how many passed the recipe's filters.
+    pub fn add(&mut self, rows: RecordBatch, sign: i64) -> Result<usize> {
         let batch = self.recipe.apply(rows)?;
         let (keys, arguments) = batch.columns().split_at(self.recipe.keys());
         let groups = self.number(keys, batch.num_rows())?;
         self.counters.add(&self.recipe, arguments, &self.numbers, groups, sign);
-        Ok(())
+        self.rows_added += batch.num_rows();
+        Ok(batch.num_rows())
+    }
+
+    /// With either sign. Those of merged subtotals are not among them.
+    pub fn rows_added(&self) -> usize {
+        self.rows_added
+    }
+
+    /// The sum of two that have the same recipe.
+    pub fn with(mut self, mut other: Totals) -> Result<Totals> {
+        self.rows_added += other.rows_added;
+        self.merge(&other.take()?)?;
+        Ok(self)
     }
 
     pub fn merge(&mut self, other: &Subtotals) -> Result<()> {
@@ -167,6 +183,10 @@ impl Totals {
             }
         }
         Ok(())
+    }
+
+    pub fn groups(&self) -> usize {
+        self.counters.rows.len()
     }
 
     pub fn bytes(&self) -> usize {
@@ -201,13 +221,44 @@ impl Subtotals {
         self.keys.iter().map(|it| it.get_array_memory_size()).sum::<usize>() + self.counters.bytes()
     }
 
+    /// Of all groups.
+    pub fn rows(&self) -> i64 {
+        self.counters.rows.iter().sum()
+    }
+
+    /// Whether all that was added has been taken back, and nothing else.
+    pub fn is_nothing(&self) -> bool {
+        (0..self.groups()).all(|group| self.counters.is_nothing(group))
+    }
+
+    /// Lets go of the groups that have no rows, once they are many. Fails if it cannot be the total of any rows.
+    pub fn settled(self) -> Result<Subtotals> {
+        let live = self.live_groups()?;
+        if live.len() >= self.groups() - self.groups() / EMPTY_GROUPS_SHARE {
+            return Ok(self);
+        }
+        let Counters { rows, measures } = &self.counters;
+        let measure = |Sums { units, nulls, nans }: &Sums| Sums {
+            units: pick(units, &live),
+            nulls: pick(nulls, &live),
+            nans: pick(nans, &live),
+        };
+        let counters =
+            Counters { rows: pick(rows, &live), measures: measures.iter().map(measure).collect() };
+        Ok(Subtotals { keys: take_arrays(&self.keys, &UInt32Array::from(live), None)?, counters })
+    }
+
+    fn live_groups(&self) -> Result<Vec<u32>> {
+        let (rows, all) = (&self.counters.rows, 0..self.groups());
+        if all.clone().any(|group| rows[group] <= 0 && !self.counters.is_nothing(group)) {
+            return internal_err!("rows were taken back from a total that it did not have");
+        }
+        Ok(all.filter(|group| rows[*group] > 0).map(|group| group as u32).collect())
+    }
+
     /// The groups that have rows, with each measure as SQL has it.
     pub fn batches(&self, recipe: &Recipe) -> Result<Vec<RecordBatch>> {
-        let rows = &self.counters.rows;
-        if rows.iter().any(|rows| *rows < 0) {
-            return internal_err!("more rows were taken back from a total than it had");
-        }
-        let live = Vec::from_iter((0..rows.len() as u32).filter(|group| rows[*group as usize] > 0));
+        let (rows, live) = (&self.counters.rows, self.live_groups()?);
         let batch = |groups: &[u32]| {
             let mut columns = take_arrays(&self.keys, &UInt32Array::from(groups.to_vec()), None)?;
             for (measure, sums) in recipe.measures.iter().zip(&self.counters.measures) {
@@ -260,6 +311,13 @@ impl Counters {
         }
     }
 
+    fn is_nothing(&self, group: usize) -> bool {
+        let is_zero = |it: &Sums| {
+            (at(&it.units, group), at(&it.nulls, group), at(&it.nans, group)) == (0, 0, 0)
+        };
+        self.rows[group] == 0 && self.measures.iter().all(is_zero)
+    }
+
     fn bytes(&self) -> usize {
         let of =
             |it: &Sums| 16 * it.units.capacity() + 8 * (it.nulls.capacity() + it.nans.capacity());
@@ -296,12 +354,11 @@ impl Sums {
     }
 
     fn results(&self, measure: Measure, ty: &DataType, rows: &[i64], groups: &[u32]) -> ArrayRef {
-        let at = |counts: &[i64], group: usize| counts.get(group).copied().unwrap_or(0);
         let groups = groups.iter().map(|group| *group as usize);
         let count = |group: usize| rows[group] - at(&self.nulls, group);
         let sum = |group: usize| match at(&self.nans, group) {
             _ if count(group) == 0 => None,
-            0 => Some(self.units.get(group).copied().unwrap_or(0)),
+            0 => Some(at(&self.units, group)),
             _ => Some(DECIMAL_NAN),
         };
         match measure {
@@ -314,6 +371,15 @@ impl Sums {
             }
         }
     }
+}
+
+fn at<T: Copy + Default>(counts: &[T], group: usize) -> T {
+    counts.get(group).copied().unwrap_or_default()
+}
+
+/// Those of the ascending `groups`.
+fn pick<T: Copy>(counts: &[T], groups: &[u32]) -> Vec<T> {
+    groups.iter().map_while(|group| counts.get(*group as usize).copied()).collect()
 }
 
 fn add_each<T>(totals: &mut Vec<T>, groups: usize, numbers: &[usize], more: Option<&[T]>)

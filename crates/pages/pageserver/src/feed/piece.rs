@@ -86,7 +86,12 @@ pub async fn make(
     };
     let left = task.rest(&piece.progress).as_ref().map_or(0, Task::blocks);
     METRICS.compared_pages.inc_by((task.blocks() - left) as u64);
-    Ok(EncodedPiece::new(piece.progress, piece.ended, born))
+    // The reader finds them in its files, if there are many or anything is wrong with them.
+    let ended_values = match piece.ended_values.filter(|_| !is_large) {
+        Some(tuples) => decode_quickly(&replica, tuples).await.unwrap_or_default(),
+        None => Bytes::new(),
+    };
+    Ok(EncodedPiece::new(piece.progress, piece.ended, born, ended_values))
 }
 
 /// `None` if the rows are not as small as they look, or anything is wrong with them.
@@ -95,12 +100,17 @@ async fn make_quickly(replica: &Replica, task: &Task) -> Result<Option<(Piece, B
     if piece.born.is_empty() {
         return Ok(piece.progress.stop.is_none().then(|| (piece, Bytes::new())));
     }
-    let bytes = QUICK_BYTES + QUICK_GROWTH_MAX * piece.born.bytes();
-    let job = Decode { tuples: piece.born.clone(), bytes, row_bytes_max: bytes };
-    Ok(match replica.shard.workers.quick.run(&job, (2 * COPIES * bytes) as u64).await {
-        Ok(Ok(Decoded { rows, born })) if rows == piece.born.len() => Some((piece, born)),
+    Ok(decode_quickly(replica, piece.born.clone()).await.map(|born| (piece, born)))
+}
+
+/// All of them or none.
+async fn decode_quickly(replica: &Replica, tuples: Tuples) -> Option<Bytes> {
+    let bytes = QUICK_BYTES + QUICK_GROWTH_MAX * tuples.bytes();
+    let job = Decode { tuples, bytes, row_bytes_max: bytes };
+    match replica.shard.workers.quick.run(&job, (2 * COPIES * bytes) as u64).await {
+        Ok(Ok(Decoded { rows, born })) if rows == job.tuples.len() => Some(born),
         _ => None,
-    })
+    }
 }
 
 /// The inner error says why the table cannot be read.
