@@ -12,6 +12,12 @@
 
 #define DESCRIPTORS_MAX 65536
 
+/*
+ * After each invalidation of a relation, PostgreSQL opens and measures every segment up to the one that it needs. So all
+ * but the first get a number that the kernel never gives out, and take no system call. A call that is not replaced fails on it.
+ */
+#define FIRST_UNOPENED (1 << 30)
+
 typedef struct {
     FileKind kind;
     bool is_rationed;
@@ -20,19 +26,37 @@ typedef struct {
     off_t segment_start;
     PageKey first_page;
     ReadAhead ahead;
+    /* Of a placeholder. The kernel's is not used. */
+    off_t position;
 } OpenFile;
 
-static OpenFile open_files[DESCRIPTORS_MAX];
+static OpenFile open_files[DESCRIPTORS_MAX], unopened_files[DESCRIPTORS_MAX];
+static int spare_unopened[DESCRIPTORS_MAX], spare_count, unopened_made;
 static int log_being_read = -1;
+
+static bool is_unopened(int fd)
+{
+    return fd >= FIRST_UNOPENED && fd - FIRST_UNOPENED < unopened_made;
+}
+
+/* NULL for an ordinary one. */
+static OpenFile *file_of(int fd)
+{
+    OpenFile *file = is_unopened(fd) ? &unopened_files[fd - FIRST_UNOPENED] : fd >= 0 && fd < DESCRIPTORS_MAX ? &open_files[fd] : NULL;
+
+    return file != NULL && file->kind != ORDINARY_FILE ? file : NULL;
+}
 
 static OpenFile *file_of_kind(int fd, FileKind kind)
 {
-    return fd >= 0 && fd < DESCRIPTORS_MAX && open_files[fd].kind == kind ? &open_files[fd] : NULL;
+    OpenFile *file = file_of(fd);
+
+    return file != NULL && file->kind == kind ? file : NULL;
 }
 
 bool is_ordinary(int fd)
 {
-    return fd < 0 || fd >= DESCRIPTORS_MAX || open_files[fd].kind == ORDINARY_FILE;
+    return file_of(fd) == NULL;
 }
 
 static OpenFile *checked_file(int fd)
@@ -98,13 +122,29 @@ static ssize_t write_parents(const char *bytes, size_t length, off_t offset)
     return result;
 }
 
+/* -1 if the segment must really be opened, to make it, also from the boot's list, or to say why not. */
+static int open_later_segment(const char *path, int flags)
+{
+    OpenFile file = {.kind = PLACEHOLDER};
+    int slot;
+
+    if ((flags & (O_EXCL | O_TRUNC)) || !is_placeholder(path, &file.first_page) || file.first_page.block == 0 ||
+        (spare_count == 0 && unopened_made == DESCRIPTORS_MAX) || (file.id = inventory_find(path)).number == 0)
+        return -1;
+    slot = spare_count > 0 ? spare_unopened[--spare_count] : unopened_made++;
+    unopened_files[slot] = file;
+    return FIRST_UNOPENED + slot;
+}
+
 int open(const char *path, int flags, ...)
 {
     OpenFile file = {.kind = ORDINARY_FILE};
     mode_t mode = 0;
     Oid relation;
-    int fd;
+    int fd = open_later_segment(path, flags);
 
+    if (fd >= 0)
+        return fd;
     if ((flags & O_CREAT) || (flags & O_TMPFILE) == O_TMPFILE) {
         va_list arguments;
 
@@ -162,13 +202,18 @@ int open(const char *path, int flags, ...)
 
 int close(int fd)
 {
+    OpenFile *file = file_of(fd);
+
     if (fd == log_being_read) {
         log_being_read = -1;
         messages_end_reading_log();
     }
-    if (!is_ordinary(fd))
-        open_files[fd].kind = ORDINARY_FILE;
-    return REAL(close)(fd);
+    if (file != NULL)
+        file->kind = ORDINARY_FILE;
+    if (file == NULL || !is_unopened(fd))
+        return REAL(close)(fd);
+    spare_unopened[spare_count++] = fd - FIRST_UNOPENED;
+    return 0;
 }
 
 static PageKey page_at(PageKey first_page, off_t offset)
@@ -179,7 +224,7 @@ static PageKey page_at(PageKey first_page, off_t offset)
 
 static ssize_t read_pages(int fd, char *pages, size_t length, off_t offset)
 {
-    OpenFile *file = &open_files[fd];
+    OpenFile *file = file_of(fd);
     size_t done;
 
     if (length % BLCKSZ != 0 || offset % BLCKSZ != 0)
@@ -202,8 +247,10 @@ static ssize_t read_pages(int fd, char *pages, size_t length, off_t offset)
 
 static int resize_placeholder(int fd, off_t size)
 {
-    const FileId file = open_files[fd].id;
+    const FileId file = file_of(fd)->id;
 
+    if (is_unopened(fd))
+        return insist(PLACEHOLDER, inventory_resize_placeholder(file, size));
     /* Nothing relies on this length. It is for whoever lists the directory. */
     if (REAL(ftruncate)(fd, size) < 0)
         return insist(PLACEHOLDER, -1);
@@ -216,8 +263,8 @@ static int resize_placeholder(int fd, off_t size)
 
 static ssize_t write_pages(int fd, const char *pages, size_t length, off_t offset, bool is_copy)
 {
-    PageKey first_page = open_files[fd].first_page;
-    const off_t end = offset + length, size = inventory_size(open_files[fd].id);
+    PageKey first_page = file_of(fd)->first_page;
+    const off_t end = offset + length, size = inventory_size(file_of(fd)->id);
 
     if (length % BLCKSZ != 0 || offset % BLCKSZ != 0)
         return fail(EINVAL);
@@ -286,7 +333,13 @@ ssize_t pwrite(int fd, const void *bytes, size_t length, off_t offset)
 /* This is how PostgreSQL asks for the size of a relation. */
 off_t lseek(int fd, off_t offset, int whence)
 {
-    if (whence == SEEK_END && (file_of_kind(fd, PLACEHOLDER) || checked_file(fd)))
+    OpenFile *placeholder = file_of_kind(fd, PLACEHOLDER);
+
+    if (placeholder) {
+        offset += whence == SEEK_END ? inventory_size(placeholder->id) : whence == SEEK_CUR ? placeholder->position : 0;
+        return offset < 0 || whence > SEEK_END ? fail(EINVAL) : (placeholder->position = offset);
+    }
+    if (whence == SEEK_END && checked_file(fd))
         return REAL(lseek)(fd, inventory_size(open_files[fd].id) + offset, SEEK_SET);
     return REAL(lseek)(fd, offset, whence);
 }
@@ -331,9 +384,9 @@ int posix_fadvise(int fd, off_t offset, off_t length, int advice)
 
     if (!file_of_kind(fd, PLACEHOLDER))
         return REAL(posix_fadvise)(fd, offset, length, advice);
-    size = inventory_size(open_files[fd].id);
+    size = inventory_size(file_of(fd)->id);
     if (advice == POSIX_FADV_WILLNEED && offset < size)
-        prefetch_pages(page_at(open_files[fd].first_page, offset), Max(Min(length, size - offset) / BLCKSZ, 1));
+        prefetch_pages(page_at(file_of(fd)->first_page, offset), Max(Min(length, size - offset) / BLCKSZ, 1));
     return 0;
 }
 
@@ -357,11 +410,11 @@ int ftruncate(int fd, off_t size)
         return insist(checked->kind, checked_truncate(fd, checked->id, size));
     if (!file_of_kind(fd, PLACEHOLDER))
         return REAL(ftruncate)(fd, size);
-    before = inventory_size(open_files[fd].id);
+    before = inventory_size(file_of(fd)->id);
     /* A stop that finds an unlogged table gone waits for the commit that has removed it. */
     if (OidIsValid(MyDatabaseId) && !channel->read_only)
         ring_publish();
-    return forget_if_gone(resize_placeholder(fd, size), open_files[fd].first_page, size, before);
+    return forget_if_gone(resize_placeholder(fd, size), file_of(fd)->first_page, size, before);
 }
 
 /* PostgreSQL would empty them next, one by one, and each would cost a search of the cache. */
@@ -387,8 +440,8 @@ int truncate(const char *path, off_t size)
 {
     int fd = open(path, O_WRONLY), result = fd < 0 ? -1 : ftruncate(fd, size);
 
-    if (result == 0 && size == 0 && file_of_kind(fd, PLACEHOLDER) && open_files[fd].first_page.block == 0)
-        empty_later_segments(path, open_files[fd].first_page);
+    if (result == 0 && size == 0 && file_of_kind(fd, PLACEHOLDER) && file_of(fd)->first_page.block == 0)
+        empty_later_segments(path, file_of(fd)->first_page);
     note_removal(path);
     if (fd >= 0)
         close(fd);

@@ -291,11 +291,29 @@ int inventory_put_placeholder(const char *path, off_t size)
     return release(file.bucket, 0);
 }
 
-bool inventory_lists(const char *path)
+/* For one that has no descriptor. One that has been removed stays as it is. */
+int inventory_resize_placeholder(FileId file, off_t size)
+{
+    if (!inventory_lock(file))
+        return 0;
+    if (REAL(truncate)(inventory->entries[file.number].path, size) < 0)
+        return release(file.bucket, blame_disk(-1));
+    inventory_set_size(file, size);
+    return release(file.bucket, 0);
+}
+
+/* The number is 0 if there is no such file. */
+FileId inventory_find(const char *path)
 {
     FileId file = find_and_lock(path);
 
-    return release(file.bucket, file.number != 0);
+    inventory_unlock(file);
+    return file;
+}
+
+bool inventory_lists(const char *path)
+{
+    return inventory_find(path).number != 0;
 }
 
 /* Notes that a sequence has been used. False if it has no init fork, and so is logged. */

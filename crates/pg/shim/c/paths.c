@@ -40,16 +40,25 @@ static const char *const RATIONED_FILES[] = {
     "base/pgsql_tmp/*", "base/*/t[0-9]*", "pg_notify/*", "pg_snapshots/*", "pg_dynshmem/*",
 };
 
+/* These two run for each segment after each invalidation, where the C library's took a sixth of the time. */
 static bool skip_text(const char **path, const char *text)
 {
-    size_t length = strlen(text);
+    const char *rest = *path;
 
-    return strncmp(*path, text, length) == 0 && (*path += length, true);
+    while (*text != '\0')
+        if (*rest++ != *text++)
+            return false;
+    *path = rest;
+    return true;
 }
 
 static bool skip_number(const char **path, uint32 *number)
 {
-    return isdigit((unsigned char) **path) && (*number = strtoul(*path, (char **) path, 10), true);
+    const char *start = *path;
+
+    for (*number = 0; **path >= '0' && **path <= '9'; ++*path)
+        *number = *number * 10 + (**path - '0');
+    return *path != start;
 }
 
 /* PostgreSQL names its configuration files by absolute paths, and all else by relative ones. */

@@ -248,6 +248,8 @@ struct stat;
 void inventory_init(void);
 int inventory_open(const char *path, FileKind kind, int flags, mode_t mode, FileId *file);
 int inventory_put_placeholder(const char *path, off_t size);
+int inventory_resize_placeholder(FileId file, off_t size);
+FileId inventory_find(const char *path);
 bool inventory_lists(const char *path);
 bool inventory_mark_sequence(const char *init_fork);
 bool inventory_is_marked(const char *path);
