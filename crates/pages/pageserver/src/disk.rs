@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -16,12 +17,19 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use crate::catalog_files::CatalogFiles;
-use crate::layer::{Damage, Layer, LayerId, LayerKind, LayerReader, LayerWriter, Scan, packed};
+use crate::layer::{
+    Damage, Entry, Key, Layer, LayerId, LayerKind, LayerReader, LayerWriter, Outline, Scan, packed,
+};
 use crate::layer_map::LayerMap;
 use crate::metrics::METRICS;
-use crate::open_layers::OpenLayers;
+use crate::open_layers::{OPEN_LAYERS_MAX, OpenLayers};
+use crate::outlining;
 use crate::read::Page;
 use crate::slices::Slices;
+
+/// A change layer is outlined once it has been searched in vain for each so many of its bytes. That bounds the work
+/// when outlines do not all fit.
+const OUTLINED_BYTES_PER_SEARCH: u64 = 1 << 20;
 
 /// Whose directory this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +43,7 @@ pub struct Owner {
 pub struct Disk {
     pub catalog: CatalogFiles,
     pub slices: Slices,
+    pub to_outline: outlining::Queue,
     layers_dir: PathBuf,
     files: Mutex<Files>,
     /// By the layer that each is of. Their files are among the others.
@@ -45,6 +54,10 @@ pub struct Disk {
 
 struct LocalFile {
     layer: Arc<Layer>,
+    /// Tells it from another file of the same layer.
+    number: u64,
+    /// Since it was last outlined.
+    vain_searches: u64,
     used: Instant,
     was_fetched: bool,
     was_read: bool,
@@ -55,7 +68,17 @@ struct LocalFile {
 impl LocalFile {
     fn new(layer: &Arc<Layer>, was_fetched: bool) -> LocalFile {
         let (layer, used) = (layer.clone(), Instant::now());
-        LocalFile { layer, used, was_fetched, was_read: false, makeshift: None }
+        static FILES: AtomicU64 = AtomicU64::new(0);
+        let number = FILES.fetch_add(1, Ordering::Relaxed);
+        LocalFile {
+            layer,
+            number,
+            vain_searches: 0,
+            used,
+            was_fetched,
+            was_read: false,
+            makeshift: None,
+        }
     }
 }
 
@@ -63,6 +86,7 @@ struct Files {
     all: HashMap<LayerId, LocalFile>,
     bytes: u64,
     open: OpenLayers<LayerReader>,
+    outlines: OpenLayers<Outline>,
 }
 
 impl Files {
@@ -75,6 +99,7 @@ impl Files {
         };
         self.bytes -= old.as_ref().map_or(0, |old| old.layer.bytes);
         self.open.close(id);
+        self.outlines.close(id);
         self.measure();
         old.is_some_and(|old| old.makeshift.is_none())
     }
@@ -82,6 +107,7 @@ impl Files {
     fn measure(&self) {
         METRICS.disk_bytes.set(self.bytes as i64);
         METRICS.index_bytes.set(self.open.bytes() as i64);
+        METRICS.outline_bytes.set(self.outlines.bytes() as i64);
     }
 }
 
@@ -101,15 +127,23 @@ impl Disk {
         let layers_dir = dir.join("layers");
         fs::create_dir_all(&layers_dir)
             .with_context(|| format!("cannot create {}", layers_dir.display()))?;
-        let files = Files { all: HashMap::new(), bytes: 0, open: OpenLayers::new(index_bytes_max) };
+        let open = OpenLayers::new(index_bytes_max, OPEN_LAYERS_MAX);
+        let files = Files { all: HashMap::new(), bytes: 0, open, outlines: OpenLayers::new(0, 0) };
         Ok(Disk {
             catalog: CatalogFiles::new(dir, &layers_dir, owner),
             slices: Slices::new(),
+            to_outline: outlining::Queue::default(),
             aside_bytes: Mutex::default(),
             layers_dir,
             files: Mutex::new(files),
             excerpts: Mutex::default(),
         })
+    }
+
+    /// Lets it keep so much of outlines.
+    pub fn with_outlines(mut self, bytes_max: u64) -> Disk {
+        self.files.get_mut().outlines = OpenLayers::new(bytes_max, u32::MAX);
+        self
     }
 
     pub fn layers_dir(&self) -> &Path {
@@ -152,6 +186,9 @@ impl Disk {
 
     fn insert(&self, layer: &Arc<Layer>, was_fetched: bool) {
         self.files.lock().replace(layer.id, Some(LocalFile::new(layer, was_fetched)));
+        if layer.kind == LayerKind::Images {
+            self.to_outline.push_back(layer.id);
+        }
     }
 
     /// A *makeshift* answers this replica's reads of a lost layer, but has other bytes, and may lack other
@@ -261,25 +298,83 @@ impl Disk {
 
     /// `None` if the layer is not here.
     pub fn reader(&self, layer: &Arc<Layer>) -> Result<Option<Arc<LayerReader>>, Damage> {
+        let (number, lacks_outline);
         {
             let mut files = self.files.lock();
             let Some(file) = files.all.get_mut(&layer.id) else { return Ok(None) };
-            (file.used, file.was_read) = (Instant::now(), true);
+            (file.used, file.was_read, number) = (Instant::now(), true, file.number);
             if let Some(reader) = file.makeshift.clone().or_else(|| files.open.get(layer.id)) {
                 return Ok(Some(reader));
             }
+            lacks_outline = !files.outlines.has(layer.id);
         }
         let file = match File::open(self.path(layer)) {
             Err(_) if !self.has(layer) => return Ok(None),
             file => file.map_err(|error| Damage::new(layer, error))?,
         };
         let reader = Arc::new(LayerReader::open(layer, file)?);
+        // One that had to make room comes back for nothing.
+        if lacks_outline && layer.kind == LayerKind::Images {
+            self.keep_outline(layer.id, number, Outline::of(reader.clone())?);
+        }
         let mut files = self.files.lock();
         if files.all.contains_key(&layer.id) {
             files.open.insert(layer.id, reader.clone(), reader.memory_bytes() as u64);
             files.measure();
         }
         Ok(Some(reader))
+    }
+
+    /// Counts as a use of the file, since a read would need that again if it were evicted.
+    pub fn outline(&self, layer: &Layer) -> Option<Arc<Outline>> {
+        let mut files = self.files.lock();
+        let outline = files.outlines.get(layer.id)?;
+        let file = files.all.get_mut(&layer.id)?;
+        (file.used, file.was_read) = (Instant::now(), true);
+        Some(outline)
+    }
+
+    /// Reads one page of an image by its outline, without the cost of keeping it open. `None` if
+    /// [`Disk::reader`] is the better way, or the only one.
+    pub fn read_outlined<T>(
+        &self,
+        image: &Layer,
+        wanted: Key,
+        visit: impl FnOnce(Entry) -> T,
+    ) -> Option<T> {
+        let outline = self.outline(image).filter(|_| !self.files.lock().open.has(image.id))?;
+        let Outline::Image(places) = &*outline else { return None };
+        places.read(&File::open(self.path(image)).ok()?, wanted, visit)
+    }
+
+    pub fn note_vain_search(&self, layer: &Layer) {
+        let mut files = self.files.lock();
+        let Some(file) = files.all.get_mut(&layer.id) else { return };
+        file.vain_searches += 1;
+        if file.vain_searches == 1 + layer.bytes / OUTLINED_BYTES_PER_SEARCH {
+            self.to_outline.push_front(layer.id);
+        }
+    }
+
+    /// Blocks. A file that is damaged gets none, and is left to the read that meets the damage.
+    pub fn make_outline(&self, id: LayerId) {
+        let named =
+            |file: &LocalFile| file.makeshift.is_none().then(|| (file.layer.clone(), file.number));
+        let Some((layer, number)) = self.files.lock().all.get(&id).and_then(named) else { return };
+        let Ok(file) = File::open(self.path(&layer)) else { return };
+        if let Ok(outline) = LayerReader::open(&layer, file).map(Arc::new).and_then(Outline::of) {
+            self.keep_outline(id, number, outline);
+        }
+    }
+
+    /// Unless the file that it is of has gone.
+    fn keep_outline(&self, id: LayerId, number: u64, outline: Outline) {
+        let (mut files, bytes) = (self.files.lock(), outline.memory_bytes() as u64);
+        if let Some(file) = files.all.get_mut(&id).filter(|file| file.number == number) {
+            file.vain_searches = 0;
+            files.outlines.insert(id, Arc::new(outline), bytes);
+            files.measure();
+        }
     }
 
     /// What the bucket is to have of the layer. The error may be a [`Damage`].

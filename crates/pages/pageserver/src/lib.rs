@@ -29,6 +29,7 @@ mod memtable;
 mod merging;
 mod metrics;
 mod open_layers;
+mod outlining;
 mod peers;
 mod read;
 mod read_ahead;

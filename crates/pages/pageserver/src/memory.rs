@@ -37,6 +37,8 @@ pub struct Shares {
     pub archived_run: u64,
     /// Of each cache: layers' indexes, recent pages, shared steps, and what is parsed of the lake's files.
     pub cache: u64,
+    /// Of layers' [outlines](crate::layer::Outline). They cover about 1,300 times as much of pages.
+    pub outlines: u64,
     /// The pages of the stripes that are being imaged.
     pub imaged_pages: u32,
     /// An image's data file ends once it has this much.
@@ -62,6 +64,7 @@ impl Shares {
             layer: part(1).min(128 << 20),
             archived_run: (part(1) / 4).min(128 << 20),
             cache: (part(1) / 2).min(256 << 20),
+            outlines: part(1),
             imaged_pages: part(1).min(256 << 20) as u32,
             image_file: (part(1) / 2).min(128 << 20) as usize,
             row: part(1).min(1 << 30) as usize,

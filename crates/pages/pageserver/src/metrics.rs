@@ -32,6 +32,9 @@ pub struct Metrics {
 
     pub layers: IntGaugeVec,
     pub index_bytes: IntGauge,
+    pub outline_bytes: IntGauge,
+    pub layer_reads: IntCounter,
+    pub vain_searches: IntCounter,
     pub disk_bytes: IntGauge,
     pub unpublished_bytes: IntGauge,
     pub imaged_stripes: IntCounter,
@@ -90,6 +93,12 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
 
     layers: register(IntGaugeVec::new(options("layers", "Layers retained"), &["kind"])),
     index_bytes: gauge("index_bytes", "Indexes of open layers in memory"),
+    outline_bytes: gauge("outline_bytes", "Memory that tells which layer has a page, and where"),
+    layer_reads: counter("layer_reads_total", "Blocks read from layers on local disk"),
+    vain_searches: counter(
+        "vain_searches_total",
+        "Times that a layer was searched for a page it lacks",
+    ),
     disk_bytes: gauge("disk_bytes", "Layers on local disk"),
     unpublished_bytes: gauge("unpublished_bytes", "Layers that cannot be evicted yet"),
     imaged_stripes: counter("imaged_stripes_total", "Stripe images made"),

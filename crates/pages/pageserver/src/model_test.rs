@@ -168,7 +168,8 @@ struct World {
 impl World {
     fn new(dir: &std::path::Path, policy: Policy) -> World {
         let disk = Disk::open(dir, Owner { cluster: ClusterId(1), shard: 0, shards: 1 }, u64::MAX)
-            .unwrap();
+            .unwrap()
+            .with_outlines(u64::MAX);
         let genesis =
             snapshot(&disk, Span { start: Lsn(0), end: Lsn(0), ended_by: SystemTime::now() });
         let layers = vec![Published { generation: Generation(1), layer: genesis }];
@@ -344,6 +345,8 @@ impl World {
     }
 
     fn check(&self, replica: usize) {
+        // The layers that the last check searched in vain are read by their outlines in this one.
+        std::iter::from_fn(|| self.disk.to_outline.pop()).for_each(|it| self.disk.make_outline(it));
         let view = self.view(replica);
         let mut reader = Reader::new(&view, &self.disk);
         let (mut bytes, holds) = ([0; PAGE_BYTES], holds(&view.layers.catalog));

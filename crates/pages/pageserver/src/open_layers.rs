@@ -1,4 +1,4 @@
-//! The layers that are kept open, in the order of their last use.
+//! The layers that are kept open, or in outline, in the order of their last use.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use lru_slab::LruSlab;
 use crate::layer::LayerId;
 
 /// An open layer costs a descriptor, and memory for its index.
-const OPEN_LAYERS_MAX: u32 = 4096;
+pub const OPEN_LAYERS_MAX: u32 = 4096;
 
 /// Layers that reads still hold go to the back of the queue. So many at a time, since all may be held.
 const PASSED_OVER_MAX: u32 = 64;
@@ -18,6 +18,7 @@ pub struct OpenLayers<Reader> {
     by_use: LruSlab<Open<Reader>>,
     bytes: u64,
     bytes_max: u64,
+    count_max: u32,
 }
 
 struct Open<Reader> {
@@ -33,8 +34,8 @@ impl<Reader> Open<Reader> {
 }
 
 impl<Reader> OpenLayers<Reader> {
-    pub fn new(bytes_max: u64) -> Self {
-        OpenLayers { slots: HashMap::new(), by_use: LruSlab::new(), bytes: 0, bytes_max }
+    pub fn new(bytes_max: u64, count_max: u32) -> Self {
+        OpenLayers { slots: HashMap::new(), by_use: LruSlab::new(), bytes: 0, bytes_max, count_max }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -44,6 +45,10 @@ impl<Reader> OpenLayers<Reader> {
     /// Counts as a use.
     pub fn get(&mut self, id: LayerId) -> Option<Arc<Reader>> {
         Some(self.by_use.get_mut(*self.slots.get(&id)?).reader.clone())
+    }
+
+    pub fn has(&self, id: LayerId) -> bool {
+        self.slots.contains_key(&id)
     }
 
     pub fn is_in_use(&self, id: LayerId) -> bool {
@@ -57,7 +62,7 @@ impl<Reader> OpenLayers<Reader> {
         self.bytes += bytes;
 
         let mut passes_left = PASSED_OVER_MAX.min(self.by_use.len());
-        while (self.by_use.len() > OPEN_LAYERS_MAX || self.bytes > self.bytes_max)
+        while (self.by_use.len() > self.count_max || self.bytes > self.bytes_max)
             && passes_left > 0
             && let Some(slot) = self.by_use.lru()
         {
@@ -82,7 +87,8 @@ mod tests {
 
     #[test]
     fn the_least_recently_used_is_closed_unless_a_read_holds_it() {
-        let (mut open, ids) = (OpenLayers::new(30), [(); 5].map(|()| LayerId::generate()));
+        let (mut open, ids) =
+            (OpenLayers::new(30, OPEN_LAYERS_MAX), [(); 5].map(|()| LayerId::generate()));
         let held = Arc::new(());
         open.insert(ids[0], held.clone(), 10);
         ids[1..3].iter().for_each(|id| open.insert(*id, Arc::default(), 10));
@@ -98,7 +104,7 @@ mod tests {
 
     #[test]
     fn an_opening_looks_at_few_layers_however_many_are_held() {
-        let (mut open, held) = (OpenLayers::new(u64::MAX), Arc::new(()));
+        let (mut open, held) = (OpenLayers::new(u64::MAX, OPEN_LAYERS_MAX), Arc::new(()));
         let ids = Vec::from_iter((0..=OPEN_LAYERS_MAX).map(|_| LayerId::generate()));
         ids.iter().for_each(|id| open.insert(*id, held.clone(), 1));
         let oldest = open.by_use.peek(open.by_use.lru().unwrap()).id;

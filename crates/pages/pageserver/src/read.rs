@@ -18,10 +18,11 @@ use rustc_hash::FxHashMap;
 
 use crate::disk::Disk;
 use crate::hindsight::{Hindsight, Marking};
-use crate::layer::{Cursor, Damage, Entry, EntryKind, Key, Layer, LayerId, LayerReader};
+use crate::layer::{Cursor, Damage, Entry, EntryKind, Key, Layer, LayerId, LayerReader, Outline};
 use crate::layer_map::{LayerMap, StripeLayers};
 use crate::ledger::{JournalEntry, Ledger, Until};
 use crate::memtable::MemTable;
+use crate::metrics::METRICS;
 use crate::relations::{Lifetimes, Origin, RelationChange};
 
 pub type Page = [u8; PAGE_BYTES];
@@ -63,6 +64,10 @@ pub struct Reader<'a> {
     pub view: &'a View,
     disk: &'a Disk,
     cursors: FxHashMap<LayerId, Cursor>,
+    /// Of each change layer that has been searched, if it had one then.
+    outlines: FxHashMap<LayerId, Option<Arc<Outline>>>,
+    /// The part of an image that the last page came from. One that gives two in a row is opened.
+    last_part: Option<LayerId>,
     chain: Chain,
 }
 
@@ -76,7 +81,8 @@ struct Chain {
 
 impl<'a> Reader<'a> {
     pub fn new(view: &'a View, disk: &'a Disk) -> Reader<'a> {
-        Reader { view, disk, cursors: FxHashMap::default(), chain: Chain::default() }
+        let (cursors, outlines, chain) = Default::default();
+        Reader { view, disk, cursors, outlines, last_part: None, chain }
     }
 
     /// Makes the page as it was at `at`, and returns how many versions that took.
@@ -170,15 +176,43 @@ impl<'a> Reader<'a> {
         }
         for layer in changes().rev() {
             if layer.span.start < newest.lsn && first <= newest.lsn && !self.chain.is_whole {
-                self.gather_from(layer, newest, first, needed())?;
+                self.gather_changes(layer, newest, first, needed())?;
                 newest.lsn = layer.span.start;
             }
         }
         if let Some(part) = part.filter(|_| !self.chain.is_whole) {
-            self.gather_from(part, wanted, Lsn::ZERO, needed())?;
+            let is_lone = self.last_part.replace(part.id) != Some(part.id)
+                && !self.cursors.contains_key(&part.id);
+            let add = |entry: Entry| self.chain.add_since(Lsn::ZERO, entry);
+            if !is_lone || self.disk.read_outlined(part, wanted, add).is_none() {
+                self.gather_from(part, wanted, Lsn::ZERO, needed())?;
+            }
         }
         let source = origin.copy_of.filter(|_| image.is_none() && !self.chain.is_whole);
         Ok(source.map(|page| Key { page, lsn: origin.since }))
+    }
+
+    fn gather_changes<'l>(
+        &mut self,
+        layer: &Arc<Layer>,
+        newest: Key,
+        first: Lsn,
+        needed: impl Iterator<Item = &'l Arc<Layer>>,
+    ) -> Result<(), ReadError> {
+        let (is_first_search, links) =
+            (!self.outlines.contains_key(&layer.id), self.chain.links.len());
+        let outline = self.outlines.entry(layer.id).or_insert_with(|| self.disk.outline(layer));
+        if outline.as_ref().is_some_and(|it| it.rules_out(newest.page)) {
+            return Ok(());
+        }
+        let lacks_outline = outline.is_none();
+        self.gather_from(layer, newest, first, needed)?;
+        // A read of many pages counts once, and so takes the disk's lock once.
+        if lacks_outline && is_first_search && self.chain.links.len() == links {
+            METRICS.vain_searches.inc();
+            self.disk.note_vain_search(layer);
+        }
+        Ok(())
     }
 
     fn gather_from<'l>(

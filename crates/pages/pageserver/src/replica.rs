@@ -92,10 +92,11 @@ pub async fn live(
     });
     let number = config.me()?.shard;
     let owner = Owner { cluster: config.cluster.id, shard: number, shards: config.cluster.shards };
-    let cache_bytes = Shares::of(&config.cluster).cache;
+    let shares = Shares::of(&config.cluster);
+    let cache_bytes = shares.cache;
     // They may be from a time when the bound was higher.
     eviction::empty_caches(config, 100);
-    let disk = Disk::open(&config.dir, owner, cache_bytes)?;
+    let disk = Disk::open(&config.dir, owner, cache_bytes)?.with_outlines(shares.outlines);
     let mut catalog = disk.catalog.load()?;
     // Layers from before a restore may hold changes that the cluster has given up.
     let is_current = |it: &Catalog| it.manifest.epoch == config.cluster.epoch;
@@ -382,6 +383,7 @@ async fn work(
         () = chores::run(replica.remote.run()) => {}
         () = replica.transcoder.run() => {}
         () = eviction::run(shard) => {}
+        () = crate::outlining::run(shard) => {}
         () = crate::layout::follow(shard) => {}
         () = capacity::watch(shard) => {}
         () = split::run(&replica) => {}

@@ -6,6 +6,7 @@ mod damage;
 mod last_copies;
 mod losses;
 mod merges;
+mod misses;
 mod replicas;
 mod splits;
 mod support;

@@ -14,6 +14,7 @@
 mod entry;
 pub mod fuzz;
 mod merge;
+mod outline;
 pub mod packed;
 mod reader;
 mod slice;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 
 pub use entry::{Entry, EntryKind, Key};
 pub use merge::{merge, merge_entries};
+pub use outline::Outline;
 pub use reader::{Cursor, Damage, LayerReader, Scan};
 pub use table_part::TablePart;
 pub use writer::LayerWriter;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use pgformat::relation::{PageId, RelFork};
 
 use super::*;
+use crate::metrics::METRICS;
 use crate::sealed::{decompress, unseal_index};
 
 /// The local file cannot be trusted. A disk that fails a read counts the same as one that lies.
@@ -94,7 +95,10 @@ impl LayerReader {
     pub(super) fn read(&self, extent: Extent) -> Result<Vec<u8>, Damage> {
         let mut bytes = vec![0; extent.bytes as usize];
         let read = match &self.contents {
-            Contents::File(file) => file.read_exact_at(&mut bytes, extent.offset),
+            Contents::File(file) => {
+                METRICS.layer_reads.inc();
+                file.read_exact_at(&mut bytes, extent.offset)
+            }
             Contents::Slice(start, held) => {
                 let rest = extent.offset.checked_sub(*start).and_then(|at| held.get(at as usize..));
                 rest.unwrap_or_default().read_exact(&mut bytes)
