@@ -1,6 +1,7 @@
 //! Answers the shim's cache misses from the pageservers.
 
-use std::sync::Arc;
+use std::os::unix::net::UnixStream as StdUnixStream;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use base::Lsn;
@@ -10,6 +11,7 @@ use pageclient::{Error, PageClient, ReadAt};
 use shim::{PageRequest, REQUESTS_IN_FLIGHT_MAX};
 use tokio::io::BufReader;
 use tokio::net::{UnixListener, UnixStream};
+use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinSet;
 
 use crate::metrics;
@@ -18,6 +20,22 @@ use crate::metrics;
 const READ_WAIT_MAX: Duration = Duration::from_secs(60);
 
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+const CORES_PER_LANE: usize = 4;
+
+/// Each takes its backends' requests to the pageservers and back on one thread, with connections of its own. On
+/// shared threads, waking one another would cost more than the rest. See journal 317.
+static LANES: LazyLock<Vec<Handle>> = LazyLock::new(|| {
+    let start = |_| {
+        let runtime = Builder::new_current_thread().enable_all().build().ok()?;
+        let handle = runtime.handle().clone();
+        let run = move || runtime.block_on(std::future::pending::<()>());
+        std::thread::Builder::new().name("pages".into()).spawn(run).ok().map(|_| handle)
+    };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let lanes = 0..cores.div_ceil(CORES_PER_LANE).min(pageclient::LANES);
+    lanes.map(|lane| start(lane).unwrap_or_else(Handle::current)).collect()
+});
 
 /// From the position through which the cache has evicted, the positions that a page may be read at.
 pub trait Positions: Fn(Lsn) -> ReadAt + Send + Sync + 'static {}
@@ -32,9 +50,11 @@ impl<P: Positions> PageService<P> {
     pub async fn serve(self, listener: UnixListener) {
         let service = Arc::new(self);
         let mut backends = JoinSet::new();
-        loop {
-            match listener.accept().await {
-                Ok((socket, _)) => drop(backends.spawn(service.clone().serve_backend(socket))),
+        for (lane, runtime) in LANES.iter().enumerate().cycle() {
+            match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
+                Ok(socket) => {
+                    backends.spawn_on(service.clone().serve_backend(socket, lane), runtime);
+                }
                 Err(error) => {
                     tracing::warn!("cannot accept a backend's connection: {error}");
                     tokio::time::sleep(ACCEPT_RETRY).await;
@@ -44,13 +64,17 @@ impl<P: Positions> PageService<P> {
         }
     }
 
-    async fn serve_backend(self: Arc<Self>, socket: UnixStream) {
+    async fn serve_backend(self: Arc<Self>, socket: StdUnixStream, lane: usize) {
+        let Ok(socket) = UnixStream::from_std(socket) else { return };
+        let pages = self.pages.in_lane(lane);
         let (reader, mut writer) = socket.into_split();
         let requests = stream::unfold(BufReader::new(reader), |mut reader| async {
             Some((PageRequest::read(&mut reader).await.ok()?, reader))
         });
-        let mut answers =
-            requests.map(|request| self.answer(request)).buffered(REQUESTS_IN_FLIGHT_MAX).boxed();
+        let mut answers = requests
+            .map(|request| self.answer(&pages, request))
+            .buffered(REQUESTS_IN_FLIGHT_MAX)
+            .boxed();
         while let Some(answer) = answers.next().await {
             if PageRequest::answer(&mut writer, answer).await.is_err() {
                 return;
@@ -58,9 +82,9 @@ impl<P: Positions> PageService<P> {
         }
     }
 
-    async fn answer(&self, request: PageRequest) -> Result<Vec<Bytes>, String> {
+    async fn answer(&self, pages: &PageClient, request: PageRequest) -> Result<Vec<Bytes>, String> {
         let started = Instant::now();
-        let outcome = match tokio::time::timeout(READ_WAIT_MAX, self.fetch(request)).await {
+        let outcome = match tokio::time::timeout(READ_WAIT_MAX, self.fetch(pages, request)).await {
             Ok(outcome) => outcome.map_err(|error| error.to_string()),
             Err(_) => Err(format!("no pageserver has answered for {READ_WAIT_MAX:?}")),
         };
@@ -71,9 +95,8 @@ impl<P: Positions> PageService<P> {
         })
     }
 
-    async fn fetch(&self, request: PageRequest) -> Result<Vec<Bytes>, Error> {
-        let fetch_at =
-            |at| self.pages.pages(request.relation, request.first_block, request.count, at);
+    async fn fetch(&self, pages: &PageClient, request: PageRequest) -> Result<Vec<Bytes>, Error> {
+        let fetch_at = |at| pages.pages(request.relation, request.first_block, request.count, at);
         let at = (self.positions)(request.not_before);
         match fetch_at(at).await {
             // A new hash index has blocks that were never written, and so never evicted either.

@@ -30,18 +30,29 @@ pub use stripe::{STRIPE_BLOCKS, Stripe};
 
 pub const PAGE_BYTES: usize = 8192;
 
+/// How many there are beside the usual one. See [`PageClient::in_lane`].
+pub const LANES: usize = 8;
+
 /// How many requests one long read has under way.
 const REQUESTS_PER_READ_MAX: usize = 8;
 
 #[derive(Clone)]
 pub struct PageClient {
     shards: Arc<Routes<Replicas>>,
+    lane: usize,
 }
 
 impl PageClient {
     /// Connections are opened on first use, and run on the runtime of that call.
     pub fn new(cluster: &ClusterConfig) -> PageClient {
-        PageClient { shards: Routes::new(cluster, Replicas::new) }
+        PageClient { shards: Routes::new(cluster, Replicas::new), lane: 0 }
+    }
+
+    /// The same client, with connections for pages that only this lane uses. They run where they are first
+    /// used, so a thread that has a lane to itself gets its pages without waking another.
+    pub fn in_lane(&self, lane: usize) -> PageClient {
+        assert!(lane < LANES);
+        PageClient { lane: 1 + lane, ..self.clone() }
     }
 
     /// `count` consecutive pages. Blocks that were never logged, or are past the end, are zeros,
@@ -55,6 +66,9 @@ impl PageClient {
     ) -> Result<Vec<Bytes>, Error> {
         let end = first_block.checked_add(count);
         let end = end.ok_or_else(|| Error::Failed("no relation has so many blocks".into()))?;
+        if count == 1 {
+            return self.pages_of_one_stripe(relation, first_block, 1, at).await;
+        }
         let mut reads = Vec::new();
         let mut block = first_block;
         while block < end {
@@ -226,7 +240,7 @@ impl PageClient {
     }
 
     async fn ask(&self, shard: u32, question: &Question) -> Result<Answer, Error> {
-        self.shards.to(shard).ask(question).await
+        self.shards.to(shard).ask(question, self.lane).await
     }
 }
 

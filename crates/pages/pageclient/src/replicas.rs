@@ -35,7 +35,8 @@ pub struct Replicas {
 
 struct Replica {
     name: String,
-    pages: Connection,
+    /// For each lane.
+    pages: [Connection; 1 + crate::LANES],
     /// A large boot state must not hold up the pages behind it.
     others: Connection,
 }
@@ -45,14 +46,14 @@ impl Replicas {
         let members = cluster.with_role(Role::Pageserver).filter(|member| member.shard == shard);
         let replicas = members.map(|member| Replica {
             name: member.name.clone(),
-            pages: Connection::new(member, cluster),
+            pages: std::array::from_fn(|_| Connection::new(member, cluster)),
             others: Connection::new(member, cluster),
         });
         let (preferred, slow_answers, slow_micros) = Default::default();
         Replicas { shard, replicas: replicas.collect(), preferred, slow_answers, slow_micros }
     }
 
-    pub async fn ask(&self, question: &Question) -> Result<Answer, Error> {
+    pub async fn ask(&self, question: &Question, lane: usize) -> Result<Answer, Error> {
         let preferred = self.preferred.load(Ordering::Relaxed);
         let (refused, began) = (&Notify::new(), Instant::now());
         let head_start = self.head_start(question);
@@ -60,7 +61,7 @@ impl Replicas {
             if index != preferred {
                 let _ = tokio::time::timeout(head_start, refused.notified()).await;
             }
-            (index, replica.insist(question, refused).await)
+            (index, replica.insist(question, lane, refused).await)
         });
         let mut attempts: FuturesUnordered<_> = attempts.collect();
 
@@ -122,9 +123,14 @@ impl Replica {
     }
 
     /// Asks until the replica answers or reports an error.
-    async fn insist(&self, question: &Question, refused: &Notify) -> Result<Answer, Error> {
+    async fn insist(
+        &self,
+        question: &Question,
+        lane: usize,
+        refused: &Notify,
+    ) -> Result<Answer, Error> {
         let is_read = matches!(question, Question::Pages { .. } | Question::Changed { .. });
-        let connection = if is_read { &self.pages } else { &self.others };
+        let connection = if is_read { &self.pages[lane] } else { &self.others };
         let mut quiet_since = Instant::now();
         loop {
             let refusal = match connection.ask(question.clone()).await {

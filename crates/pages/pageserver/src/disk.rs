@@ -338,13 +338,14 @@ impl Disk {
     /// [`Disk::reader`] is the better way, or the only one.
     pub fn read_outlined<T>(
         &self,
-        image: &Layer,
+        image: &Arc<Layer>,
         wanted: Key,
         visit: impl FnOnce(Entry) -> T,
-    ) -> Option<T> {
-        let outline = self.outline(image).filter(|_| !self.files.lock().open.has(image.id))?;
-        let Outline::Image(places) = &*outline else { return None };
-        places.read(&File::open(self.path(image)).ok()?, wanted, visit)
+    ) -> Result<Option<T>, Damage> {
+        let outline = self.outline(image).filter(|_| !self.files.lock().open.has(image.id));
+        let Some(Outline::Image(places)) = outline.as_deref() else { return Ok(None) };
+        let Ok(file) = File::open(self.path(image)) else { return Ok(None) };
+        places.read(&file, wanted, visit).map_err(|error| Damage::new(image, error))
     }
 
     pub fn note_vain_search(&self, layer: &Layer) {

@@ -184,7 +184,7 @@ impl<'a> Reader<'a> {
             let is_lone = self.last_part.replace(part.id) != Some(part.id)
                 && !self.cursors.contains_key(&part.id);
             let add = |entry: Entry| self.chain.add_since(Lsn::ZERO, entry);
-            if !is_lone || self.disk.read_outlined(part, wanted, add).is_none() {
+            if !is_lone || self.disk.read_outlined(part, wanted, add)?.is_none() {
                 self.gather_from(part, wanted, Lsn::ZERO, needed())?;
             }
         }

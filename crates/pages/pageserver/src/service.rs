@@ -15,7 +15,7 @@ use pgformat::relation::{BlockNumber, RelFork};
 use pgformat::state::Timestamp;
 use tokio::sync::watch;
 
-use crate::layer::Layer;
+use crate::layer::{Layer, without_waiting};
 use crate::metrics::{Counted, METRICS};
 use crate::read::{ReadError, Reader};
 use crate::remote::not_the_uploader;
@@ -26,6 +26,9 @@ use crate::{reclaim, safe, split, unmarked};
 /// Beyond either of these, a connection's further requests are not read for the time being.
 const REQUESTS_IN_FLIGHT_MAX: usize = 256;
 const UNSENT_BYTES_MAX: usize = 16 << 20;
+
+/// Beyond so many requests in flight, a connection's own thread leaves all pages to others.
+const CROWD_MIN: usize = 16;
 
 pub async fn converse(
     cluster: Arc<ClusterConfig>,
@@ -46,8 +49,8 @@ pub async fn converse(
                     sender.queue(&Reply::To { id, outcome: Err(not_for_earlier_releases(&question)) })?;
                 }
                 Ok(request) => {
-                    let is_alone = in_flight.is_empty();
-                    in_flight.push(reply(serving.borrow().clone(), request, is_alone));
+                    let others = in_flight.len();
+                    in_flight.push(reply(serving.borrow().clone(), request, others));
                 }
                 Err(wire::Error::Closed) => return Ok(()),
                 Err(error) => return Err(error),
@@ -78,15 +81,16 @@ fn not_for_earlier_releases(question: &Question) -> Refusal {
     }
 }
 
+/// `others` is how many requests were in flight on the connection before it.
 async fn reply(
     replica: Option<Arc<Replica>>,
     Request { id, question }: Request,
-    is_alone: bool,
+    others: usize,
 ) -> Reply {
     let _in_flight = Counted::new(&METRICS.requests_in_flight);
     let outcome = match &replica {
         Some(replica) => {
-            replica.shard.closing.run_until_cancelled(answer(replica, question, is_alone)).await
+            replica.shard.closing.run_until_cancelled(answer(replica, question, others)).await
         }
         None => None,
     };
@@ -100,11 +104,11 @@ async fn reply(
 async fn answer(
     replica: &Arc<Replica>,
     question: Question,
-    is_alone: bool,
+    others: usize,
 ) -> Result<Answer, Refusal> {
     match question {
         Question::Pages { relation, first_block, count, at } => {
-            pages(replica, relation, first_block, count, at, is_alone).await.map(Answer::Pages)
+            pages(replica, relation, first_block, count, at, others).await.map(Answer::Pages)
         }
         Question::BootState { at } => boot_state(replica, at).await.map(Answer::BootState),
         Question::Changed { files, after, up_to, shards } => {
@@ -162,7 +166,7 @@ async fn pages(
     first_block: BlockNumber,
     count: u32,
     at: ReadAt,
-    is_alone: bool,
+    others: usize,
 ) -> Result<Vec<Bytes>, Refusal> {
     let _timer = METRICS.read_seconds.start_timer();
     let stripe = Stripe::of(relation.page(first_block));
@@ -185,11 +189,14 @@ async fn pages(
         };
         (first_block..end).map(read_page).collect::<Result<Vec<_>, ReadError>>()
     };
-    // Waking another thread costs as much as reading a page, so a lone one is first tried right here.
-    if is_alone
-        && count == 1
-        && let Ok(page) = replica.shard.read_local(read)
-    {
+    // Waking another thread costs as much as reading a page, so one page is first tried right here. It waits for
+    // the disk here only if no other request would wait with it.
+    let here = match (count, others) {
+        (1, 0) => replica.shard.read_local(read).ok(),
+        (1, ..CROWD_MIN) => without_waiting(|| replica.shard.read_local(read)),
+        _ => None,
+    };
+    if let Some(page) = here {
         return Ok(page);
     }
     replica.shard.read_of((count == 1).then(|| relation.page(first_block)), read).await
@@ -324,7 +331,7 @@ mod tests {
 
     #[test]
     fn a_request_in_flight_is_smaller_than_its_page() {
-        let reply = reply(None, Request { id: 0, question: Question::Applied }, true);
+        let reply = reply(None, Request { id: 0, question: Question::Applied }, 0);
         assert!(size_of_val(&reply) < PAGE_BYTES, "{} bytes", size_of_val(&reply));
     }
 }

@@ -12,6 +12,7 @@
 //! So every byte that is read has been checked against an index that names this very layer.
 
 mod entry;
+mod file;
 pub mod fuzz;
 mod merge;
 mod outline;
@@ -32,6 +33,7 @@ use pgformat::relation::BlockNumber;
 use serde::{Deserialize, Serialize};
 
 pub use entry::{Entry, EntryKind, Key};
+pub use file::without_waiting;
 pub use merge::{merge, merge_entries};
 pub use outline::Outline;
 pub use reader::{Cursor, Damage, LayerReader, Scan};

@@ -3,14 +3,13 @@
 //! An outline is never stored. It is made from bytes that were checked, and goes with its file.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::io;
 use std::sync::Arc;
 
 use pageclient::STRIPE_BLOCKS;
 use pgformat::relation::PageId;
 
 use super::*;
-use crate::metrics::METRICS;
 use crate::sealed::decompress;
 
 pub enum Outline {
@@ -122,17 +121,24 @@ impl PagePlaces {
         Some(Extent { offset: run.offset + before, bytes, checksum })
     }
 
-    /// Visits the page's entry. `None` if anything is amiss: the file's own index then says whether the
-    /// page is left out, or the file damaged.
-    pub fn read<T>(&self, file: &File, wanted: Key, visit: impl FnOnce(Entry) -> T) -> Option<T> {
-        let extent = self.extent_of(wanted.page)?;
+    /// Visits the page's entry. `None` if that is not where it should be: the file's own index then says whether
+    /// the page is left out, or the file damaged.
+    pub fn read<T>(
+        &self,
+        file: &File,
+        wanted: Key,
+        visit: impl FnOnce(Entry) -> T,
+    ) -> io::Result<Option<T>> {
+        let Some(extent) = self.extent_of(wanted.page) else { return Ok(None) };
         let mut bytes = vec![0; extent.bytes as usize];
-        METRICS.layer_reads.inc();
-        file.read_exact_at(&mut bytes, extent.offset).ok()?;
-        let block =
-            (crc32c::crc32c(&bytes) == extent.checksum).then(|| decompress(&bytes))?.ok()?;
-        let entry = Entry::decode(&block).filter(|it| it.encoded_bytes() == block.len())?;
-        let is_wanted = entry.key.page == wanted.page && entry.key <= wanted;
-        (is_wanted && entry.kind == EntryKind::Page).then(|| visit(entry))
+        file::read_at(file, &mut bytes, extent.offset)?;
+        let is_intact = crc32c::crc32c(&bytes) == extent.checksum;
+        let block = is_intact.then(|| decompress(&bytes).ok()).flatten().unwrap_or_default();
+        let is_wanted = |it: &Entry| {
+            (it.key.page, it.kind, it.encoded_bytes())
+                == (wanted.page, EntryKind::Page, block.len())
+                && it.key <= wanted
+        };
+        Ok(Entry::decode(&block).filter(is_wanted).map(visit))
     }
 }

@@ -3,13 +3,11 @@
 use std::fs::File;
 use std::io::Read;
 use std::ops::{ControlFlow, RangeInclusive};
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use pgformat::relation::{PageId, RelFork};
 
 use super::*;
-use crate::metrics::METRICS;
 use crate::sealed::{decompress, unseal_index};
 
 /// The local file cannot be trusted. A disk that fails a read counts the same as one that lies.
@@ -42,7 +40,7 @@ impl LayerReader {
     pub fn open(layer: &Arc<Layer>, file: File) -> Result<LayerReader, Damage> {
         let mut trailer = [0; Extent::TRAILER_BYTES];
         let end = file.metadata().map(|it| it.len().saturating_sub(trailer.len() as u64));
-        let end = end.and_then(|end| file.read_exact_at(&mut trailer, end).map(|()| end));
+        let end = end.and_then(|end| file::read_at(&file, &mut trailer, end).map(|()| end));
         let end = end.map_err(|error| Damage::new(layer, error))?;
         LayerReader::with_index(layer, Contents::File(file), Extent::from_trailer(trailer), end)
     }
@@ -95,10 +93,7 @@ impl LayerReader {
     pub(super) fn read(&self, extent: Extent) -> Result<Vec<u8>, Damage> {
         let mut bytes = vec![0; extent.bytes as usize];
         let read = match &self.contents {
-            Contents::File(file) => {
-                METRICS.layer_reads.inc();
-                file.read_exact_at(&mut bytes, extent.offset)
-            }
+            Contents::File(file) => file::read_at(file, &mut bytes, extent.offset),
             Contents::Slice(start, held) => {
                 let rest = extent.offset.checked_sub(*start).and_then(|at| held.get(at as usize..));
                 rest.unwrap_or_default().read_exact(&mut bytes)

@@ -136,7 +136,7 @@ fn an_images_outline_gives_each_page_or_nothing() {
     let Outline::Image(places) = outline else { panic!("it is an image") };
     let path = dir.path().join(layer.file_name());
     let file = File::options().read(true).write(true).open(path).unwrap();
-    let read = |block| places.read(&file, key(block, 9), |entry| entry.bytes.to_vec());
+    let read = |block| places.read(&file, key(block, 9), |entry| entry.bytes.to_vec()).unwrap();
     let given = || {
         let given = (0..1100).filter_map(|block| Some((block as usize, read(block)?)));
         given.inspect(|(block, bytes)| assert!(*bytes == pages[*block], "block {block}")).count()
