@@ -237,6 +237,7 @@ void admit_init(void)
     caches_init();
     readings_init();
     sequences_init();
+    deferred_init();
     next_hook = ClientAuthentication_hook;
     ClientAuthentication_hook = on_authentication;
 }

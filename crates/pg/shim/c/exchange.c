@@ -175,6 +175,7 @@ static bool begin_message(void)
         return true;
     }
     tenants_note_request();
+    deferred_before_message(message[0], message + HEADER_BYTES, Min(available, length) - HEADER_BYTES);
     is_parsing_unnamed = message[0] == 'P' && length > HEADER_BYTES && message[HEADER_BYTES] == '\0';
     readings_expect(message[0] == 'P');
     bytes_left = length;

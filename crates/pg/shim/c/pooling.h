@@ -263,7 +263,18 @@ void settings_check_for_new(void);
 bool settings_resume(StringInfo section);
 bool settings_are_worn(void);
 
-/* statements.c */
+/* deferred.c */
+void deferred_init(void);
+void deferred_forget(void);
+void deferred_add(const char *name, struct CachedPlanSource *plan, TimestampTz prepared_at, bool from_sql);
+int deferred_left(void);
+void deferred_enter_all(void);
+void deferred_before_message(char type, const char *body, size_t length);
+void deferred_before_command(Node *command);
+
+/* statements.c. A session with more stays where it is. */
+#define SESSION_STATEMENTS_MAX 1024
+HTAB *statements_table(void);
 void statements_begin(void);
 bool statements_report(StringInfo report);
 void statements_define(StringInfo section);

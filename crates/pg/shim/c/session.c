@@ -110,6 +110,7 @@ void session_note_function(Oid function)
 
 void session_note_utility(Node *statement)
 {
+    deferred_before_command(statement);
     cancels_before_utility(statement);
     limits_refuse_if_in_use(statement);
     if (IsA(statement, ListenStmt) || IsA(statement, LoadStmt))

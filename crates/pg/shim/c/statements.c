@@ -3,7 +3,7 @@
  *
  * A session takes along its names, and each name's definition: the text, and the types of the
  * parameters and of the result. A backend keeps a plan for each definition that it has met, and
- * enters those under the names of the session that moves in. A plan that it lacks starts out as one
+ * enters those under the names of the session that moves in (deferred.c). A plan that it lacks starts out as one
  * that has been invalidated, so PostgreSQL itself analyses it when it is first used.
  */
 #include "pooling.h"
@@ -22,7 +22,6 @@
 #include "utils/timestamp.h"
 
 /* A session with more stays where it is. */
-#define SESSION_STATEMENTS_MAX 1024
 #define SESSION_BYTES_MAX (1 << 20)
 
 /* A backend that has met more is replaced. */
@@ -58,8 +57,12 @@ static uint64 session_number = 1;
 static long reported_count;
 static bool has_dropped;
 
+/* The section that the session came with, which has its names. */
+static StringInfoData brought;
+
 static void on_analysis(ParseState *state, Query *query, JumbleState *jumble)
 {
+    deferred_before_command(query->utilityStmt);
     if (next_analysis_hook)
         next_analysis_hook(state, query, jumble);
     /* A text is parsed again in each backend, and always by the standard. */
@@ -68,11 +71,29 @@ static void on_analysis(ParseState *state, Query *query, JumbleState *jumble)
     readings_note_query(state, query);
 }
 
+/* An id is a hash already. */
+static uint32 hash_of_id(const void *id, Size length pg_attribute_unused())
+{
+    uint32 hash;
+
+    memcpy(&hash, id, sizeof(hash));
+    return hash;
+}
+
+/* NULL until PostgreSQL has stored a statement. */
+HTAB *statements_table(void)
+{
+    return prepared ?: (prepared = find_table("Prepared Queries"));
+}
+
 void statements_begin(void)
 {
-    HASHCTL shape = {.keysize = DEFINITION_ID_BYTES, .entrysize = sizeof(Definition)};
+    HASHCTL shape = {.keysize = DEFINITION_ID_BYTES, .entrysize = sizeof(Definition), .hash = hash_of_id};
+    MemoryContext outer = MemoryContextSwitchTo(TopMemoryContext);
 
-    definitions = hash_create("tidemark definitions", 64, &shape, HASH_ELEM | HASH_BLOBS);
+    initStringInfo(&brought);
+    MemoryContextSwitchTo(outer);
+    definitions = hash_create("tidemark definitions", 64, &shape, HASH_ELEM | HASH_FUNCTION);
     next_analysis_hook = post_parse_analyze_hook;
     post_parse_analyze_hook = on_analysis;
 }
@@ -212,10 +233,9 @@ bool statements_report(StringInfo report)
     HASH_SEQ_STATUS scan;
     StringInfoData ids, names;
 
-    if (prepared == NULL)
-        prepared = find_table("Prepared Queries");
-    if (prepared == NULL || (!has_dropped && hash_get_num_entries(prepared) == reported_count))
+    if (statements_table() == NULL || (!has_dropped && hash_get_num_entries(prepared) + deferred_left() == reported_count))
         return true;
+    deferred_enter_all();
     if (are_too_many())
         return false;
     reported_count = hash_get_num_entries(prepared);
@@ -319,7 +339,8 @@ static void remove_last_sessions(void)
 {
     HASH_SEQ_STATUS scan;
 
-    if (prepared == NULL)
+    deferred_forget();
+    if (statements_table() == NULL || hash_get_num_entries(prepared) == 0)
         return;
     hash_seq_init(&scan, prepared);
     for (PreparedStatement *statement; (statement = hash_seq_search(&scan)) != NULL;) {
@@ -357,46 +378,50 @@ static void refresh(Definition *definition, TimestampTz prepared_at)
         definition->plan->is_valid = false;
 }
 
-static PreparedStatement *enter_name(const char *name, Definition *definition, TimestampTz prepared_at)
+static void enter_with_new_plan(const char *name, Definition *definition, TimestampTz prepared_at, bool from_sql)
 {
-    PreparedStatement *statement;
     CachedPlanSource *plan;
 
-    if (definition->plan != NULL && definition->named_by != session_number) {
-        refresh(definition, prepared_at);
-        definition->named_by = session_number;
-        statement = hash_search(prepared, name, HASH_ENTER, NULL);
-        statement->plansource = definition->plan;
-        return statement;
-    }
     need_transaction();
     plan = statements_build((StringInfoData) {.data = definition->body, .len = definition->body_bytes});
-    StorePreparedStatement(name, plan, false);
+    StorePreparedStatement(name, plan, from_sql);
     label(plan, definition, GetCurrentTimestamp());
-    if (prepared == NULL)
-        prepared = find_table("Prepared Queries");
-    return FetchPreparedStatement(name, true);
+    FetchPreparedStatement(name, true)->prepare_time = prepared_at;
 }
 
 void statements_resume(StringInfo section)
 {
-    int count = section->len > 0 ? pq_getmsgint(section, 4) : 0;
-    const char *ids = pq_getmsgbytes(section, count * DEFINITION_ID_BYTES);
+    const char *ids;
+    bool has_built = false;
+    int count;
 
     remove_last_sessions();
     session_number++;
+    resetStringInfo(&brought);
+    if (section->len > 0)
+        appendBinaryStringInfo(&brought, section->data, section->len);
+    count = brought.len > 0 ? pq_getmsgint(&brought, 4) : 0;
+    ids = pq_getmsgbytes(&brought, count * DEFINITION_ID_BYTES);
     for (int i = 0; i < count; i++) {
         Definition *definition = hash_search(definitions, ids + i * DEFINITION_ID_BYTES, HASH_FIND, NULL);
-        const char *name = pq_getmsgrawstring(section);
-        TimestampTz prepared_at = pq_getmsgint64(section);
-        PreparedStatement *statement;
+        const char *name = pq_getmsgrawstring(&brought);
+        TimestampTz prepared_at = pq_getmsgint64(&brought);
+        bool from_sql = pq_getmsgbyte(&brought);
 
         if (definition == NULL)
             elog(FATAL, "the gateway has not defined the prepared statement \"%s\"", name);
-        statement = enter_name(name, definition, prepared_at);
-        statement->prepare_time = prepared_at;
-        statement->from_sql = pq_getmsgbyte(section);
+        if (definition->plan != NULL && definition->named_by != session_number) {
+            refresh(definition, prepared_at);
+            definition->named_by = session_number;
+            deferred_add(name, definition->plan, prepared_at, from_sql);
+        } else {
+            enter_with_new_plan(name, definition, prepared_at, from_sql);
+            has_built = true;
+        }
     }
+    /* One of those may execute another. */
+    if (has_built)
+        deferred_enter_all();
     reported_count = count;
     has_dropped = false;
 }

@@ -7,11 +7,11 @@ use crate::raw::{Raw, encode};
 use crate::stage::{Company, differences, start, transcript};
 use crate::{TIGHT, backend_id, connect_many, log_in};
 
-async fn start_with(options: &[&str]) -> Cluster {
+pub async fn start_with(options: &[&str]) -> Cluster {
     Cluster::start_with(&[&TIGHT[..], &["--query-nodes", "0"], options].concat()).await
 }
 
-async fn ask(client: &Client, sql: &str) -> String {
+pub async fn ask(client: &Client, sql: &str) -> String {
     let said = client.simple_query(sql).await.unwrap();
     let last = said.iter().rev().find_map(|it| match it {
         tokio_postgres::SimpleQueryMessage::Row(row) => Some(row.get(0).unwrap_or("NULL")),
@@ -21,7 +21,7 @@ async fn ask(client: &Client, sql: &str) -> String {
 }
 
 /// The lines are in the form of `conversations.txt`.
-async fn assert_same_answers(cluster: &Cluster, company: Company, lines: &[impl AsRef<str>]) {
+pub async fn assert_same_answers(cluster: &Cluster, company: Company, lines: &[impl AsRef<str>]) {
     let schema = "DROP SCHEMA IF EXISTS public, private CASCADE; CREATE SCHEMA public;
         GRANT ALL ON SCHEMA public TO PUBLIC; CREATE SEQUENCE noise; GRANT ALL ON noise TO PUBLIC";
     let lines: Vec<_> = lines.iter().map(AsRef::as_ref).collect();
