@@ -244,6 +244,7 @@ impl Supervisor {
         let _leasing = AbortOnDropHandle::new(tokio::spawn(leasing));
 
         let mut settings = Settings::for_primary(&cluster.postgres, &self.config.me()?.address)?
+            .with_status_caches(self.postgres.version())?
             .with_definitions_limit(cluster.definitions_bytes())
             .with_tls(&cluster.tls)
             .with_gateway(&cluster.secret);

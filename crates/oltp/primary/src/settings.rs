@@ -143,6 +143,14 @@ const ENCRYPTED_OR_LOCAL: &[&str] =
     &["hostssl all all all", "host all all 127.0.0.0/8", "host all all ::1/128"];
 const OWN_SOCKET: &[&str] = &["local all all"];
 
+/// In megabytes for each gigabyte of memory. 64 MB have the parents of 16 million transactions.
+const STATUS_CACHES: [(&str, u64); 3] = [
+    ("subtransaction_buffers", 2),
+    ("multixact_offset_buffers", 1),
+    ("multixact_member_buffers", 2),
+];
+const STATUS_CACHE_GIGABYTES_MAX: u64 = 32;
+
 const SHARED_BUFFERS_BYTES_MIN: u64 = 16 << 20;
 
 /// Unless they are set.
@@ -264,6 +272,19 @@ impl Settings {
             self.adjustable.insert(0, line);
         }
         self
+    }
+
+    /// Sizes the caches of subtransactions and multixacts, unless the operator has. 15 has no settings for
+    /// them, and the shim enlarges its own. See journal 321.
+    pub fn with_status_caches(mut self, version: Version) -> Result<Settings> {
+        if version == Version::V15 {
+            return Ok(self);
+        }
+        let gigabytes = (node::container::memory()?.0 >> 30).clamp(1, STATUS_CACHE_GIGABYTES_MAX);
+        let lines =
+            STATUS_CACHES.map(|(name, each)| (name.into(), format!("{}MB", each * gigabytes)));
+        self.adjustable.splice(..0, lines);
+        Ok(self)
     }
 
     /// Offers TLS with the endpoints' certificate, and insists on it where the gateway does.

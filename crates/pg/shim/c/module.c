@@ -96,6 +96,7 @@ void _PG_init(void)
     stops_init();
     stamps_init();
     serial_init();
+    slrus_init();
     admit_init();
     operator_init();
     confinement_init();

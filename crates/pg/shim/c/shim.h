@@ -400,6 +400,10 @@ void sequences_mark_copies(struct Node *creation);
 /* serial.c */
 void serial_init(void);
 
+/* slrus.c */
+void slrus_init(void);
+void slrus_watch(void);
+
 /* stamps.c */
 void stamps_init(void);
 void stamps_note_utility(struct Node *statement);

@@ -21,6 +21,7 @@ static void tick(void)
         rations_watch();
         reloads_watch();
         pacing_watch();
+        slrus_watch();
         hugepages_watch();
         warmth_watch();
         cache_move_inherited();

@@ -14,6 +14,7 @@ mod misplaced;
 mod moving;
 mod pooling;
 mod raw;
+mod savepoints;
 mod security;
 mod several;
 mod signals;
