@@ -19,6 +19,7 @@ mod link;
 mod login;
 mod luggage;
 mod metrics;
+mod opener;
 mod parties;
 mod pool;
 mod protocol;

@@ -2,6 +2,7 @@
 
 mod admission;
 mod batches;
+mod begins;
 mod cheap_moves;
 mod conversations;
 mod cores;
