@@ -62,3 +62,4 @@ That may be noise, or a backend that sleeps less may get less of a core that fiv
 
 - The measuring load hung, and lost its connections, with and without batches. It wrote plain messages on a connection that libpq had encrypted.
 - Generated probes outside a transaction differed from a direct connection's. The direct one was stale: it kept what it had made under an earlier `SET LOCAL`. Those probes now follow only transactions that change no setting.
+- The chaos harness at first sent only 79 of 45,000 transactions in batches. Its whole scripts begin with the same 32 letters as its stepwise ones, and were taken for those. With a query's last word in its shape, a run of two minutes sent 29,622 requests in batches, and found no violation.

@@ -11,6 +11,7 @@ use crate::protocol::{HEADER_BYTES, Header, RoleId};
 
 const MESSAGES_MAX: usize = 8;
 const TEXT_BYTES_MAX: usize = 96;
+const END_BYTES: usize = 8;
 
 /// So many visits in a row of one shape have met a crowd, with at most this long between them.
 const CROWD_VISITS_MIN: u32 = 3;
@@ -90,9 +91,14 @@ impl Habit {
         messages(input).take(MESSAGES_MAX).fold(known, Shape::with_message)
     }
 
-    /// Of the request alone, whatever came before it.
+    /// Of the request alone, whatever came before it. A script that ends its transaction begins as one that does not,
+    /// so its last word counts too, unless that may be a constant.
     pub fn shape_of(&self, input: &[u8]) -> Shape {
-        messages(input).take(MESSAGES_MAX).fold(self.role, Shape::with_message)
+        let shape = messages(input).take(MESSAGES_MAX).fold(self.role, Shape::with_message);
+        let end =
+            input.last_chunk::<END_BYTES>().filter(|it| input[0] == b'Q' && !it.contains(&b'\''));
+        let letters = end.into_iter().flatten().filter(|it| it.is_ascii_alphabetic());
+        letters.fold(shape, |shape, letter| shape.with((*letter).into()))
     }
 
     /// For a visit that was nothing but these messages.
