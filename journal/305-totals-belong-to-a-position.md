@@ -46,22 +46,30 @@ Each piece with ended rows of a watched table takes a second job in the pageserv
 
 ## What it gains
 
-**The job's own figure, cores for 30 queries a second at the peak, was not measured on this code.** The machine's load was over 150 on 32 cores, and the one attempt could not follow the log.
-The prototype took 1.24 cores at 45 million bookings, against 4.57. Nothing was run beyond 10 million bookings.
+All runs had 10 million bookings, 2 GiB and a release build without LTO, on a machine whose load was 100 to 250 on 32 cores. **No other size was run, and nor was the old code beside it.**
+So that the cost is the same from 5 to 200 million bookings is argued, and not measured.
 
-One run on that machine ended: 9.9 million bookings, 2 GiB, the changes of 4,000 writes a second, a release build without LTO. CPU ms of the node, as medians of seven:
+| 600 queries at 30 a second | The node's cores | |
+|---|--:|---|
+| The changes of 4,000 writes a second | 0.61 | |
+| Those of 40,000, of which the starved writer made 69% | 0.77 | The queries took 29 s and not 20. An earlier try, on a busier machine, could not follow the log |
+| The prototype, and totals by file, at 45 million bookings and 93% and 67% of the peak | 1.24 and 4.57 | Another day's runs |
 
-| `demand_now` | `price_board` | `busiest_lanes_now` | `revenue_by_week` | `cancellations_by_segment` | `audit` | At the job's shares |
-|--:|--:|--:|--:|--:|--:|--:|
-| 12 | 28 | 22 | 20 | 47 | 28 | 0.58 cores |
+CPU ms of the node for one query, under the changes of 4,000 writes a second. Each figure is a median of six, and the runs took turns.
 
-The four totals took 5 MB, where those by file took 22 MB at 5 million bookings and 89 at 20. Each was scanned for once, and all answers equalled scans.
-The first two queries use no totals, and are now two thirds of the job.
+| | `demand_now` | `price_board` | `busiest_lanes_now` | `revenue_by_week` | `cancellations_by_segment` | `audit` | Cores at the job's shares |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Totals | 13, 15, 16 | 17, 17, 22 | 20, 22, 31 | 23, 23, 27 | 45, 47, 47 | 25, 27, 28 | 0.51, 0.55, 0.64 |
+| Scans | 13, 10 | 20, 19 | 28, 32 | 403, 386 | 316, 297 | 249, 241 | 1.53, 1.45 |
+
+The four totals took 5 to 7 MB, where those by file took 22 MB at 5 million bookings and 89 at 20. Each was scanned for once, and equalled a scan afterwards.
+The first two queries use no totals, and are now nearly two thirds of the job.
 
 ## Checked
 
 `analytic/totals_in_time` compares totals with scans during random changes, and with the row store after them, on one node and scattered over two. Between those come added, dropped and swapped columns, rewrites, `TRUNCATE`,
 partitions that come and go, a compaction, a split, killed pageservers, a failover and a paused node. A second test counts scans: one, through a bulk load, values out of line, a foreseen transaction and a pause.
-[305-planted-bugs.patch](305-planted-bugs.patch) has six bugs to try them with, each woken by `PLANTED=name`.
+[305-planted-bugs.patch](305-planted-bugs.patch) has six bugs to try them with, each woken by `PLANTED=name`. The tests caught five. They miss `reset`, probably because a reset table's rows are all born again,
+so that the scan is the shorter route anyway. With `toast` awake, the recheck found the wrong total within 8 s and dropped it, and the next answer was right.
 
 **Wrong guess.** A span that jumped made an aggregate's edges count double for ten minutes. But a window of one minute jumps after any pause, and would then have been scanned. It is ten seconds now.
