@@ -35,7 +35,14 @@ Two things of ours made it worse:
 After 24 s a write costs the backends half as much, and 56% of the rate is left where 45% was. Two more windows of that run had 592 and 816 µs, and 30% and 23% of the rate, still with no miss: the fall goes on, with the versions to walk.
 The last run was cut short by its time limit. Its share of crowds is no lower than with 32 pages at that age, and it is not known how much of that is the busy machine's.
 
-**Not measured: the whole machine, and any rate on 18.** There 18 had kept all its rate with 4,096 to 8,192 pages set by hand, which is what a machine with 32 GB now gets.
+`tidemark bench` flat out for 20 s each, with 2 million bookings, in single runs of a debug build without batches, on the same nine cores:
+
+| Writes a second | As it is | With foreign keys | And the open transaction |
+|---|--:|--:|--:|
+| 15 | 13,984 | 14,091 | 10,038 (71%) |
+| 18 | 17,103 | 14,043 | 13,137 (94%) |
+
+**Not measured: the whole machine.** There 18 had kept all its rate with 4,096 to 8,192 pages set by hand, which is what a machine with 32 GB now gets.
 On 17 cores, 15's one lock for all lookups may be the next limit.
 
 ## Options on 15
