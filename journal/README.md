@@ -45,6 +45,9 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [213](213-vacuum-reads-ahead-by-the-map.md) Vacuum reads ahead by the visibility map
 - [214](214-an-age-of-a-billion.md) An age of a billion
 - [222](222-replies-still-wait-for-all-commits.md) Replies still wait for all earlier commits
+- [312](312-a-successor-warms-with-many-requests.md) A successor warms with many requests
+- [316](316-later-segments-are-not-opened.md) A relation's later segments are not opened
+- [321](321-one-open-transaction-with-many-savepoints.md) gets larger caches of subtransactions and multixacts, and 18's follow the machine
 
 ## The gateway
 
@@ -60,6 +63,10 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [181](181-a-gateway-hands-over-its-sessions.md) A gateway hands its sessions to its new process
 - [183](183-a-rush-of-logins.md) A rush of logins leaves warm backends warm
 - [285](285-a-vanished-peer-loses-its-locks.md) A vanished peer loses its locks in seconds, on its kernel's silence alone
+- [300](300-batches-to-one-warm-backend.md) Short requests that wait go to one warm backend, several in a write
+- [301](301-the-gateway-answers-a-begin.md) While requests wait, the gateway answers a BEGIN itself
+- [302](302-a-plain-loop-for-each-worker.md) A plain loop for each worker: a design, not built
+- [320](320-cheap-moves.md) Of five ways to make a move cheaper, one is kept
 
 ## The log
 
@@ -93,6 +100,10 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [190](190-a-replica-warms-from-its-peer.md) A replica warms from its peer
 - [221](221-asking-the-other-replica.md) Asking the other replica stays as it is
 - [248](248-a-page-request-and-two-tests-that-starve.md) A page request's size, and two tests that starve
+- [310](310-ingest-and-steps-wait-for-no-chore.md) Ingest and steps wait for no chore
+- [311](311-small-commits-stay-in-the-step.md) Small commits stay in the step
+- [315](315-outlines-of-layers.md) A page is read only from the layers that have it
+- [317](317-a-miss-stays-on-one-thread.md) A miss stays on one thread at each end
 
 ## The bucket, retention and restores
 
@@ -147,7 +158,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [63](63-order-and-draws.md) What SQL leaves open and PostgreSQL does not
 - [64](64-one-limit-in-the-allocator.md) One limit, in the allocator
 - [70](70-a-grant-follows-its-table.md) A grant follows its table
-- [94](94-totals-that-are-kept-of-each-file.md) Totals that are kept of each file
+- [94](94-totals-that-are-kept-of-each-file.md) Totals that are kept of each file. *Replaced by 305*
 - [95](95-plan-once-cheap-keys-and-short-queries-first.md) Planning once, cheap keys, and short queries first
 - [140](140-joins-that-sift-their-scans.md) Joins of our own, whose keys sift the scans
 - [150](150-virtual-columns-are-computed-above-the-scan.md) Virtual columns are computed above the scan
@@ -170,6 +181,9 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [272](272-sizes-and-nans-that-are-not-known.md) An unknown size is refused, and withholding a NaN waits for `verify`
 - [296](296-oids-that-the-counter-has-passed.md) The past is refused where the counter has passed an OID
 - [297](297-a-majority-saves-a-holder-first.md) A majority saves a lease's holder before the first grant
+- [305](305-totals-belong-to-a-position.md) Totals belong to a position
+- [306](306-totals-in-the-bucket-not-built.md) Totals in the bucket, not built
+- [325](325-bounds-on-the-bare-column-that-are-only-too-wide.md) Bounds on the bare column, which are only ever too wide
 
 ## The peak, and size
 
