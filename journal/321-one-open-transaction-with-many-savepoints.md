@@ -39,6 +39,7 @@ The last run was cut short by its time limit. Its share of crowds is no lower th
 
 | Writes a second | As it is | With foreign keys | And the open transaction |
 |---|--:|--:|--:|
+| 15, the release e56d42f9 | 16,367 | 17,578 | 7,951 (45%) |
 | 15 | 13,984 | 14,091 | 10,038 (71%) |
 | 18 | 17,103 | 14,043 | 13,137 (94%) |
 
