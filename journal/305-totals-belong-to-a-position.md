@@ -52,8 +52,8 @@ So that the cost is the same from 5 to 200 million bookings is argued, and not m
 | 600 queries at 30 a second | The node's cores | |
 |---|--:|---|
 | The changes of 4,000 writes a second | 0.61 | |
-| Those of 40,000, of which the starved writer made 69% | 0.77 | The queries took 29 s and not 20. An earlier try, on a busier machine, could not follow the log |
-| The prototype, and totals by file, at 45 million bookings and 93% and 67% of the peak | 1.24 and 4.57 | Another day's runs |
+| Those of 40,000, of which the starved writer made 69% | 0.77 | The queries took 29 s and not 20. Asked one by one afterwards, each waited 0.8 s for its tables, and their CPU with all that the node did meanwhile came to 2.7 cores. An earlier try, on a busier machine, could not follow the log |
+| The prototype, and totals by file, at 45 million bookings and 93% and 67% of the peak | 1.24 and 4.57 | Earlier runs |
 
 CPU ms of the node for one query, under the changes of 4,000 writes a second. Each figure is a median of six, and the runs took turns.
 
