@@ -1,4 +1,4 @@
-# While requests wait, the gateway answers a BEGIN itself
+# The gateway answered a BEGIN itself, and that was undone
 
 ## The problem
 
@@ -15,7 +15,7 @@ In a bare relay before stock PostgreSQL, sending it with the next request saved 
 | Drop the backend's reply in the gateway | The next statement is already on its way. If the `BEGIN` failed, that would commit by itself. So the shim runs it as a part of moving in, where a failure ends the backend |
 | Send only the age of the `BEGIN` | `now()` would be late by the time on the way, and could come after a reading of the clock that the client made later. The two processes share `CLOCK_MONOTONIC`, so that is sent too |
 
-[The gateway's README](../crates/oltp/gateway/README.md#why-the-gateway-may-answer-a-begin) has the argument. The pooling protocol is version 12, and a backend of an earlier one is taught no `BEGIN`.
+[The patch](301-answered-begin.patch) has the code, the argument and the tests.
 
 ## What it gained
 
@@ -31,3 +31,11 @@ A fourth pair was lost, because its logins outlasted the window. Kestrel's job w
 ## What it costs
 
 Until its first statement has a backend, such a session is `idle` in `pg_stat_activity`, and its timeouts for a transaction do not run.
+
+## Why it was undone
+
+That cost was a wrong answer (W293, checked independently). Incremental copies take the oldest `xact_start` in `pg_stat_activity` as the time before which no row can still come.
+An answered `BEGIN` was in no view while it queued, yet its `now()` was that of the answer. Such a copy silently missed 314 of 11,262 rows, and none at e56d42f9.
+
+Not backdating `now()` would mend that, but `now()` could then come after a reading of the clock that the client made after its `BEGIN`. With no gain that could be told from noise, it was taken out.
+A next attempt must show the waiting transaction in the view, or keep the order with the client's clock in another way. `gateway/answered_begin_hides_an_older_now` is its test.

@@ -64,7 +64,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [183](183-a-rush-of-logins.md) A rush of logins leaves warm backends warm
 - [285](285-a-vanished-peer-loses-its-locks.md) A vanished peer loses its locks in seconds, on its kernel's silence alone
 - [300](300-batches-to-one-warm-backend.md) Short requests that wait go to one warm backend, several in a write
-- [301](301-the-gateway-answers-a-begin.md) While requests wait, the gateway answers a BEGIN itself
+- [301](301-the-gateway-answers-a-begin.md) The gateway answered a BEGIN itself, and that was undone
 - [302](302-a-plain-loop-for-each-worker.md) A plain loop for each worker: a design, not built
 - [320](320-cheap-moves.md) Of five ways to make a move cheaper, one is kept
 

@@ -19,7 +19,6 @@ mod link;
 mod login;
 mod luggage;
 mod metrics;
-mod opener;
 mod parties;
 mod pool;
 mod protocol;

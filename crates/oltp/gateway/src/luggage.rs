@@ -13,7 +13,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use shim::pooling::*;
 use tokio::time::Instant;
 
-use crate::opener::Opener;
 use crate::protocol::{self, DatabaseId, HEADER_BYTES, ProcessId, RoleId, violation};
 use crate::shape::{Habit, Shape};
 use crate::turns::Crowding;
@@ -96,7 +95,7 @@ impl<'a> Report<'a> {
 
 pub type Origin = [u8; ORIGIN_BYTES];
 
-pub fn put_section(output: &mut BytesMut, tag: u8, section: &[u8]) {
+fn put_section(output: &mut BytesMut, tag: u8, section: &[u8]) {
     output.put_u8(tag);
     output.put_u32(section.len() as u32);
     output.put_slice(section);
@@ -292,8 +291,6 @@ pub struct Luggage {
     pub habit: Habit,
     /// Of the request that began its last visit.
     pub shape: Shape,
-    /// It does not go to a gateway's heir, which learns it again.
-    pub opener: Option<Arc<Opener>>,
     statements: Vec<u8>,
     sequences: Vec<u8>,
     unnamed: Vec<u8>,
@@ -344,7 +341,6 @@ impl Luggage {
         let mut new = Vec::new();
         self.timeouts = Timeouts::default();
         for &(tag, section) in &report.sections {
-            self.opener.take_if(|_| matches!(tag, SECTION_SETTINGS | SECTION_STATEMENTS));
             match tag {
                 SECTION_TIMEOUTS => self.timeouts = Timeouts::parse(section).map_err(malformed)?,
                 _ if self.is_given_up => {}

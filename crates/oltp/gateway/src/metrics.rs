@@ -38,12 +38,6 @@ pub static BATCHED: LazyLock<IntCounter> =
 pub static RETURNED: LazyLock<IntCounter> = LazyLock::new(|| {
     counter("returned_requests_total", "Requests that a batch did not begin, and that queued again")
 });
-pub static ANSWERED_BEGINS: LazyLock<IntCounter> = LazyLock::new(|| {
-    counter(
-        "answered_begins_total",
-        "Times that the gateway answered a BEGIN, and sent it on later",
-    )
-});
 pub static LONG_VISITS: LazyLock<IntGauge> = LazyLock::new(|| {
     gauge("long_visits", "Pooled sessions that have kept a backend beyond their turn")
 });
@@ -79,7 +73,6 @@ pub fn register() {
         &BATCHES,
         &BATCHED,
         &RETURNED,
-        &ANSWERED_BEGINS,
         &REFUSED,
         &CUT,
     ] {

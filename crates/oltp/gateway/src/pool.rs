@@ -92,11 +92,6 @@ impl Pool {
         }
     }
 
-    /// Whether a request is likely to wait, for a turn or for the core.
-    pub fn has_queue(&self) -> bool {
-        self.runner.is_brisk() || !self.turns.is_one_free()
-    }
-
     pub fn join(self: &Arc<Self>, identity: Identity) -> Seat {
         let mut groups = self.groups.lock();
         let group = groups.entry(identity.clone()).or_default().clone();

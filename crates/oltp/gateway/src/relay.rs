@@ -14,7 +14,6 @@ use shim::pooling::*;
 use crate::backend::{Arrival, Backend};
 use crate::link::Link;
 use crate::luggage::{Luggage, Report};
-use crate::opener::Opener;
 use crate::pool::Pool;
 use crate::protocol::{End, Header, put_message, violation};
 use crate::silence::{Debt, Wait};
@@ -90,8 +89,6 @@ pub struct Relay<'a> {
     is_ready_for_query: bool,
     is_waiting: bool,
     has_waited_for_client: bool,
-    /// The visit's first request, until the first reply, if it may turn out to be a `BEGIN`.
-    pub possible_opener: Option<Box<[u8]>>,
     is_parked: bool,
     is_asleep: bool,
     has_client_ended: bool,
@@ -123,7 +120,6 @@ impl<'a> Relay<'a> {
             is_ready_for_query: true,
             is_waiting: false,
             has_waited_for_client: false,
-            possible_opener: None,
             is_parked: false,
             is_asleep: false,
             has_client_ended: false,
@@ -252,11 +248,6 @@ impl<'a> Relay<'a> {
         let Arrival { needed, is_parked, is_asleep } = self.backend.unframe()?;
         self.is_parked |= is_parked;
         self.is_asleep = is_asleep;
-        if let Some(request) = self.possible_opener.take_if(|_| !self.backend.replies.is_empty())
-            && let Some(opener) = Opener::learn(request, &self.backend.replies, self.backend)
-        {
-            self.luggage.opener = Some(opener);
-        }
         if needed > Lsn::ZERO {
             self.client.hold(&self.backend.leader.gate, needed, self.reply_bytes_left == 0);
         }

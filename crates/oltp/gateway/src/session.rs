@@ -22,7 +22,6 @@ use crate::heir::Papers;
 use crate::leader::{self, Leader, LeaderWatch};
 use crate::link::Link;
 use crate::luggage::{FLAG_HAS_WAITED, Identity, Luggage, Origin, Report};
-use crate::opener::{Begun, Opener};
 use crate::parties::{Host, Ticket};
 use crate::pool::{Pool, Seat, Taste};
 use crate::protocol::{self, End, ProcessId};
@@ -41,8 +40,6 @@ const CROWD_PARKS_AFTER: Duration = Duration::from_millis(200);
 const LOOK_FOR_HEIR_EVERY: Duration = Duration::from_millis(100);
 /// PostgreSQL ignores a cancel that overtakes its statement.
 const CANCEL_NOT_BEFORE: Duration = Duration::from_millis(20);
-/// For the next request. After that the views must show the transaction, and its timeouts must run.
-const BEGIN_WAITS_MAX: Duration = Duration::from_millis(20);
 /// A visit that takes longer, by the gateway's clock, would have stopped a batch.
 const BRIEF_VISIT_MAX: Duration = Duration::from_millis(4);
 
@@ -66,8 +63,6 @@ pub struct Session<'a> {
     expects_brief: bool,
     host: Option<Host<'a>>,
     ticket: Option<Ticket>,
-    begun: Option<Begun>,
-    possible_opener: Option<Box<[u8]>>,
 }
 
 /// What a session has from before its login.
@@ -177,8 +172,6 @@ impl<'a> Session<'a> {
             expects_brief: false,
             host: None,
             ticket: None,
-            begun: None,
-            possible_opener: None,
         }
     }
 
@@ -206,7 +199,6 @@ impl<'a> Session<'a> {
             }
             drop(turn);
             self.await_request(true).await?;
-            self.answer_begin().await?;
 
             let queued = self.choose_worker(&mut seat).await;
             let start = self.start(&mut seat).await?;
@@ -219,7 +211,6 @@ impl<'a> Session<'a> {
             };
             (turn, last) = (Some(admission.turn), admission.backend);
             let backend = last.as_mut().expect("it has a seat");
-            backend.last_visit.take_if(|_| self.begun.is_some());
             if sent_bytes == 0 && backend.last_visit != Some(previous) {
                 if backend.furnishing.warm_for != Some(self.luggage.likeness) {
                     metrics::COLD_MOVES.inc();
@@ -227,7 +218,6 @@ impl<'a> Session<'a> {
                 self.luggage.unpack(&mut backend.furnishing, &mut backend.link.output);
                 backend.messages_sent += 1;
             }
-            self.begun.take().map(|it| it.send(backend)).transpose()?;
             let length = self.visit(backend, &mut turn, sent_bytes).await?;
             shape.inspect(|shape| self.gateway.lengths.note(*shape, length));
             while backend.is_kept {
@@ -236,25 +226,6 @@ impl<'a> Session<'a> {
                 self.stay_in(backend).await?;
             }
         }
-    }
-
-    /// Saves a known `BEGIN` its wait and its round trip. It goes to a backend with the next request, or by itself if none comes.
-    async fn answer_begin(&mut self) -> Result<(), End> {
-        let request = &self.client.input[..];
-        self.possible_opener = None;
-        let Some(opener) = self.luggage.opener.as_ref().filter(|it| *it.request == *request) else {
-            let may_be = !self.gateway.lengths.is_brief(self.luggage.habit.shape_of(request));
-            self.possible_opener = (may_be && Opener::may_be(request)).then(|| request.into());
-            return Ok(());
-        };
-        if !self.pool.has_queue() {
-            return Ok(());
-        }
-        metrics::ANSWERED_BEGINS.inc();
-        self.client.input.clear();
-        self.client.output.extend_from_slice(&opener.reply);
-        self.begun = Some(Begun::now(opener.clone()));
-        timeout(BEGIN_WAITS_MAX, self.await_request(true)).await.unwrap_or(Ok(()))
     }
 
     /// Goes to a worker with a shorter queue, if it finds one. A crowd has one queue for all workers.
@@ -386,7 +357,7 @@ impl<'a> Session<'a> {
     /// Waits for a turn, for the core, and then for a backend if the session has a `seat`.
     async fn admit(&mut self, seat: Option<&mut Seat>) -> Result<Admission<'a>, End> {
         let (gateway, pool, luggage) = (self.gateway, self.pool, &mut self.luggage);
-        if self.client.input.starts_with(b"P") {
+        if self.client.input[0] == b'P' {
             self.client.read_on();
         }
         let only_prepares = shape::only_prepares(&self.client.input);
@@ -442,7 +413,7 @@ impl<'a> Session<'a> {
     /// Sends the last reply, and waits for the next request. If it `may_leave`, it goes to the gateway's heir instead.
     async fn await_request(&mut self, may_leave: bool) -> Result<(), End> {
         loop {
-            let leaves = self.gateway.heir.get().is_some() && self.begun.is_none();
+            let leaves = self.gateway.heir.get().is_some();
             if self.is_terminated || (leaves && !may_leave) {
                 return Err(End::terminated());
             }
@@ -512,7 +483,6 @@ impl<'a> Session<'a> {
             &may_be_ended
         ));
         let mut relay = Relay::new(self.client, backend, &mut self.luggage, self.pool, &wait);
-        relay.possible_opener = self.possible_opener.take();
         if sent_bytes > 0 {
             relay.note_sent(sent_bytes)?;
         }

@@ -23,7 +23,7 @@ const BRIEF_STRIKES_BELOW: u8 = 8;
 const STRIKES_MAX: u8 = 16;
 
 /// The messages that begin in `input`. The last may be cut short.
-pub fn messages(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
+fn messages(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
         let header = Header::read(input).ok()??;
         input.split_off(..header.bytes.min(input.len()))

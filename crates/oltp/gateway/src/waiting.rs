@@ -90,10 +90,6 @@ impl<'a> Waiting<'a> {
                     Request::Wake => continue,
                     Request::Cancel(_) => {
                         self.client.read_arrived();
-                        // After a BEGIN that the gateway has answered, a session queues even with no request.
-                        if self.client.input.is_empty() {
-                            continue;
-                        }
                         *self.cancelled_requests = count_requests(&self.client.input);
                         return Ok(());
                     }

@@ -8,12 +8,9 @@
 
 #include <sys/socket.h>
 
-#include "access/xact.h"
 #include "libpq/libpq.h"
 #include "storage/proc.h"
-#include "utils/backend_status.h"
 #include "utils/memutils.h"
-#include "utils/timestamp.h"
 
 #define HEADER_BYTES 5
 #define READ_BYTES 16384
@@ -55,13 +52,6 @@ static bool is_parsing_unnamed;
 /* A session moves in until its client's first message is handed over. Its timeout is out of force till then. */
 static bool is_moving_in, has_failed_to_move_in;
 static int sessions_timeout_ms;
-
-/* A BEGIN that the gateway has answered is part of moving in. So it cannot be cancelled, and nothing follows if it fails. */
-static struct {
-    int messages_left;
-    bool is_under_way;
-    TimestampTz answered_at;
-} begun;
 
 /* In place of the message that has just been taken, which is longer. */
 static void hand_over_own(const char *messages, size_t length, const char *answers)
@@ -112,42 +102,6 @@ static void finish_moving_in(void)
     /* Unless a reload has set it meanwhile. */
     if (StatementTimeout == NO_TIMEOUT_YET)
         StatementTimeout = sessions_timeout_ms;
-}
-
-static void expect_begin(StringInfoData section)
-{
-    uint64 age_ns, answered_ns;
-
-    if (!is_moving_in)
-        elog(FATAL, "the gateway sent a BEGIN out of turn");
-    begun.messages_left = pq_getmsgint(&section, 4);
-    age_ns = pq_getmsgint64(&section);
-    answered_ns = pq_getmsgint64(&section);
-    begun.answered_at = GetCurrentTimestamp();
-    /* That has the time on the way too. The clocks can differ even so, as behind a tunnel. */
-    if (now_ns(CLOCK_MONOTONIC) - answered_ns - age_ns < NS_PER_SECOND)
-        age_ns = now_ns(CLOCK_MONOTONIC) - answered_ns;
-    begun.answered_at -= age_ns / 1000;
-}
-
-static void finish_begin(char status)
-{
-    has_failed_to_move_in |= status != 'T';
-    begun.is_under_way = is_mid_request = false;
-    muted = "";
-    /* Its client has asked for nothing yet that could be cancelled. */
-    if (input.cursor == input.len) {
-        QueryCancelPending = false;
-        cancels_forget();
-    }
-    finish_moving_in();
-    SetParallelStartTimestamps(begun.answered_at, GetCurrentStatementStartTimestamp());
-    pgstat_report_xact_timestamp(begun.answered_at);
-}
-
-static bool begins_with_section(const char *message, size_t length, char tag)
-{
-    return message[0] == MESSAGE_SESSION && length >= 2 * HEADER_BYTES && message[HEADER_BYTES] == tag;
 }
 
 static size_t length_of(const char *message)
@@ -202,7 +156,7 @@ static bool begin_message(void)
         return false;
 
     is_free_for_any_session = false;
-    if (begins_with_section(message, length, SECTION_ENVELOPE)) {
+    if (message[0] == MESSAGE_SESSION && length > HEADER_BYTES && message[HEADER_BYTES] == SECTION_ENVELOPE) {
         batches_begin(message + HEADER_BYTES, length - HEADER_BYTES, &input);
         return true;
     }
@@ -212,18 +166,10 @@ static bool begin_message(void)
         input.cursor += length;
         return true;
     }
-    if (begins_with_section(message, length, SECTION_BEGUN)) {
-        expect_begin((StringInfoData) {.data = message, .len = length, .cursor = 2 * HEADER_BYTES});
-        input.cursor += length;
-        return true;
-    }
     is_parsing_unnamed = false;
+    muted = "";
     readings_expect(false);
-    begun.is_under_way = begun.messages_left > 0;
-    begun.messages_left -= begun.is_under_way;
-    muted = begun.is_under_way ? "12nCZ" : "";
-    if (!begun.is_under_way)
-        finish_moving_in();
+    finish_moving_in();
     if (message[0] == MESSAGE_SESSION) {
         resume(message, length);
         return true;
@@ -365,10 +311,6 @@ static int put_message(char type, const char *body, size_t length)
         unnamed_note_parsed();
     if (type == '1')
         readings_note_prepared();
-    if (type == 'Z' && begun.is_under_way) {
-        finish_begin(body[0]);
-        return 0;
-    }
     if (muted[0] != '\0' && strchr(muted, type) != NULL)
         return 0;
     is_mid_request &= type != 'Z';

@@ -63,13 +63,11 @@ pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
 /// What the shim and the gateway say to each other, in order to share backends among sessions.
 pub mod pooling {
     /// A backend names its own in [`SECTION_POOLING_VERSION`], and the gateway asks nothing of it that came later.
-    pub const POOLING_VERSION: u8 = 12;
+    pub const POOLING_VERSION: u8 = 11;
     /// The version that last changed how a session is described. Two sides that differ in this refuse each other.
     pub const REPORT_VERSION: u8 = 10;
     /// The first that has batches, and [`CONTROL_END_HOLDER`].
     pub const BATCHES_VERSION: u8 = 11;
-    /// The first that has [`SECTION_BEGUN`].
-    pub const BEGUN_VERSION: u8 = 12;
 
     /// The first parameter of a startup packet from the gateway. Its value asks for a backend that may be
     /// shared after a client's login, for one with no login, or for a control connection.
@@ -179,10 +177,6 @@ pub mod pooling {
     /// From the gateway only: the message that moves a session in, and its client's messages. A message with nothing but
     /// these is a batch, and is not counted itself. Nothing follows it until the shim has ended the batch.
     pub const SECTION_ENVELOPE: u8 = b'&';
-    /// From the gateway only, in a message of its own right after a session's. So many messages follow, in 32 bits, that are
-    /// a `BEGIN` which it has answered. Then how long ago that was, and when by `CLOCK_MONOTONIC` or 0 on another
-    /// machine, each as nanoseconds in 64 bits.
-    pub const SECTION_BEGUN: u8 = b'B';
     pub const ORIGIN_BYTES: usize = 104;
     pub const DEFINITION_ID_BYTES: usize = 16;
 
@@ -397,7 +391,6 @@ pub fn c_header() -> String {
         REPORT_VERSION,
         SECTION_POOLING_VERSION,
         SECTION_ENVELOPE,
-        SECTION_BEGUN,
         FRAME_SESSION_LEFT,
         FRAME_BATCH_OVER,
         FRAME_BATCH_STOPPED,

@@ -269,12 +269,6 @@ async fn writers_in_batches_go_on_through_a_handover_and_a_restart() {
         let lastval = session.prepare("SELECT lastval()::int").await.unwrap();
         let mut count = 0i32;
         while !is_over.get() {
-            // Its row would be there twice if a BEGIN that the gateway has answered were lost.
-            if writer % 4 == 0 {
-                session.batch_execute("BEGIN").await.unwrap();
-                session.query_one(&insert, &[&count]).await.unwrap();
-                session.batch_execute("ROLLBACK").await.unwrap();
-            }
             let row = session.query_one(&insert, &[&count]).await.unwrap();
             assert_eq!(row.get::<_, &str>(0), format!("w{writer}{role}{writer}"));
             let last = session.query_one(&lastval, &[]).await.unwrap();

@@ -2,7 +2,6 @@
 
 mod admission;
 mod batches;
-mod begins;
 mod cheap_moves;
 mod conversations;
 mod cores;

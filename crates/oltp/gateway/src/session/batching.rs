@@ -53,7 +53,7 @@ enum Lot<'a> {
 
 impl<'a> Session<'a> {
     pub(super) async fn start(&mut self, seat: &mut Seat) -> Result<Start<'a>, End> {
-        let errand = self.errand().filter(|_| self.begun.is_none());
+        let errand = self.errand();
         let brief = errand.filter(|it| self.gateway.lengths.is_brief(it.shape));
         self.expects_brief = brief.is_some();
         for _ in 0..TRIES_MAX {
@@ -67,7 +67,7 @@ impl<'a> Session<'a> {
                 return Ok(start);
             }
         }
-        let admission = self.queue(Some(seat), self.begun.is_none()).await?;
+        let admission = self.queue(Some(seat), true).await?;
         Ok(self.alone(admission, errand))
     }
 
@@ -99,7 +99,7 @@ impl<'a> Session<'a> {
     /// Nobody waits for company: a request joins a party only if it would wait anyway.
     async fn wait_in_party(&mut self, errand: Errand, seat: &mut Seat) -> Result<Lot<'a>, End> {
         let (pool, kind) = (self.pool, Kind(seat.group(), self.luggage.likeness));
-        if pool.has_queue()
+        if (pool.runner.is_brisk() || !pool.turns.is_one_free())
             && let Some(ticket) = pool.parties.join(kind, || self.parcel(errand))
         {
             return self.wait_as_guest(ticket, seat).await;
