@@ -348,8 +348,9 @@ impl Verification<'_> {
 
     /// On the first query node that answers. Each worker begins with another.
     async fn analytic(&self, database: &str, worker: usize) -> Result<Client> {
-        // A serializable session could not read at every position. A fallback would compare rows with rows.
-        let level = r"-c default_transaction_isolation=read\ committed -c tidemark.fallback=off";
+        // A serializable session could not read at every position. A fallback would compare rows with rows,
+        // and a kept total would not read the files.
+        let level = r"-c default_transaction_isolation=read\ committed -c tidemark.fallback=off -c tidemark.keep_totals=off";
         let times = "-c transaction_timeout=0 -c idle_session_timeout=0";
         let options = format!(
             "{SESSION} {level} {times} -c tidemark.read_at={} -c tidemark.max_wait=5min",

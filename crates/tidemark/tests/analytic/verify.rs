@@ -30,7 +30,9 @@ pub async fn drop_a_row(cluster: &Cluster, database: &str, table: &str) {
     // The position would not tell: the publisher may have made a cut there, before it lost its place.
     let count = format!("\\connect \"{database}\"\nSELECT count(*) FROM \"{table}\"");
     let left = (cluster.psql(&count).await.parse::<u64>().unwrap() - 1).to_string();
-    wait_until("the query node to take the cut", async || cluster.olap(&count).await == left).await;
+    // A total follows the changes, and does not read the cut.
+    let scan = count.replace("SELECT", "SET tidemark.keep_totals = off; SELECT");
+    wait_until("the query node to take the cut", async || cluster.olap(&scan).await == left).await;
 }
 
 #[tokio::test]
