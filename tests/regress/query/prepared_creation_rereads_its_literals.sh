@@ -20,18 +20,22 @@ right, got = (stored(url, "Asia/Tokyo") for url in sys.argv[1:])
 print(right, got, sep="\n")
 is_wrong = got != right and "0A000" not in got
 # Each is run twice, under two later zones. A session's first temporary table has PostgreSQL read all anew.
-def twice(url: str, statement: str, after: str) -> str:
+# Each run is PostgreSQL's, or is refused and leaves nothing. One whose literal has an offset must be answered.
+def twice(url: str, statement: str, after: str) -> list[list[list[str]]]:
     session = Client(url, timeout=30)
     session.ask(query("SET TIME ZONE 'UTC'"))
     session.ask(parse(statement, "p") + SYNC)
     steps = [[query(f"SET TIME ZONE '{zone}'"), bind("p") + execute() + SYNC, query(after)] for zone in ["Asia/Tokyo", "America/Lima"]]
-    return str([session.ask(it) for step in steps for it in step])
+    return [[session.ask(it) for it in step] for step in steps]
+def is_refused(run: list[list[str]]) -> bool:
+    return "E:0A000" in run[1] and run[2][0].startswith("E:")
 AT = "(timestamptz '2024-01-01')::text || ''"
 for case in [(f"CREATE TEMP TABLE t AS SELECT {AT} AS at", "TABLE t; DROP TABLE t"), (f"SELECT {AT} AS at INTO TEMP t", "TABLE t; DISCARD TEMP"),
              (f"DECLARE c CURSOR WITH HOLD FOR SELECT {AT}", "FETCH c; CLOSE c"), (f"SELECT set_config('my.at', {AT}, false)", "SHOW my.at")]:
     right, got = (twice(url, *case) for url in sys.argv[1:])
-    if got != right:
-        print(case[0], right, got, sep="\n")
+    sure, answered = (twice(url, case[0].replace("2024-01-01", "2024-01-01 00:00+00"), case[1]) for url in sys.argv[1:])
+    if answered != sure or any(run != due and not is_refused(run) for run, due in zip(got, right)):
+        print(case[0], right, got, sure, answered, sep="\n")
         is_wrong = True
 sys.exit(7 * is_wrong)
 PY
