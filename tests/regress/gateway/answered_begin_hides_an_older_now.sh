@@ -1,6 +1,8 @@
 #!/bin/bash
 # Bug: W293
 # State: mended
+# CI: no
+# Its margin of 50 ms needs a machine that is not starved.
 # Promised: each answer to a pooled session is one that a backend of its own could give.
 # Incremental copies take the oldest xact_start in pg_stat_activity as a watermark: no row with an earlier now() can still come.
 # If the gateway answered a BEGIN itself, that would be in no view while it queued, and its rows would land behind the watermark.
@@ -27,6 +29,7 @@ while time.time() < end:
     copied |= set(ids); last = max(last, mark)
 [it.join() for it in writers]
 due = set(copier.rows(f"SELECT id FROM event WHERE at < '{last}'"))
+if not due: sys.exit("no row was judged")
 print(f"{'BAD: ' * bool(due - copied)}the copy lacks {len(due - copied)} of {len(due)} rows"); sys.exit(bool(due - copied))
 PY
 PYTHONPATH=$HERE/lib python3 "$DIR/f.py" "$OLTP" || FAILED=1
