@@ -197,6 +197,10 @@ pub async fn at_the_end(run: &Run, loaded: &Loaded) -> Result<()> {
              and {unknown} left open"
         ));
     }
+    // The run's own audits have checked the totals, which do not read the files.
+    if run.olap_is_tidemark {
+        olap.batch_execute("SET tidemark.keep_totals = off").await?;
+    }
     for (table, sums) in DIGESTS {
         let sql = format!("SELECT {sums} FROM {table}");
         let (answer, expected) = tokio::try_join!(rows(&olap, &sql), rows(&oltp, &sql))?;
