@@ -31,3 +31,9 @@ The cheap tests of `analytic` and `gateway` are 137. If all shared, that would s
 and a failure would depend on its neighbours.
 
 **Not built: kept dependencies**, which would save about 3 minutes (117). CI starts from a clean clone, and has no place to keep them. Two machines, one for the scripts, would give about 21 minutes.
+
+## The first whole run
+
+The queue took 24 minutes for 1,817 tests and scripts, with some other work on the machine. With built dependencies, and the build begun three minutes before, all of `.ci/run` took 29.
+From a clean clone that makes about 34, so the 30 are missed. Three failed: a count that a total served, a script that needed a slow failover to set its case up, and one that predated the rule for kept literals.
+An earlier run beside eight other builds had not finished compiling after 37 minutes, and was given up.
