@@ -204,6 +204,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [234](234-a-thin-terabyte-and-4000-sparse-rounds.md) A thin terabyte, and 4,000 sparse rounds
 - [235](235-sizing-after-the-runs.md) Sizing, after the runs
 - [288](288-where-the-time-goes.md) Where the time goes
+- [289](289-the-peak-after-batches.md) The peak after batches
 
 ## Moving in, deploying and versions of PostgreSQL
 

@@ -265,3 +265,39 @@ second, as the median and the range:
 ## Faults
 
 [faults.md](runs-under-faults.md) has how long each kind interrupts service, also on separate VMs that lose power.
+
+## Ten minutes at e56d42f9
+
+`tidemark bench` at 40,000, on 32 cores of an AMD EPYC that ran nothing else, with the store at 2 to 5 s. No answer was wrong, and no run kept every limit. Times are in ms.
+
+| | First | Second | Third |
+|---|--:|--:|--:|
+| Writes, p50 and p99 | 5.1, **106** | 4.1, 17.9 | 4.5, **5,997** |
+| The wait for freshness, p99 | **1,018** | **1,166** | **3,111** |
+| Short queries, worst p95 | 806 | 760 | **2,386** |
+| Errors | 1: the disk was full | 0 | 2: `latest` was refused |
+| Cores stolen in the first four minutes | 1.7, 1.3, 0.7, 0.3 | 0.1, 0, 0, 0 | 1.6, 3.9, 0.2, 0 |
+| GB on disk | 67 | 48 | 46 |
+
+## What the manual said of earlier builds
+
+**It keeps the rate for the job's ten minutes, with no error and no wrong answer. One run of three kept every limit, and two missed the writers' p99.** Each had 20 million bookings, and no link-time optimisation. It needs 60 GB of disk. Times are in ms, and count from each request's scheduled start.
+
+| | Three runs | Limit |
+|---|--:|--:|
+| Writes a second | 39,996 · 40,012 · 39,995 | |
+| Writes, p50 | 3.6 · 3.8 · 3.8 | |
+| Writes, p99 | 14.4 · **30.2** · **164** | 25 |
+| Short queries, worst p95 | 291 · 324 · 333 | 1,000 |
+| Scans, worst p95 | 406 · 397 · 428 | 10,000 |
+| The wait for freshness, p50 | 51 · 53 · 53 | 100 |
+| The wait for freshness, p99 | 296 · 548 · 344 | 1,000 |
+| Cores stolen by the host | 0.02 · 0.12 · 0.13 | |
+
+Both misses came in the first minute, while the host took a core. [Journal 223](223-three-runs-of-ten-minutes.md) has each role's cores and the roofline. Earlier builds ran the same job, shortened:
+
+| Build | Bookings, seconds | Writes a second | Their p99, ms | Cores stolen |
+|---|---|--:|--:|--:|
+| `7f11d97`, in turn with the above | 2 million, 20 | 40,012 · 34,683 · 39,981 | 69 · 2,748 · 66 | 0.1 · 1.6 · 0.0 |
+| `c95c544`, on a shared machine | From 1 million, 15 | 16,715 · 16,712 · 17,554 | 8,757 · 8,765 · 8,454 | 0.5 · 0.3 · 0.1 |
+| `5f178e56`, in turn with that | From 1 million, 15 | 40,042 · 39,991 · 39,925 | 136 · 197 · 91 | 0.6 · 0.1 · 0.2 |
