@@ -132,3 +132,8 @@ Most of these tests raced a round of background work, or slept in the hope of co
 `Cluster::wait_for_round` waits for two more, so that one began after the call. A checkpoint would force a round, but then nothing tests those that come unasked.
 
 `last_copies::what_is_aside_outlasts_an_older_copy_of_the_bucket` slept for 6 s, to cover a round of 5. On a starved machine it could pass without one. It now waits for the round, which is stricter.
+
+## `verify` found no port for its row store
+
+`verify::a_dropped_row_is_named` failed once with "could not create any TCP/IP sockets", three times in a row, while other tests had 50,000 sockets in `TIME_WAIT`.
+`rows-at` chose a free port, closed it, and had PostgreSQL bind it about 0.4 s later. It now keeps the port bound meanwhile. That another socket took the port each time is likely, and not proven: PostgreSQL's reason was not logged.

@@ -1,7 +1,6 @@
 //! The row store at an old position: the same boot, as a standby that is sent no log.
 
 use std::collections::BTreeMap;
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -14,6 +13,7 @@ use pgformat::boot::{BootState, Mode};
 use pgformat::relation::{BlockNumber, Fork, RelFile, RelFork};
 use shim::Channel;
 use shim::pooling::GATEWAY_KEY_PURPOSE;
+use tokio::net::TcpSocket;
 
 use crate::directory::{Directory, SocketDir};
 use crate::server::{self, Server, StartError};
@@ -22,7 +22,7 @@ use crate::stored;
 
 const POSITION_WAIT_MAX: Duration = Duration::from_secs(30);
 
-/// Another program may take a free port before PostgreSQL has bound it.
+/// Another program may ask for that very port before PostgreSQL has bound it.
 const START_ATTEMPTS: u32 = 3;
 
 const PRIVATE_CACHE_BYTES: u64 = 256 << 20;
@@ -47,7 +47,8 @@ pub async fn rows_at(cluster: &ClusterConfig, scratch_dir: &Path, position: Lsn)
     login.password = secret.derive(GATEWAY_KEY_PURPOSE);
     let mut attempts_left = START_ATTEMPTS;
     loop {
-        let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+        let reserved = reserve_port()?;
+        let address = reserved.local_addr()?.to_string();
         let mut settings =
             Settings::for_standby(&cluster.postgres, &address)?.with_gateway(&secret);
         settings.left_out = stored::not_for_answers(cluster, standby.state.state.auto_conf());
@@ -66,6 +67,14 @@ pub async fn rows_at(cluster: &ClusterConfig, scratch_dir: &Path, position: Lsn)
             Err(error) => return Err(error.into()),
         }
     }
+}
+
+/// While this is open the kernel gives the port to nobody else, but PostgreSQL can ask for it by number.
+fn reserve_port() -> std::io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.bind(([127, 0, 0, 1], 0).into())?;
+    socket.set_reuseaddr(true)?;
+    Ok(socket)
 }
 
 impl RowsAt {
