@@ -116,3 +116,8 @@ The disk was busy 84 · 86% of the time, with 4,600 · 5,700 flushes and 210 · 
 ## Wrong guesses
 
 Journal 288 put the writers' p99 down to a queue for full cores. With about 1.5 more cores idle, the slowest seconds are as slow as before: 66 to 141, against 91 to 116. The seconds that it left untraced are now most of the miss.
+
+## One run after `BEGIN` was undone
+
+`tidemark bench --bookings 2000000 --time 120s`, with link-time optimisation, on the development machine while it ran nothing else, and its host stole 0.39 cores.
+It kept 40,020 a second with no error or wrong answer. The writes' p50 was 2.9 ms, their p95 18 and **their p99 194**. Freshness's p99 was 128. The transactions' roles took 13.0 cores. It is one run on another host, so it does not show what undoing `BEGIN` cost.
