@@ -2,7 +2,8 @@
  * Marks a commit that is stamped before one that was stamped earlier: the clock has been set back.
  *
  * The log alone does not tell, since commits also overtake each other between their stamps and their records.
- * The mark is a replication origin in the commit's record, which nothing else here can have.
+ * The mark is the flag in the record's header that asks redo to check its pages. A commit has none, so neither redo nor
+ * decoding looks at it, and no setting can put it there.
  * The first commit after a boot has it too. That tells this log from an earlier version's, which marked nothing.
  */
 #include "shim.h"
@@ -10,13 +11,16 @@
 #include <sys/time.h>
 
 #include "access/xact.h"
+#include "access/xlog.h"
 #include "nodes/parsenodes.h"
-#include "replication/origin.h"
 
 #define US_PER_SECOND UINT64CONST(1000000)
 
 /* After a longer step only the first commit is marked, or a clock that was a year ahead would mark a year's. */
 #define STEP_MAX_US (60 * US_PER_SECOND)
+
+/* PostgreSQL copies it into each record of a transaction's end. */
+#define is_marking (wal_consistency_checking[RM_XACT_ID])
 
 static _Atomic uint64 *latest_stamp;
 static atomic_bool *has_marked;
@@ -35,7 +39,7 @@ int gettimeofday(struct timeval *restrict now, void *restrict zone)
             return -1;
         stamp = now->tv_sec * US_PER_SECOND + now->tv_usec;
         if (stamp < latest || !*has_marked)
-            replorigin_session_origin = DoNotReplicateId;
+            is_marking = true;
     } while ((stamp > latest || stamp + STEP_MAX_US < latest) && !atomic_compare_exchange_weak(latest_stamp, &latest, stamp));
     return 0;
 }
@@ -43,9 +47,9 @@ int gettimeofday(struct timeval *restrict now, void *restrict zone)
 static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
 {
     is_committing = event == XACT_EVENT_PRE_COMMIT;
-    if (is_committing || replorigin_session_origin != DoNotReplicateId)
+    if (is_committing || !is_marking)
         return;
-    replorigin_session_origin = InvalidRepOriginId;
+    is_marking = false;
     if (event == XACT_EVENT_COMMIT && TransactionIdIsValid(GetTopTransactionIdIfAny()))
         *has_marked = true;
 }

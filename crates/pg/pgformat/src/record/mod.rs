@@ -18,6 +18,7 @@ use crate::{PAGE_BYTES, Version};
 
 /// The high bits of the header's info byte belong to the resource manager.
 const RMGR_INFO: u8 = 0xF0;
+const CHECK_CONSISTENCY: u8 = 0x02;
 
 // What follows the header is a list of tagged headers, then their payloads in the same order.
 const LAST_BLOCK_ID: u8 = 32;
@@ -50,6 +51,8 @@ pub struct Record<'a> {
     pub rmgr: Rmgr,
     /// The resource manager's four high bits: the operation and perhaps a flag.
     pub info: u8,
+    /// It asks redo to compare its pages with their images.
+    pub checks_consistency: bool,
     /// The data that belongs to no one page.
     pub main_data: &'a [u8],
     blocks: SmallVec<[BlockRef<'a>; 4]>,
@@ -124,7 +127,8 @@ impl<'a> Record<'a> {
         let _total_bytes = reader.u32()?;
         let xid = reader.u32()?;
         let _previous_record = reader.u64()?;
-        let info = reader.u8()? & RMGR_INFO;
+        let flags = reader.u8()?;
+        let (info, checks_consistency) = (flags & RMGR_INFO, flags & CHECK_CONSISTENCY != 0);
         let rmgr = reader.u8()?;
         let rmgr = Rmgr::from_id(rmgr).ok_or(Problem::UnknownRmgr(rmgr))?;
         reader.skip(6)?; // Padding and the checksum.
@@ -161,7 +165,7 @@ impl<'a> Record<'a> {
         if !reader.is_empty() {
             return Err(Problem::Malformed("it is longer than its headers say"));
         }
-        Ok(Self { version, start, end, xid, rmgr, info, main_data, blocks })
+        Ok(Self { version, start, end, xid, rmgr, info, checks_consistency, main_data, blocks })
     }
 }
 

@@ -232,3 +232,18 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_commit_is_behind_by_its_flag_or_by_the_origin_of_a_stored_log() {
+    let is_behind = |flags: u32, checks_consistency| {
+        with_record(Rmgr::Transaction, 0x80, 100, &[0, 0, flags, 0, 0, 0, 0], |record| {
+            let mut record = record.clone();
+            record.checks_consistency = checks_consistency;
+            Timestamp::is_behind(&record)
+        })
+    };
+    assert_eq!(
+        [is_behind(0, false), is_behind(0, true), is_behind(1 << 5, false)],
+        [false, true, true]
+    );
+}

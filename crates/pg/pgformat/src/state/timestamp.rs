@@ -26,9 +26,10 @@ impl Timestamp {
         records::two_phase_time(record).map(Timestamp)
     }
 
-    /// Whether the shim has marked this commit as stamped by a clock that was set back.
+    /// Whether the shim has marked this commit as stamped by a clock that was set back. Stored logs may
+    /// have a replication origin for the mark, which nothing else here can have.
     pub fn is_behind(commit: &Record) -> bool {
-        records::end_has_origin(commit)
+        commit.checks_consistency || records::end_has_origin(commit)
     }
 
     /// Whether a primary begins here, so that later commits may be stamped by another clock.
