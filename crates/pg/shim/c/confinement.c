@@ -116,13 +116,20 @@ static void check_builtin(Oid function)
     pfree(name);
 }
 
-/* Such as the handler of an index's access method. No query can call it. */
-static bool takes_internal(Form_pg_proc function)
+/*
+ * Such as the handler of an index's access method, or PostGIS's union of an index's keys, which takes (bytea, internal).
+ * A query can give it only a null for that argument. Where the executor calls it, that must be the first, as in an aggregate.
+ */
+static bool takes_internal(Form_pg_proc function, bool is_in_query)
 {
-    return function->pronargs > 0 && function->proargtypes.values[0] == INTERNALOID;
+    for (int place = 0; place < Min(function->pronargs, is_in_query ? 1 : FUNC_MAX_ARGS); place++) {
+        if (function->proargtypes.values[place] == INTERNALOID)
+            return true;
+    }
+    return false;
 }
 
-static bool is_safe(HeapTuple row)
+static bool is_safe(HeapTuple row, bool is_in_query)
 {
     Form_pg_proc function = (Form_pg_proc) GETSTRUCT(row);
     bool is_null;
@@ -138,7 +145,7 @@ static bool is_safe(HeapTuple row)
         return OidIsValid(builtin);
     }
     if (function->prolang == ClanguageId)
-        return takes_internal(function) ||
+        return takes_internal(function, is_in_query) ||
                (function->provolatile != PROVOLATILE_VOLATILE && (has_landlock || declarations_is_extensions(row)));
     return function->prolang == SQLlanguageId || strcmp(get_language_name(function->prolang, false), "plpgsql") == 0;
 }
@@ -147,7 +154,7 @@ static bool is_safe(HeapTuple row)
  * No one hook hears of every call of a user's function, so all three make this check. For the catalogs, compiled
  * ones pass it, since a default's value is printed by its type's own function.
  */
-static void check_users_function(Oid function)
+static void check_users_function(Oid function, bool is_in_query)
 {
     HeapTuple row = function < FirstNormalObjectId ? NULL : SearchSysCache1(PROCOID, function);
 
@@ -156,7 +163,7 @@ static void check_users_function(Oid function)
 
         literals_note_language(language);
         check_not_withdrawn(function, get_func_name);
-        if (!is_safe(row) || (!is_open && language != ClanguageId && language != INTERNALlanguageId))
+        if (!is_safe(row, is_in_query) || (!is_open && language != ClanguageId && language != INTERNALlanguageId))
             refuse("function", get_func_name(function));
         ReleaseSysCache(row);
     }
@@ -172,13 +179,13 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
         check_builtin(object);
     else if (!is_open)
         refuse("function", get_func_name(object));
-    check_users_function(object);
+    check_users_function(object, true);
 }
 
 /* Hears also of what the planner inlines or calls on statistics, and of the functions of types and indexes. */
 static bool on_function_lookup(Oid function)
 {
-    check_users_function(function);
+    check_users_function(function, false);
     return false;
 }
 
@@ -186,7 +193,7 @@ static bool on_function_lookup(Oid function)
 static void on_call(FmgrHookEventType event, FmgrInfo *function, Datum *private)
 {
     if (event == FHET_START)
-        check_users_function(function->fn_oid);
+        check_users_function(function->fn_oid, false);
     if (next_call_hook)
         next_call_hook(event, function, private);
 }

@@ -1,4 +1,4 @@
-//! Users' functions in SQL are computed by the engine.
+//! Users' functions in SQL are computed by the engine, and extensions do not keep other queries from it.
 
 use rand::prelude::*;
 use testkit::Cluster;
@@ -55,4 +55,11 @@ async fn listed_and_generated_calls_get_postgresqls_answers() {
             + "\n"
     };
     ann.play(&String::from_iter(testkit::differential::generate::seeds(150).map(query))).await;
+}
+
+#[tokio::test]
+async fn extensions_leave_to_the_engine_what_does_not_use_them() {
+    let cluster = Cluster::start_engine_alone(&[]).await;
+    cluster.psql("CREATE ROLE ann LOGIN PASSWORD 'x'").await;
+    Twins::of(&cluster, "ann").await.play(include_str!("extensions.sql")).await;
 }

@@ -101,7 +101,10 @@ impl Binder<'_> {
         let mut values = vec![];
         for node in nodes {
             match self.star(node)? {
-                Some(fields) => values.extend(fields.into_iter().map(|field| field.value)),
+                Some(fields) => {
+                    fields.iter().try_for_each(scope::Field::check_usable)?;
+                    values.extend(fields.into_iter().map(|field| field.value));
+                }
                 None => values.push(self.expr(node)?),
             }
         }

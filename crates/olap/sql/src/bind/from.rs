@@ -198,7 +198,7 @@ impl Binder<'_> {
                     if subquery.lateral { binder.scope().sources.clone() } else { vec![] };
                 let select = select_statement(child(&subquery.subquery)?)?;
                 Item::new(
-                    binder.seeing(visible, |binder| binder.subquery(select))?,
+                    binder.seeing(visible, |binder| binder.source_query(select))?,
                     Source::default(),
                     subquery.alias.as_ref(),
                 )
@@ -360,7 +360,7 @@ impl Binder<'_> {
         let query = Query::parse(sql)?;
         let own = self.catalog.inside_view(schema, name);
         let catalog = own.as_deref().unwrap_or(self.catalog);
-        let view = self.for_stored_sql(catalog).subquery(query.tree())?;
+        let view = self.for_stored_sql(catalog).source_query(query.tree())?;
         if loan::combines_rows(query.tree(), &view.rel) {
             catalog.check_combining_rows()?;
         }

@@ -19,6 +19,7 @@ mod loan;
 mod naming;
 mod operator;
 mod parameter;
+mod passed_over;
 mod policy;
 mod query;
 mod resolve;

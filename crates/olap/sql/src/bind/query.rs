@@ -56,6 +56,12 @@ impl Binder<'_> {
         self.settled(bound)
     }
 
+    /// The same for `FROM`, `WITH` or a view. It may have opaque columns, which are refused only where they are named.
+    pub(super) fn source_query(&mut self, select: &pb::SelectStmt) -> Result<Bound> {
+        let bound = self.whole_query(select, true)?;
+        self.settled(bound)
+    }
+
     pub(super) fn settled(&mut self, mut bound: Bound) -> Result<Bound> {
         if bound.fields.iter().all(|field| field.value.ty != PgType::Unknown) {
             return Ok(bound);
@@ -73,7 +79,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn query(&mut self, select: &pb::SelectStmt) -> Result<Bound> {
-        self.whole_query(select, true)
+        let bound = self.whole_query(select, true)?;
+        bound.fields.iter().try_for_each(Field::check_usable).map(|()| bound)
     }
 
     fn whole_query(&mut self, select: &pb::SelectStmt, keeps_order: bool) -> Result<Bound> {
@@ -108,7 +115,14 @@ impl Binder<'_> {
     fn body(&mut self, select: &pb::SelectStmt) -> Result<Bound> {
         let Bound { rel, mut fields, order: of_branches } = match (&select.larg, &select.rarg) {
             (Some(left), Some(right)) => {
-                let (left, right) = (self.query(left)?, self.query(right)?);
+                let (left, right) = (self.whole_query(left, true)?, self.whole_query(right, true)?);
+                // Only `UNION ALL` of one type hands a value on as it is.
+                let is_union_all = select.op() == pb::SetOperation::SetopUnion && select.all;
+                for (a, b) in left.fields.iter().zip(&right.fields) {
+                    if !is_union_all || a.value.ty != b.value.ty {
+                        a.check_usable().and_then(|()| b.check_usable())?;
+                    }
+                }
                 self.set_operation(select.op(), select.all, left, right)?
             }
             _ if !select.values_lists.is_empty() => self.values(&select.values_lists, &[])?,

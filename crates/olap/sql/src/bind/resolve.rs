@@ -5,7 +5,7 @@ use types::{Error, PgType, Result, SqlState, Value};
 
 use super::Binder;
 use super::coerce::{Category, category, common_type, is_preferred};
-use super::domain::{FIRST_USER_OID, UNKNOWN_DOMAIN, common_domain};
+use super::domain::{UNKNOWN_DOMAIN, common_domain};
 use super::user_defined::is_of_citext;
 use crate::functions::aggregate::is_row;
 use crate::functions::collator::Collator;
@@ -105,7 +105,7 @@ impl Binder<'_> {
         let rivals = self.rivals(name, syntax);
         let chosen = choose(rivals.iter().map(|(it, _)| it).chain(candidates), &types, syntax);
         let refusal = || Error::unsupported(format!("{}, which may be a user's,", describe()));
-        if may_pass_over(rivals.iter().map(|(it, _)| it), &chosen, &types) {
+        if self.may_pass_over(&rivals, &chosen, &types) {
             return Err(refusal());
         }
         let is_chosen = |function: &Function| chosen.iter().any(|it| std::ptr::eq(*it, function));
@@ -121,7 +121,7 @@ impl Binder<'_> {
         let mut declared = chosen.first().into_iter().flat_map(|function| parameters(function));
         for ty in &types {
             if !declared.next().and_then(exact).is_some_and(|wanted| cast::same_type(ty, &wanted)) {
-                self.check_no_casts(name, ty)?;
+                self.check_no_casts(name, ty, &types)?;
             }
         }
         let name = builtin;
@@ -324,12 +324,12 @@ fn is_ambiguous_among_others(name: &str, types: &[&PgType]) -> bool {
     )
 }
 
-fn parameters(function: &Function) -> impl Iterator<Item = &Declared> {
+pub(super) fn parameters(function: &Function) -> impl Iterator<Item = &Declared> {
     let repeated = function.parameters.last().filter(|_| function.variadic);
     function.parameters.iter().chain(repeated.into_iter().cycle())
 }
 
-fn exact(declared: &Declared) -> Option<PgType> {
+pub(super) fn exact(declared: &Declared) -> Option<PgType> {
     matches!(declared, Declared::Exact(_) | Declared::Named(_) | Declared::ArrayOf(_))
         .then(|| concrete(declared, &PgType::Text).ok())?
 }
@@ -354,11 +354,11 @@ fn element_type(function: &Function, types: &[&PgType]) -> Option<PgType> {
 }
 
 /// In PostgreSQL such a function is polymorphic, and so needs a range whose type is known.
-fn takes_range(function: &Function) -> bool {
+pub(super) fn takes_range(function: &Function) -> bool {
     function.alike && function.parameters.iter().any(|it| matches!(it, Declared::Named(_)))
 }
 
-fn accepts(function: &Function, types: &[&PgType]) -> bool {
+pub(super) fn accepts(function: &Function, types: &[&PgType]) -> bool {
     let takes_range = takes_range(function);
     let fits = |(declared, ty): (&Declared, &&PgType)| match declared {
         Declared::Record => is_row(ty),
@@ -379,43 +379,7 @@ fn accepts(function: &Function, types: &[&PgType]) -> bool {
         && (!takes_range || types.iter().any(|ty| category(ty) == Category::Range))
 }
 
-/// Whether PostgreSQL may prefer a user's routine that `choose` has left out, by a conversion that we lack.
-pub fn may_pass_over<'a>(
-    mut rivals: impl Iterator<Item = &'a Function>,
-    chosen: &[&Function],
-    types: &[&PgType],
-) -> bool {
-    let all = |function: &Function, test: fn(&PgType, Option<PgType>) -> bool| {
-        takes_so_many(function, types.len())
-            && parameters(function).zip(types).all(|(declared, ty)| test(ty, exact(declared)))
-    };
-    let is_exact = |it: &&Function| all(it, |ty, to| to.is_some_and(|to| cast::same_type(ty, &to)));
-    rivals.any(|it| all(it, |ty, to| to.is_none_or(|to| may_fit(ty, &to))) && !accepts(it, types))
-        && !chosen.iter().any(is_exact)
-}
-
-/// We know all implicit casts only among the types that are computed on. A record may be a table's row,
-/// which fits its parents' types too, and a `ROW()` fits any composite.
-fn may_fit(ty: &PgType, wanted: &PgType) -> bool {
-    let is_builtin = |ty: &PgType| ty.oid() < FIRST_USER_OID && !is_row(ty);
-    let is_foreign =
-        |ty: &PgType| matches!(ty, PgType::Printed(_) | PgType::Opaque(_) | PgType::Enum(_));
-    match (ty.element(), wanted.element()) {
-        _ if cast::is_implicit(ty, wanted) => true,
-        (Some(ty), Some(wanted)) => may_fit(ty, wanted),
-        // A composite is opaque only for a field that is, which takes such a value or a literal in a `ROW()`.
-        _ if ty.has_part(&is_row) && matches!(wanted, PgType::Opaque(_)) => {
-            ty.has_part(&|it| match it {
-                PgType::Record(fields) => fields.first().is_some_and(|(name, _)| name == "f1"),
-                _ => matches!(it, PgType::Opaque(_)),
-            })
-        }
-        _ if ty.has_part(&is_row) => is_row(wanted),
-        _ => is_builtin(ty) && is_builtin(wanted) && (is_foreign(ty) || is_foreign(wanted)),
-    }
-}
-
-fn takes_so_many(function: &Function, given: usize) -> bool {
+pub(super) fn takes_so_many(function: &Function, given: usize) -> bool {
     given == function.parameters.len() || function.variadic && given > function.parameters.len()
 }
 

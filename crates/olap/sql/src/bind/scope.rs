@@ -15,6 +15,21 @@ pub struct Field {
     pub value: Scalar,
 }
 
+impl Field {
+    /// It is of a type that only PostgreSQL can read, such as an extension's. A select list may hand it on, and no more.
+    pub fn is_opaque(&self) -> bool {
+        matches!(self.value.ty, PgType::Opaque(_))
+    }
+
+    pub fn check_usable(&self) -> Result<()> {
+        let Field { name, value } = self;
+        match self.is_opaque() {
+            true => Err(Error::unsupported(format!("column \"{name}\" of type {}", value.ty))),
+            false => Ok(()),
+        }
+    }
+}
+
 /// A table, subquery or join of a `FROM` clause.
 #[derive(Clone, Debug, Default)]
 pub struct Source {
@@ -86,19 +101,24 @@ pub fn visible_fields(sources: &[Source]) -> impl Iterator<Item = &Field> {
 }
 
 impl Binder<'_> {
-    /// A field's value, for a query that touches it. That takes the privilege, even if it is never scanned.
+    /// A field's value, for a query that uses it.
     pub(super) fn read(&self, field: &Field) -> Result<Scalar> {
-        if let Some(denial) =
-            field.value.columns().iter().find_map(|it| self.denied_columns.get(&it.id))
-        {
-            return Err(denial.clone());
+        self.check_granted(field).and_then(|()| field.check_usable()).map(|()| field.value.clone())
+    }
+
+    /// Naming a field takes the privilege, even if it is never scanned.
+    pub(super) fn check_granted(&self, field: &Field) -> Result<()> {
+        let denial = field.value.columns().iter().find_map(|it| self.denied_columns.get(&it.id));
+        denial.cloned().map_or(Ok(()), Err)
+    }
+
+    /// The field that a column's name stands for, with or without its table's.
+    pub(super) fn field_named(&self, table: &[&str], name: &str) -> Result<Option<&Field>> {
+        if !table.is_empty() {
+            return find(&self.source(table)?.fields, name);
         }
-        match &field.value.ty {
-            PgType::Opaque(ty) => {
-                Err(Error::unsupported(format!("column \"{}\" of type {}", field.name, ty.name)))
-            }
-            _ => Ok(field.value.clone()),
-        }
+        let mut each = self.scopes.iter().rev().map(|it| find(visible_fields(&it.sources), name));
+        each.find_map(Result::transpose).transpose()
     }
 
     pub(super) fn scope(&mut self) -> &mut Scope {
@@ -115,14 +135,7 @@ impl Binder<'_> {
                 .error(format!("column \"{}\" does not exist", path.join(".")))
         };
         let (name, table) = path.split_last().ok_or_else(undefined)?;
-        let field = if table.is_empty() {
-            let mut each =
-                self.scopes.iter().rev().map(|scope| find(visible_fields(&scope.sources), name));
-            each.find_map(Result::transpose).transpose()?
-        } else {
-            find(&self.source(table)?.fields, name)?
-        };
-        match field {
+        match self.field_named(table, name)? {
             Some(field) => self.read(field),
             None if let ("tableoid", Some(oid)) = (*name, self.table_oid(table)) => oid,
             None if ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"].contains(name) => {

@@ -59,6 +59,7 @@ impl Binder<'_> {
             merged: self.scope().merged.clone(),
         };
         for field in fields.iter_mut().filter(|_| is_distinct) {
+            field.check_usable()?;
             field.value = self.settle(field.value.clone())?;
         }
         let on = select.distinct_clause.iter().filter(|_| !is_distinct);
@@ -165,7 +166,10 @@ impl Binder<'_> {
                 fields.extend(all);
                 continue;
             }
-            let value = self.expr(node)?;
+            let value = match self.opaque_column(node) {
+                Some(field) => self.check_granted(field).map(|()| field.value.clone())?,
+                None => self.expr(node)?,
+            };
             let name =
                 if target.name.is_empty() { self.column_name(node) } else { target.name.clone() };
             fields.push(Field { name, value });
@@ -173,7 +177,15 @@ impl Binder<'_> {
         Ok(fields)
     }
 
-    /// The fields that `*` or `table.*` stands for.
+    /// If that is all that the node names.
+    fn opaque_column(&self, node: &AstNode) -> Option<&Field> {
+        let Some(Ast::ColumnRef(column)) = &node.node else { return None };
+        let path = Some(names(&column.fields)).filter(|it| it.len() == column.fields.len())?;
+        let (name, table) = path.split_last()?;
+        self.field_named(table, name).ok()?.filter(|field| field.is_opaque())
+    }
+
+    /// The fields that `*` or `table.*` stands for. Some may be opaque.
     pub(super) fn star(&mut self, node: &AstNode) -> Result<Option<Vec<Field>>> {
         let column = match ast(node)? {
             Ast::ColumnRef(column) => column,
@@ -190,7 +202,10 @@ impl Binder<'_> {
             }
             _ => scope::visible_fields(&self.scope().sources).cloned().collect(),
         };
-        fields.iter().try_for_each(|field| self.check_value(&self.read(field)?.ty))?;
+        for field in &fields {
+            self.check_granted(field)?;
+            self.check_value(&field.value.ty)?;
+        }
         Ok(Some(fields))
     }
 
@@ -235,7 +250,7 @@ impl Binder<'_> {
         clause: &str,
     ) -> Result<Scalar> {
         let key = match self.output_named(node, fields, clause)? {
-            Some(place) => &mut fields[place].value,
+            Some(place) => fields[place].check_usable().map(|()| &mut fields[place].value)?,
             None => &mut self.expr(node)?,
         };
         *key = self.settle(key.clone())?;

@@ -5,7 +5,7 @@ use types::definitions::{Routine, SqlBody};
 use types::named::Kind;
 
 use super::from::Item;
-use super::resolve::{Syntax, choose, may_pass_over};
+use super::resolve::{Syntax, choose};
 use super::scope::{Field, Source};
 use super::*;
 use crate::Query;
@@ -84,7 +84,7 @@ impl<'a> Binder<'a> {
         let types = Vec::from_iter(given.iter().map(|value| &value.ty));
         let candidates = rivals.iter().map(|(it, _)| it).chain(builtins);
         let [chosen] = choose(candidates, &types, Syntax::Function)[..] else { return Ok(None) };
-        if may_pass_over(rivals.iter().map(|(it, _)| it), &[chosen], &types) {
+        if self.may_pass_over(&rivals, &[chosen], &types) {
             return Ok(None);
         }
         let Some((_, routine)) = rivals.iter().find(|(it, _)| std::ptr::eq(it, chosen)) else {
@@ -104,7 +104,7 @@ impl<'a> Binder<'a> {
             if self.is_in_view || is_doubtful || schemas.any(is_type) {
                 return Ok(None);
             }
-            self.check_no_casts(name, ty)?;
+            self.check_no_casts(name, ty, &types)?;
         }
         call::check_is_plain(name, call).map(|()| Some(SqlFunction(routine, body)))
     }

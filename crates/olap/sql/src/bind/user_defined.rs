@@ -4,6 +4,7 @@
 use types::definitions::{DEFAULT_CLASS, Domain, Routine, UserCast, UserType};
 use types::named::Kind;
 
+use super::domain::FIRST_USER_OID;
 use super::resolve::Syntax;
 use super::scope::{Field, Source};
 use super::*;
@@ -90,16 +91,49 @@ impl<'a> Binder<'a> {
                 && (is_composite() || self.catalog.is_row_type(oid))
     }
 
-    /// Refuses an argument that is not of its parameter's type, if a user's cast could make
-    /// PostgreSQL choose another function, or could be used inside this one.
-    pub(super) fn check_no_casts(&self, function: &str, ty: &PgType) -> Result<()> {
+    /// Whether a user's implicit cast may take a value to a parameter. PostgreSQL never chains two casts.
+    pub(super) fn may_cast_implicitly(&self, ty: &PgType, wanted: &PgType) -> bool {
+        let types = &self.definitions.types;
+        let casts = |from: &PgType, is_target: &dyn Fn(u32) -> bool| {
+            let mut all = self.definitions.casts.values();
+            all.any(|it| it.is_implicit && self.may_be_of(from, it.source) && is_target(it.target))
+        };
+        // What an opaque domain is based on is not known. An opaque array is in no list, and is named after its elements.
+        let (is_opaque, own) = (matches!(wanted, PgType::Opaque(_)), types.get(&wanted.oid()));
+        let may_be_any = is_opaque && own.is_some_and(|it| it.domain.is_some());
+        let may_be_element = |target: u32| {
+            let name = wanted.to_string();
+            let mut named = types.values().filter(|it| may_name_array_of(&name, &it.name));
+            types.get(&target).is_none() || named.any(|it| it.oid == target || it.domain.is_some())
+        };
+        casts(ty, &|target| may_be_any || target == wanted.oid())
+            || ty.element().is_some_and(|element| match wanted.element() {
+                Some(wanted) => self.may_cast_implicitly(element, wanted),
+                None if is_opaque && own.is_none() => casts(element, &may_be_element),
+                None => casts(element, &|_| may_be_any),
+            })
+    }
+
+    /// Refuses one of `all` arguments that is not of its parameter's type, if a user's cast could make
+    /// PostgreSQL choose another of its own functions, or could be used inside this one.
+    pub(super) fn check_no_casts(
+        &self,
+        function: &str,
+        ty: &PgType,
+        all: &[&PgType],
+    ) -> Result<()> {
         let mut casts = self.definitions.casts.values();
         let is_source = |source| ty.has_part(&|part| self.may_be_of(part, source));
         let converts =
             function == "||" || function.contains("json") || function.starts_with("quote_");
+        // PostgreSQL's own functions take a user's type only as the type that their arguments have in common.
+        let is_taken = |target| {
+            target < FIRST_USER_OID
+                || all.iter().any(|other| other.has_part(&|part| self.may_be_of(part, target)))
+        };
         let matters = |cast: &UserCast| {
             // A view's calls were resolved when it was made, and its casts are written out.
-            let may_be_chosen = cast.is_implicit && !self.is_in_view;
+            let may_be_chosen = cast.is_implicit && !self.is_in_view && is_taken(cast.target);
             may_be_chosen || converts && TEXT_AND_JSON.iter().any(|it| it.oid() == cast.target)
         };
         match casts.any(|cast| matters(cast) && is_source(cast.source)) {
@@ -243,6 +277,13 @@ impl<'a> Binder<'a> {
             ),
         }
     }
+}
+
+/// PostgreSQL puts underscores before the element's name, and may cut it short or add a number. Nobody can rename it.
+fn may_name_array_of(array: &str, element: &str) -> bool {
+    const WHOLE_NAME_BYTES_MAX: usize = 56;
+    array.len() > WHOLE_NAME_BYTES_MAX
+        || array.trim_start_matches('_').starts_with(element.trim_start_matches('_'))
 }
 
 /// Refuses a plan with a `citext` that is not ordered and hashed as the extension has it.

@@ -67,7 +67,7 @@ impl Binder<'_> {
             (select_statement(child(&table.ctequery)?)?, self.common_tables.len());
         let recursive = if may_recur { self.recursive(table, select) } else { Ok(None) };
         self.common_tables.truncate(visible);
-        let mut bound = recursive?.map_or_else(|| self.subquery(select), Ok)?;
+        let mut bound = recursive?.map_or_else(|| self.source_query(select), Ok)?;
         rename(&mut bound.fields, &table.aliascolnames, &table.ctename)?;
         // Groups are few for the work that they take. Other rows are better made again, for each
         // reader's own filters and joins to cut down.
