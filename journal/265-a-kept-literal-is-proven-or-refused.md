@@ -45,6 +45,9 @@ That was first overlooked (B293). A query with `'now'` fails in every second tra
 To mend it, the feed must carry the database's `CatalogVersion`, which moves with each commit that invalidates. `VACUUM` invalidates with no commit, and would have to move it too.
 The clock could then be kept while that stands still, and only a run after it has moved be refused. Values are known by their text and not by their function, so two functions with one literal are refused together.
 
-Not covered: a constant that a kept plan has *printed* by `extra_float_digits` or `bytea_output`, and a literal in a function whose type is an extension's and reads dates by itself.
+A kept plan also keeps what it has *printed* by `extra_float_digits` or `bytea_output`. Constants pass through subqueries and views, so "has no column" would not tell which expressions those are.
+A statement that has run under two such styles is therefore refused if it makes any text of a float or a `bytea`. One that only returns them is answered.
+
+Not covered: a literal in a function whose type is an extension's and reads dates by itself.
 
 **Tests.** `query/kept_literal_is_read_anew`, on 15 and 18, and the scripts of W201, W203 and W267. All fail at e56d42f9.

@@ -4,12 +4,10 @@
 # Cases: VERSION=15, VERSION=18
 # PostgreSQL keeps a literal's value with a prepared statement or a function. Whatever setting it goes by, or the clock, analysts get that
 # answer or 0A000 (P34). A step that begins with `!` may be refused, and all others must be answered. Each session runs in the engine and in the row store.
-# The row store reads only the machine's own locales, so one more is put there, in mounts that only this script sees.
-[ -n "${HAS_OWN_MOUNTS:-}" ] || HAS_OWN_MOUNTS=1 exec unshare --mount "$0" "$@"
+# A locale that only LOCPATH leads to must be open to the row store too.
 . "$(dirname "$0")/../lib.sh"
 mkdir "$DIR/locale"; cp -r /usr/lib/locale/C.utf8 "$DIR/locale"; localedef -i ja_JP -f UTF-8 "$DIR/locale/ja_JP.utf8" && chmod -R a+rX "$DIR/locale" || exit 2
-mount --bind "$DIR/locale" /usr/lib/locale || exit 2
-up --postgres "${VERSION:-15}"
+LOCPATH=$DIR/locale up --postgres "${VERSION:-15}"
 "$PY" - "$OLTP" "$OLAP" <<'PYTHON'
 import asyncio, sys, asyncpg, psycopg
 OLTP, OLAP = sys.argv[1:]
@@ -40,6 +38,12 @@ for name, (value, change) in (VARYING | FIXED).items():
         sessions.append([call, change, may * is_kept + call, "DISCARD ALL", change, call])
     # After what surely has it analysed, a statement is answered again.
     sessions.append([f"PREPARE p AS SELECT {value}, inlined_{name}() FROM one", "EXECUTE p", change, "SET search_path = public, pg_catalog", "EXECUTE p"])
+for value, change in [("(0.1::float8 + 0.2)::text", "SET extra_float_digits = 0"), ("'ab'::bytea::text", "SET bytea_output = escape"),
+        ("(SELECT it::varchar FROM (SELECT 1 / 3::float4 AS it) made)", "SET extra_float_digits = -3")]:
+    for rows in ["", " FROM one", " FROM one WHERE words ~ '(a)\\1'"]:
+        sessions.append([f"PREPARE p AS SELECT {value}{rows}", "EXECUTE p", change, "!EXECUTE p", "RESET ALL", "!EXECUTE p"])
+        sessions.append([f"PREPARE p AS SELECT {value}{rows}", change, "EXECUTE p", "EXECUTE p"])
+    sessions.append(["PREPARE p AS SELECT 0.1::float8 + 0.2, words::bytea FROM one", "EXECUTE p", change, "EXECUTE p"])
 def ask(to: psycopg.Connection, sql: str, *values: object) -> object:
     try: it = to.execute(sql, values or None); return it.fetchall() if it.description else None
     except psycopg.Error as error: return error.sqlstate

@@ -10,6 +10,7 @@ use types::named::{Kind, Money};
 use types::{Error, PgType, Result, Value, Zone};
 
 use crate::Session;
+use crate::plan::{Op, Scalar};
 
 const MONETARY: &str = "lc_monetary";
 const CLOCK_WORDS: [&str; 4] = ["now", "today", "tomorrow", "yesterday"];
@@ -130,6 +131,27 @@ pub(crate) fn may_name_the_clock(literal: &str) -> bool {
 pub fn changed_meaning() -> Error {
     Error::unsupported(format!(
         "{CHANGED}, as under another time zone (prepare it again, or write its offset, now() or current_date),"
+    ))
+}
+
+/// Whether some part of it may make text of a value that `extra_float_digits` or `bytea_output` governs.
+pub(crate) fn may_print_by_style(scalar: &Scalar) -> bool {
+    use PgType::*;
+    let is_styled = |ty: &PgType| matches!(ty, Float4 | Float8 | Bytea | Printed(_));
+    let is_text =
+        |ty: &PgType| matches!(ty, Text | Varchar(_) | Bpchar(_) | Name | Char | Json | Jsonb);
+    scalar.any(&mut |part| match part.op {
+        Op::Call(_) => {
+            part.ty.has_part(&is_text) && part.args.iter().any(|it| it.ty.has_part(&is_styled))
+        }
+        Op::Inlined(_) | Op::Subquery(_) => true,
+        _ => false,
+    })
+}
+
+pub(crate) fn changed_style() -> Error {
+    Error::unsupported(format!(
+        "{CHANGED}, by extra_float_digits or bytea_output (prepare it again),"
     ))
 }
 

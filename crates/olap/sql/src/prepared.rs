@@ -7,9 +7,10 @@
 //! Most drivers prepare a statement in one transaction and run it in the next. So the first run keeps the clock
 //! that the statement was prepared by, or no query with `'now'` would ever be answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use types::text::Style;
 use types::{Error, Result};
 
 use crate::literals::{FunctionLiterals, Occasion, Readings};
@@ -35,6 +36,8 @@ pub struct Analysis {
     occasions: Vec<Occasion>,
     /// When the transaction of its first run began.
     first_run: Option<i64>,
+    /// `extra_float_digits` and `bytea_output` at its runs. A plan keeps the constants that it has printed by them.
+    styles: BTreeSet<(Option<i8>, bool)>,
     /// Those of the functions that PostgreSQL may have put into its plan.
     pub inlined: FunctionLiterals,
     path: Path,
@@ -76,8 +79,10 @@ impl LastAnalysis {
             renew(&mut it.target, target);
         }
         if is_sure {
-            (it.occasions, it.first_run, it.inlined) = Default::default();
+            (it.occasions, it.first_run, it.styles, it.inlined) = Default::default();
         }
+        let Style { extra_float_digits, escapes_bytes, .. } = session.zone.style;
+        it.styles.extend(is_run.then_some((extra_float_digits, escapes_bytes)));
         it.first_run = it.first_run.or(is_run.then_some(session.transaction_start));
         let present = it.present(session);
         let is_known = it.occasions.contains(&present);
@@ -106,6 +111,10 @@ impl Analysis {
         let present = self.present(session);
         let earlier = self.occasions.iter().filter(|it| **it != present).cloned().collect();
         Readings { present, earlier }
+    }
+
+    pub fn has_run_in_two_styles(&self) -> bool {
+        self.styles.len() > 1
     }
 
     /// After the statement has been bound, to its end or not.

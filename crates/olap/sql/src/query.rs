@@ -15,7 +15,10 @@ use crate::bind::{Assignment, Binder, Bound, UNKNOWN_DOMAIN, check_ends, may_not
 use crate::error::from_planning;
 use crate::functions::aggregate::is_row;
 use crate::introspection::has_system_schema;
-use crate::literals::{FunctionLiteral, Occasion, Readings, changed_meaning, may_name_the_clock};
+use crate::literals::{
+    FunctionLiteral, Occasion, Readings, changed_meaning, changed_style, may_name_the_clock,
+    may_print_by_style,
+};
 use crate::lower::{Lowering, OwnPlanner};
 use crate::plan::{Collated, Named, Optimized, Rel, Scalar, bounds, totals};
 use crate::prepared::LastAnalysis;
@@ -258,6 +261,12 @@ impl Query {
             let outputs = bound.fields.into_iter().map(|field| Named::fresh(field.value)).collect();
             let rel = bound.rel.sort(bound.order).project(outputs);
             check_ends(&rel)?;
+            self.check_one_style().or_else(|refusal| {
+                match rel.any_scalar(&may_print_by_style) {
+                    true => Err(refusal),
+                    false => Ok(()),
+                }
+            })?;
             crate::bind::check_citext(&rel, catalog.definitions())?;
             Ok(Resolved { columns, rel, query: (self.clone(), parameters.to_vec()) })
         })
@@ -379,6 +388,12 @@ impl Query {
             }
         }
         Readings { present: now, earlier }
+    }
+
+    /// For a run that may print a constant. PostgreSQL's plan would have kept the text of an earlier one.
+    pub fn check_one_style(&self) -> Result<()> {
+        let has_two = self.2.as_ref().is_some_and(|last| last.lock().has_run_in_two_styles());
+        if has_two { Err(changed_style()) } else { Ok(()) }
     }
 
     /// For a literal of a function that PostgreSQL has put into the statement's plan.

@@ -127,6 +127,8 @@ void sandbox_enter(void)
         allow(rules, READ_DIRECTORIES[index], READING);
     for (size_t index = 0; index < lengthof(READ_FILES); index++)
         allow(rules, READ_FILES[index], LANDLOCK_ACCESS_FS_READ_FILE);
+    for (char *rest = pstrdup(getenv("LOCPATH") ?: ""), *locales; (locales = strsep(&rest, ":")) != NULL;)
+        allow(rules, locales, READING);
     allow(rules, pkglib_path, READING);
     get_lib_path(my_exec_path, path);
     allow(rules, path, READING);

@@ -234,6 +234,9 @@ impl Request {
         let request = self.clone();
         let (sql, beginning, has_enclosed) =
             apart(&self.memory, move || request.statements(will_run)).await?;
+        if will_run {
+            self.query.check_one_style()?;
+        }
         let (role, RowStore { catalog_turns, fallback_turns, .. }) =
             (self.tables.login(), &*self.store);
         // It would spend its little time behind its role's own cursors.
