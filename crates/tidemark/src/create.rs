@@ -8,7 +8,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use base::Mark;
+use base::{ClusterId, Mark, Owner};
 use bytes::Bytes;
 use node::bucket::{DIRECTORIES, GENESIS};
 use node::{ClusterConfig, Role, Secret, processes};
@@ -86,7 +86,8 @@ fn is_left_by_an_attempt(dir: &ClusterDir) -> Result<bool> {
         [Role::Safekeeper, Role::Store].iter().any(|it| name.starts_with(&format!("{it}-")))
             && safekeeper::cluster_in(&dir.node_dir(name)).is_ok_and(|it| it.is_none() || it == id)
     };
-    let is_bucket_own = mark.is_some() && node::deed::mark_in(&dir.bucket()) == mark;
+    let is_bucket_own =
+        mark.is_some() && node::deed::owner_in(&dir.bucket()).map(|it| it.mark) == mark;
     Ok(names_in(&dir.nodes()).iter().all(is_own)
         && (is_bucket_own || node::deed::is_vacant(&dir.bucket())))
 }
@@ -100,21 +101,31 @@ fn names_in(directory: &Path) -> Vec<String> {
         .collect()
 }
 
-/// For a copy, whose place an empty cluster must not take.
-pub async fn begin_copy(dir: &ClusterDir) -> Result<()> {
-    begin(dir).await?;
+/// For a copy, whose place an empty cluster must not take. What an earlier attempt has copied from `source` stays.
+pub async fn begin_copy(dir: &ClusterDir, source: Option<ClusterId>) -> Result<()> {
+    let owner = source.zip(saved_mark(dir)?).map(|(cluster, mark)| Owner { cluster, mark });
+    let keeps_bucket = owner.is_some() && owner == node::deed::owner_in(&dir.bucket());
+    if keeps_bucket {
+        clear_nodes(dir).await?
+    } else {
+        begin(dir).await?
+    }
     write_private(&dir.creating().join(COPY_FILE), b"")
 }
 
 /// Marks the directory as unfinished, and clears away what an earlier attempt left.
 async fn begin(dir: &ClusterDir) -> Result<()> {
+    clear_nodes(dir).await?;
+    DIRECTORIES.iter().try_for_each(|name| remove_dir(&dir.bucket().join(name)))?;
+    [GENESIS, node::deed::KEY].iter().try_for_each(|name| remove_file(&dir.bucket().join(name)))
+}
+
+async fn clear_nodes(dir: &ClusterDir) -> Result<()> {
     check_vacancy(dir)?;
     ensure_dir(&dir.creating(), PRIVATE)?;
     processes::end(&dir.homes()).await?;
     // Either directory may be a link to another disk, or its mount point.
-    names_in(&dir.nodes()).iter().try_for_each(|name| remove_dir(&dir.node_dir(name)))?;
-    DIRECTORIES.iter().try_for_each(|name| remove_dir(&dir.bucket().join(name)))?;
-    [GENESIS, node::deed::KEY].iter().try_for_each(|name| remove_file(&dir.bucket().join(name)))
+    names_in(&dir.nodes()).iter().try_for_each(|name| remove_dir(&dir.node_dir(name)))
 }
 
 /// An earlier attempt may have taken a bucket that is not ours to empty. With the same genesis and

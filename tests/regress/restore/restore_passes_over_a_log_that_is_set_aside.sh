@@ -1,9 +1,9 @@
 #!/bin/bash
 # Bug: L290
-# State: open
+# State: mended
 # Promised (restore/README.md): a restore takes back the log that a safekeeper has set aside for want of `progress`.
-# It does so only while no pageserver has a layer beyond the bucket's log, which one has within seconds of a commit. Otherwise it gives those commits up,
-# and does not say that the log is there. The controls are WAIT_FOR_LAYER=0, and KEEP_PROGRESS=1.
+# That holds too if a pageserver has a layer beyond the bucket's log, as one has within seconds of a commit.
+# The controls are WAIT_FOR_LAYER=0, and KEEP_PROGRESS=1.
 . "$(dirname "$0")/../lib.sh"
 up --query-nodes 0; q "$OLTP" -c "CREATE TABLE t (pad text)" && tm checkpoint >/dev/null 2>&1 && tm store-faults --stall >/dev/null 2>&1 || exit 2
 [ "${WAIT_FOR_LAYER:-1}" = 0 ] || q "$OLTP" -c "CREATE TABLE big AS SELECT repeat('x', 900) FROM generate_series(1, 100000)" || exit 2

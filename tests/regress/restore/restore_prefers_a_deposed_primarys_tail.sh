@@ -1,6 +1,7 @@
 #!/bin/bash
-# Bug: L80
+# Bug: L80 L290
 # State: mended
+# Cases: SET_ASIDE=0, SET_ASIDE=1
 # A safekeeper stops with a commit that no other got. The next primary goes on without it, while the store stalls. Then the two other
 # safekeepers' disks are lost. The pageserver's layers have the later, acknowledged commits: `restore` must keep those, as its dry run
 # says, and not the deposed primary's. Control: the same without that primary's last write.
@@ -23,6 +24,7 @@ trial() {
     q "$OLAP" -c "SET tidemark.max_wait = '1min'" -c "SELECT count(*) FROM filler" >/dev/null || exit 2
     [ "$(q "$OLAP" -c "SET tidemark.max_wait = '1min'" -c "$ROWS")" = acknowledged,before ] || exit 2
     sleep 1; tm down --now 2>/dev/null; rm -r "$DIR"/c/nodes/safekeeper-{1,2}
+    [ "${SET_ASIDE:-0}" = 0 ] || rm "$DIR/c/nodes/safekeeper-3/progress"
     SAID=$(tm restore --dry-run 2>/dev/null) && REACHED=$(tm restore) || exit 2
     up; GOT=$(q "$OLTP" -c "$ROWS")
     echo "The dry run said $SAID, the restore reached $REACHED, and the rows are: $GOT"

@@ -90,8 +90,26 @@ impl Kept {
         if key.split('/').skip(1).any(|part| node::bucket::DIRECTORIES.contains(&part)) {
             return true;
         }
-        let is_recent = age_in_name(key).is_none_or(|(kind, it)| it >= self.recent_from()[kind]);
-        is_recent || self.named.contains(key)
+        age_in_name(key).is_none() || self.is_recent(key) || self.named.contains(key)
+    }
+
+    /// Whether it is kept for the number that its name begins with.
+    pub fn is_recent(&self, key: &str) -> bool {
+        age_in_name(key).is_some_and(|(kind, it)| it >= self.recent_from()[kind])
+    }
+
+    /// What the oldest retained cut has, however old that is.
+    pub fn named(&self) -> impl Iterator<Item = &str> {
+        self.named.iter().map(String::as_str)
+    }
+
+    /// A later key in its directory, with no recent one between the two, if no image is beyond `furthest`.
+    pub fn next_recent(&self, key: &str, furthest: Lsn) -> Option<String> {
+        let ((_, number), (parent, _)) = age_in_name(key).zip(key.rsplit_once('/'))?;
+        let [stamps, images] = self.recent_from();
+        let ahead = [stamps..=u64::MAX, images..=furthest.0].into_iter();
+        let next = ahead.filter(|it| number <= *it.end()).map(|it| *it.start()).min()?;
+        (next > number).then(|| format!("{parent}/{next:016x}"))
     }
 
     /// The least stamp, and the least position of an image, that are kept whether or not a cut names them.
@@ -114,4 +132,29 @@ fn keys(cut: &Cut) -> impl Iterator<Item = &str> {
     let metadata = cut.tables.values().flat_map(|table| table.metadata_keys());
     let metadata = metadata.chain(cut.families.values().flat_map(|it| it.snapshot.keys()));
     cut.files().flat_map(|file| file.keys()).chain(listings).chain(cut.parts.keys()).chain(metadata)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_skips_only_what_is_not_recent() {
+        let key = |number: u64, kind: &str| format!("lake/tables/5/1/data/{number:016x}-0-{kind}");
+        for (stamp, image, furthest) in [(10, 20, 25), (20, 5, 10), (12, 10, 15)] {
+            let (newer_than, images_from) = (Stamp(stamp), Lsn(image));
+            let kept = Kept { named: HashSet::new(), newer_than, images_from };
+            let stamped = (0..30).map(|it| key(it, "0.parquet"));
+            let all = Vec::from_iter(stamped.chain((0..=furthest).map(|it| key(it, "image"))));
+            for from in &all {
+                let Some(to) = kept.next_recent(from, Lsn(furthest)) else { continue };
+                assert!(*from < to);
+                assert_eq!(
+                    all.iter().find(|it| (from..&to).contains(it) && kept.is_recent(it)),
+                    None
+                );
+            }
+            assert!(kept.next_recent(&all[0], Lsn(furthest)).is_some());
+        }
+    }
 }

@@ -223,6 +223,7 @@ pub fn is_vacant(directory: &std::path::Path) -> bool {
 }
 
 /// That of the deed in a local store's directory.
-pub fn mark_in(directory: &std::path::Path) -> Option<Mark> {
-    Some(toml::from_str::<Deed>(&std::fs::read_to_string(directory.join(KEY)).ok()?).ok()?.mark)
+pub fn owner_in(directory: &std::path::Path) -> Option<Owner> {
+    let deed: Deed = toml::from_str(&std::fs::read_to_string(directory.join(KEY)).ok()?).ok()?;
+    Some(Owner { cluster: deed.cluster, mark: deed.mark })
 }

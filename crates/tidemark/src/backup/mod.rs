@@ -56,6 +56,7 @@ pub struct BackupOptions {
 
 pub async fn backup(dir: &ClusterDir, options: BackupOptions) -> Result<()> {
     start_logging("error");
+    restore::outlast_throttling();
     let (cluster, place) = (dir.load_unless(options.config.as_deref())?, options.destination);
     if let Place::Directory(path) = &place {
         let path = ClusterDir::at(path)?;
@@ -135,13 +136,15 @@ pub async fn check(survey: &Survey) -> Result<()> {
     let Image { contents, .. } = survey.image(std::iter::empty()).await?;
     let read = async |(path, content): (&Path, &Content)| {
         let _room = room_for(content.bytes()).await;
-        content.read(survey.store(), path).await.map(drop)
+        content.read(survey.store(), path).await.map(|_| content.bytes())
     };
-    let mut reads = stream::iter(&contents).map(read).buffer_unordered(COPIES_MAX).enumerate();
-    let mut meter = Meter::start();
-    while let Some((done, read)) = reads.next().await {
-        read.context("not every position can be restored, until another backup mends this one")?;
-        meter.show(done + 1, contents.len());
+    let mut reads = stream::iter(&contents).map(read).buffer_unordered(COPIES_MAX);
+    let (mut meter, mut done, all) =
+        (Meter::start(), 0, contents.values().map(Content::bytes).sum());
+    while let Some(read) = reads.next().await {
+        done += read
+            .context("not every position can be restored, until another backup mends this one")?;
+        meter.show_bytes(done, all);
     }
     survey.rehearse(survey.reach).await
 }
@@ -321,11 +324,13 @@ async fn copy(
         let bytes = content.read(survey.store(), path).await?;
         to.put(path, bytes.clone()).await.map(|()| (path.to_string(), bytes.len() as u64))
     };
-    let (mut meter, count) = (Meter::start(), new.len());
-    let mut copies = stream::iter(new).map(copy).buffer_unordered(COPIES_MAX).enumerate();
-    while let Some((done, copied)) = copies.next().await {
+    let (mut meter, mut done, all) = (Meter::start(), 0, new.iter().map(|it| it.1.bytes()).sum());
+    let copy = async |it @ (_, content): (&Path, &Content)| (copy(it).await, content.bytes());
+    let mut copies = stream::iter(new).map(copy).buffer_unordered(COPIES_MAX);
+    while let Some((copied, bytes)) = copies.next().await {
         sizes.extend([copied?]);
-        meter.show(done + 1, count);
+        done += bytes;
+        meter.show_bytes(done, all);
     }
     Ok(())
 }

@@ -60,7 +60,7 @@ struct Source {
 impl Source {
     async fn survey(&self) -> Result<Survey> {
         match &self.backup {
-            None => Survey::take_with_deleted(&self.cluster).await,
+            None => Survey::take_to_read(&self.cluster).await,
             Some(place) => backup::survey(place).await,
         }
     }
@@ -130,11 +130,11 @@ pub(super) async fn run(
                 }
                 survey
             }
-            (None, Some(old)) => Survey::take_with_deleted(&old).await?,
+            (None, Some(old)) => Survey::take_to_read(&old).await?,
             (None, None) => {
                 let (old, _lock) = (dir.load()?, dir.lock().await?);
                 old_store = BorrowedStore::take(dir, &old).await?;
-                Survey::take_with_deleted(&old).await?
+                Survey::take_to_read(&old).await?
             }
         };
         survey.check_format().await?;
@@ -191,7 +191,7 @@ async fn make_cluster(
     ensure_dir(dir.root(), PASSABLE)?;
     let _lock = dir.lock().await?;
     check_vacancy()?;
-    create::begin_copy(dir).await?;
+    create::begin_copy(dir, options.store.is_none().then_some(source.cluster.id)).await?;
     let port = options.port.or(Some(PORT_BASE));
     let mut cluster = UpOptions::cluster_like(&source.cluster, dir, port, options.store.clone())?;
     // A backup has none.
@@ -247,7 +247,10 @@ async fn copy(
             lost.push(it.0.clone());
             manner.accept_losses.then_some(()).ok_or(it.into())
         };
-        match copier.copy_objects(&original, note, |copied, all| meter.show(copied, all)).await {
+        match copier
+            .copy_objects(&original, note, |copied, all| meter.show_bytes(copied, all))
+            .await
+        {
             Err(error) if !error.is::<Lost>() => return Err(error),
             _ => {}
         }

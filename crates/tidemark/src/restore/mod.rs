@@ -69,8 +69,13 @@ struct Manner {
     accept_losses: bool,
 }
 
+pub fn outlast_throttling() {
+    node::bucket::retry::outlast_throttling(|| progress("The store asks to slow down. Waiting."));
+}
+
 pub async fn restore(dir: &ClusterDir, options: RestoreOptions) -> Result<()> {
     start_logging("error");
+    outlast_throttling();
     let elsewhere = options.config.map(|file| NodeConfig::load(&file)).transpose()?;
     let position = match (elsewhere.map(|node| node.cluster), options.copy.is_asked_for()) {
         (source, true) => copy::run(dir, source, options.copy, options.manner).await?,
@@ -503,7 +508,12 @@ async fn salvage(
     let mut reach = committed.max(counted.reach);
     if let Some(tail) = Tail::find(&survey, &stopped, replicas).await {
         let end = reach.max(tail.commit(&survey.cluster).await.context("run the restore again")?);
-        match with_survivors(&survey.cluster, &roster, check_surveyed(&survey, end)).await {
+        let compare = async {
+            check_surveyed(&survey, end).await?;
+            let compared = if tail.is_set_aside && reach <= survey.reach { replicas } else { &[] };
+            survey.check_layers(compared, &as_client(&survey.cluster), end).await
+        };
+        match with_survivors(&survey.cluster, &roster, compare).await {
             Err(error)
                 if tail.is_set_aside && reach <= survey.reach && error.is::<OtherHistory>() =>
             {

@@ -5,7 +5,8 @@
 //! kept only if nothing that outlasts the restore can be of such a term.
 //!
 //! A safekeeper that has lost its `progress` has set its whole log aside, and may know of no commit in it.
-//! The bucket's log takes the place of that knowledge: the two are compared before anything is added.
+//! The bucket's log takes the place of that knowledge: the two are compared before anything is added, and
+//! so are the pageservers' layers beyond it.
 
 use std::collections::BTreeMap;
 
@@ -64,7 +65,8 @@ impl Tail {
         let compared = if self.is_set_aside { survey.reach } else { Lsn::ZERO };
         let committed = reports.values().map(|it| it.commit.end).fold(compared, Lsn::max);
         // Layers have only committed log, and do not say of which term.
-        if replicas.iter().any(|it| it.is_of(&survey.cluster) && it.position() > committed) {
+        let is_beyond = |it: &ReplicaDir| it.is_of(&survey.cluster) && it.position() > committed;
+        if !(self.is_set_aside && committed == compared) && replicas.iter().any(is_beyond) {
             return false;
         }
         for pageserver in survey.cluster.with_role(Role::Pageserver) {

@@ -1,7 +1,7 @@
 //! Sends one request to the store, and judges the answer.
 //!
 //! A request fails when nothing has moved for a while, and never for its size: on a slow link, a limit
-//! on the whole would have each large object begin again for ever. Two answers of S3's that
+//! on the whole would have each large object begin again for ever. Three answers of S3's that
 //! `object_store` would misread are made failures here, which are then repeated as any other.
 
 use std::sync::{Arc, Mutex};
@@ -22,7 +22,7 @@ use reqwest::{Certificate, NoProxy, Proxy};
 use tokio::time::{Instant, timeout, timeout_at};
 use wire::Tls;
 
-use super::is_on;
+use super::{is_on, retry};
 use crate::config::StoreConfig;
 
 /// Unless `AWS_TIMEOUT` gives another.
@@ -114,21 +114,34 @@ struct Transport {
 impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_copy = request.headers().contains_key("x-amz-copy-source");
-        let (head, body) = self.send(request).await?.into_parts();
-        let body = self.receive(body);
-        // Another request for that key is under way. It says nothing of what the key holds.
-        let is_conflict = head.status == StatusCode::CONFLICT;
-        // A copy is answered with 200 when it begins, and only the body says how it has ended.
-        if !(is_conflict || is_copy && head.status.is_success()) {
-            return Ok(HttpResponse::from_parts(head, body));
+        let mut pauses = retry::throttled_pauses();
+        loop {
+            let (head, body) = self.send(request.clone()).await?.into_parts();
+            let (status, body) = (head.status, self.receive(body));
+            if status.is_success() && !is_copy {
+                return Ok(HttpResponse::from_parts(head, body));
+            }
+            let body = body.bytes().await?;
+            let text = String::from_utf8_lossy(&body);
+            let says = |code: &str| text.contains(&format!("<Code>{code}</Code>"));
+            if (status == StatusCode::TOO_MANY_REQUESTS || says("SlowDown"))
+                && let Some(pause) = pauses.next()
+            {
+                tokio::time::sleep(pause).await;
+                continue;
+            }
+            // Another request for that key is under way. It says nothing of what the key holds.
+            let is_undone = status == StatusCode::CONFLICT
+                // A connection that has been idle for too long gets 400.
+                || says("RequestTimeout")
+                // A copy is answered with 200 when it begins, and only the body says how it has ended.
+                || status.is_success() && !text.contains("</CopyObjectResult>");
+            if is_undone {
+                let said = format!("the store has not done it, and says {status} {text}");
+                return Err(failure(HttpErrorKind::Request, said));
+            }
+            return Ok(HttpResponse::from_parts(head, body.into()));
         }
-        let body = body.bytes().await?;
-        let text = String::from_utf8_lossy(&body);
-        if is_conflict || !text.contains("</CopyObjectResult>") {
-            let said = format!("the store has not done it, and says {} {text}", head.status);
-            return Err(failure(HttpErrorKind::Request, said));
-        }
-        Ok(HttpResponse::from_parts(head, body.into()))
     }
 }
 

@@ -161,8 +161,19 @@ impl Versions {
 
     /// Of the objects whose names begin so.
     pub async fn histories(&self, start: &str) -> Result<HashMap<Path, History>> {
+        self.some_histories(start, |_| true, |_| None).await
+    }
+
+    /// `skip` may give a later key, if none is wanted from the one that it is given up to there.
+    pub async fn some_histories(
+        &self,
+        start: &str,
+        is_wanted: impl Fn(&Path) -> bool,
+        skip: impl Fn(&Path) -> Option<String>,
+    ) -> Result<HashMap<Path, History>> {
         let (root, prefix) = (self.key(""), self.key(start));
-        let path_of = |entry: &Version| Path::parse(entry.key.strip_prefix(&root)?).ok();
+        let parse = |key: &str| Path::parse(key.strip_prefix(&root)?).ok();
+        let path_of = |entry: &Version| parse(&entry.key).filter(&is_wanted);
         let (mut all, mut after) = (HashMap::<_, History>::new(), (String::new(), String::new()));
         if self.is_local {
             return Ok(all);
@@ -185,10 +196,13 @@ impl Versions {
             {
                 all.entry(path).or_default().markers.push(entry);
             }
-            match page.next_key_marker.filter(|_| page.is_truncated) {
-                Some(key) => after = (key, page.next_version_id_marker.unwrap_or_default()),
-                None => return Ok(all),
-            }
+            let Some(key) = page.next_key_marker.filter(|_| page.is_truncated) else {
+                return Ok(all);
+            };
+            after = match parse(&key).and_then(|last| skip(&last)) {
+                Some(later) => (self.key(&later), String::new()),
+                None => (key, page.next_version_id_marker.unwrap_or_default()),
+            };
         }
     }
 

@@ -4,7 +4,7 @@
 //! It has no cuts, since Iceberg's metadata names its bucket: the new cluster's first writes them.
 //!
 //! Merges and splits replace the source's objects meanwhile. A name stands for one content, so a copy
-//! can go on from a later survey with all that it has.
+//! can go on from a later survey with all that it has, and so can the next attempt after an interruption.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -14,8 +14,8 @@ use base::{Lsn, Owner};
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use node::ClusterConfig;
-use object_store::ObjectStore;
 use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
 
 use super::contents::{self, Content, Contents, Lost};
 use super::{COPIES_MAX, Survey, room_for};
@@ -27,6 +27,8 @@ pub struct Copier {
     /// With none, it only reads all that it would copy.
     to: Option<(Arc<dyn ObjectStore>, Owner)>,
     copied: HashSet<Path>,
+    /// What an earlier attempt has written. It counts once it has been read back.
+    left: HashSet<Path>,
 }
 
 /// The database at a position, as one survey has it.
@@ -69,23 +71,37 @@ impl Survey {
 
 impl Copier {
     pub async fn begin(cluster: Option<&ClusterConfig>) -> Result<Copier> {
-        let store = OptionFuture::from(cluster.map(empty_bucket)).await.transpose()?;
-        Ok(Copier { to: store.zip(cluster.map(ClusterConfig::owner)), copied: HashSet::new() })
+        let (store, left) = OptionFuture::from(cluster.map(claim)).await.transpose()?.unzip();
+        let (to, left) = (store.zip(cluster.map(ClusterConfig::owner)), left.unwrap_or_default());
+        Ok(Copier { to, copied: HashSet::new(), left })
     }
 
     /// Those that it does not have yet. `lost` says whether to go on without one, and `report` is told
-    /// how many have been copied, and of how many.
+    /// how many bytes have been copied, and of how many.
     pub async fn copy_objects(
         &mut self,
         Original { survey, objects, .. }: &Original<'_>,
         mut lost: impl FnMut(Lost) -> Result<()>,
-        mut report: impl FnMut(usize, usize),
+        mut report: impl FnMut(u64, u64),
     ) -> Result<()> {
-        let Copier { to, copied } = self;
+        let Copier { to, copied, left } = self;
+        if let Some((to, _)) = &*to {
+            let useless = left.extract_if(|path| !objects.contains_key(path)).collect();
+            let cleared = node::bucket::delete_all(&**to, useless).await;
+            cleared.context("cannot clear away an earlier attempt")?;
+        }
         let wanted = Vec::from_iter(objects.iter().filter(|(path, _)| !copied.contains(path)));
-        let mut done = objects.len() - wanted.len();
+        let all = objects.values().map(Content::bytes).sum();
+        let mut done = all - wanted.iter().map(|(_, content)| content.bytes()).sum::<u64>();
         let copy = async |(path, content): (&Path, &Content)| {
             let _room = room_for(content.bytes()).await;
+            // What the source has lost since is refused, as by a dry run.
+            if let Some((to, _)) = to.as_ref().filter(|_| left.contains(path))
+                && survey.store.head(path).await.is_ok()
+                && content.read(&**to, path).await.is_ok()
+            {
+                return Ok(path.clone());
+            }
             let bytes = content.read(&*survey.store, path).await?;
             if let Some((to, _)) = &*to {
                 node::bucket::put_and_check(&**to, path, bytes).await?;
@@ -98,12 +114,14 @@ impl Copier {
         let mut copies = stream::iter(wanted).map(copy).buffer_unordered(COPIES_MAX);
         while let Some(copy) = copies.next().await {
             match copy {
-                Ok(path) => drop(copied.insert(path)),
+                Ok(path) => {
+                    done += objects[&path].bytes();
+                    copied.insert(path);
+                }
                 Err(error) => outcome = outcome.and(lost(error.downcast()?)),
             }
             has_failed.set(outcome.is_err());
-            done += 1;
-            report(done, objects.len());
+            report(done, all);
         }
         outcome
     }
@@ -128,14 +146,11 @@ impl Copier {
     }
 }
 
-async fn empty_bucket(cluster: &ClusterConfig) -> Result<Arc<dyn ObjectStore>> {
+/// No node has run on the bucket yet, so whatever it holds is from an attempt that was cut short.
+async fn claim(cluster: &ClusterConfig) -> Result<(Arc<dyn ObjectStore>, HashSet<Path>)> {
     node::deed::claim(cluster).await?;
     let store = node::bucket::open(&cluster.store)?;
-    // No node has run on the bucket yet, so whatever it holds is from an attempt that was cut short.
-    for directory in node::bucket::DIRECTORIES {
-        let left = store.list(Some(&directory.into())).map_ok(|it| it.location).try_collect();
-        let clear = async { node::bucket::delete_all(&*store, left.await?).await };
-        clear.await.context("cannot clear away an earlier attempt")?;
-    }
-    Ok(store)
+    let listings = node::bucket::DIRECTORIES.map(|it| store.list(Some(&it.into())));
+    let left = stream::select_all(listings).map_ok(|it| it.location).try_collect().await;
+    Ok((store, left.context("cannot list what an earlier attempt has left")?))
 }

@@ -72,7 +72,7 @@ pub struct Survey {
     genesis: LogEnd,
     shards: Vec<(Bucket, Stored)>,
     runs: Vec<archive::Run>,
-    /// There if `store` is a view, in which some objects have been undeleted.
+    /// There if `store` is a view, in which the objects that are needed have been undeleted.
     undeleted: Option<Arc<undelete::Undeleted>>,
     /// There if the bucket is a backup, from which no cluster has gone on yet.
     backup: Option<Backup>,
@@ -126,7 +126,7 @@ impl Survey {
         })
     }
 
-    /// How many objects a restore will undelete.
+    /// How many objects a restore will undelete. It looks for the files that only cuts need when it begins.
     pub fn deleted_objects(&self) -> usize {
         self.undeleted.as_ref().map_or(0, |it| it.count())
     }
@@ -214,8 +214,13 @@ impl Survey {
     }
 
     /// Makes the bucket what this survey has seen. Only the one that it gives can write.
-    async fn carry_out(self) -> Result<Survey> {
-        if self.undeleted.is_none() && self.backup.is_none() && self.vacancies.is_empty() {
+    async fn carry_out(mut self) -> Result<Survey> {
+        self.need_cuts().await;
+        if self.deleted_objects() == 0 && self.backup.is_none() && self.vacancies.is_empty() {
+            if let Some(undeleted) = self.undeleted.take() {
+                self.store = undeleted.store.clone();
+                self.shards.iter_mut().for_each(|(it, _)| *it = it.in_store(self.store.clone()));
+            }
             return Ok(self);
         }
         self.plan(self.reach).await?;

@@ -3,9 +3,13 @@
 //! A pageserver keeps no log, so its layers go into the bucket in place of that. No shard can then
 //! catch up with another, so all are cut where the shortest ends. The new epoch begins there.
 
+use std::ops::Range;
+
 use anyhow::{Result, ensure};
-use base::{LogEnd, Lsn};
-use futures::TryStreamExt;
+use base::{LogEnd, Lsn, OtherHistory};
+use futures::{Stream, TryStreamExt, stream};
+use logclient::LogReader;
+use node::NodeConfig;
 use pgformat::record::Record;
 use pgformat::wal::Scanner;
 
@@ -73,18 +77,56 @@ impl Survey {
         if archive::covering(self.runs.clone(), &(start..self.reach)).is_err() {
             return Ok(None);
         }
-        let mut digest = Digest { end: start, checksum: 0 };
+        let pieces = archive::read(&*self.store, start..self.reach).await?;
+        self.digest_of(start..self.reach, pieces).await.map(Some)
+    }
+
+    /// Fails unless the safekeepers' log up to `end` has the records that the directories have beyond the bucket.
+    pub async fn check_layers(
+        &self,
+        all: &[ReplicaDir],
+        client: &NodeConfig,
+        end: Lsn,
+    ) -> Result<()> {
+        for replica in all.iter().filter(|it| it.is_of(&self.cluster)) {
+            let range = self.reach..end.min(replica.position());
+            if range.is_empty() {
+                continue;
+            }
+            let next = async |mut reader: LogReader| {
+                anyhow::Ok(Some((reader.next().await?.bytes, reader)))
+            };
+            let pieces = stream::try_unfold(LogReader::new(client, range.start), next);
+            ensure!(
+                self.digest_of(range.clone(), pieces).await?
+                    == replica.digest(range.start, range.end)?,
+                OtherHistory { what: "a pageserver's directory", position: range.end }
+            );
+        }
+        Ok(())
+    }
+
+    /// Of the records that end in `range`. The pieces begin at its start.
+    async fn digest_of(
+        &self,
+        range: Range<Lsn>,
+        pieces: impl Stream<Item = Result<impl AsRef<[u8]>>>,
+    ) -> Result<Digest> {
+        let (mut digest, mut read) = (Digest { end: range.start, checksum: 0 }, range.start);
         let mut scanner =
-            Scanner::new(self.cluster.id, LogEnd { end: start, last_record: Lsn::ZERO });
-        let mut pieces = Box::pin(archive::read(&*self.store, start..self.reach).await?);
-        while let Some(piece) = pieces.try_next().await? {
-            let mut bytes = &piece[..];
-            while let Some(raw) = scanner.next(&mut bytes)? {
+            Scanner::new(self.cluster.id, LogEnd { end: range.start, last_record: Lsn::ZERO });
+        let mut pieces = Box::pin(pieces);
+        while read < range.end
+            && let Some(piece) = pieces.try_next().await?
+        {
+            let mut bytes = piece.as_ref();
+            read = read + bytes.len() as u64;
+            while let Some(raw) = scanner.next(&mut bytes)?.filter(|it| it.end <= range.end) {
                 let mark = Mark::of_commit(&Record::parse(&raw)?);
                 digest.add(raw.end, mark.unwrap_or(Mark::Checksum(raw.checksum())))?;
             }
         }
-        Ok(Some(digest))
+        Ok(digest)
     }
 
     /// Adds what is [unpublished](Survey::unpublished) to the bucket. The epoch must have been ended.
