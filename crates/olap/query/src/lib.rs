@@ -7,6 +7,7 @@
 mod account;
 mod catalog_host;
 mod choice;
+mod company;
 mod engine;
 mod follower;
 #[doc(hidden)]

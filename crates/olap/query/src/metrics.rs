@@ -19,6 +19,7 @@ pub struct Metrics {
     pub tail_rows: IntGauge,
     pub foreseen_rows: IntGauge,
     pub tables_behind: IntGauge,
+    pub shared_leaps: IntCounter,
     pub memory_bytes: IntGauge,
     pub waiting: IntGaugeVec,
     pub running: IntGaugeVec,
@@ -62,6 +63,10 @@ fn register() -> prometheus::Result<Metrics> {
         foreseen_rows: register_int_gauge!(
             name("foreseen_rows"),
             "Rows of large open transactions that are ready for their commits"
+        )?,
+        shared_leaps: register_int_counter!(
+            name("shared_leaps_total"),
+            "Times that a table which was behind was moved together with others"
         )?,
         tables_behind: register_int_gauge!(
             name("tables_behind"),

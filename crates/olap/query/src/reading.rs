@@ -6,13 +6,14 @@ use std::sync::Arc;
 use anyhow::Result;
 use base::Lsn;
 use feed::{Known, ReadAt, Request, Target};
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use pageclient::{Hold, Holder};
 use parking_lot::Mutex;
 use rows::{Catalog, TableId};
 use tokio::sync::OnceCell;
 use types::{Error, SqlState};
 
+use crate::company::{self, Errand};
 use crate::follower::Laggard;
 use crate::positions::Positions;
 use crate::snapshot::Snapshot;
@@ -106,8 +107,7 @@ impl View {
         let from_nothing = |table| (table, Laggard::new(Snapshot::of_one(Arc::default(), table)));
         let mut laggards = self.laggards.clone();
         laggards.extend(hit.copied().map(from_nothing));
-        let target = Target { position: self.position, catalog: self.catalog.clone() };
-        Some(View::at(target, self.is_known_safe, self.start.clone(), laggards, holder))
+        Some(View::at(self.target(), self.is_known_safe, self.start.clone(), laggards, holder))
     }
 
     /// The oldest position that must be retained to read from here.
@@ -156,9 +156,7 @@ impl View {
             }
             Ok(())
         };
-        let alone = |table| self.load_laggard(table, positions);
-        let apart = futures::stream::iter(behind).map(alone).buffer_unordered(LOADS_AT_ONCE);
-        tokio::try_join!(together, apart.try_collect::<()>())?;
+        tokio::try_join!(together, self.load_laggards(behind, positions))?;
         let proofs = futures::stream::iter(tables.clone()).map(|it| self.prove(it, positions));
         proofs.buffer_unordered(LOADS_AT_ONCE).try_collect().await
     }
@@ -180,15 +178,30 @@ impl View {
         cell.get_or_try_init(|| find).await.map(drop)
     }
 
-    async fn load_laggard(&self, table: TableId, positions: &Positions) -> Result<()> {
-        let bring = async {
+    async fn load_laggards(&self, tables: BTreeSet<TableId>, positions: &Positions) -> Result<()> {
+        let mut starts = Vec::new();
+        for table in tables {
             let nearest = match self.laggards.get(&table) {
                 Some(laggard) => laggard.after_its_leap().await,
                 None => Snapshot::of_one(self.start.cut.clone(), table).into(),
             };
-            self.bring(&nearest, [table].into(), positions).await
-        };
-        self.cell(table).get_or_try_init(|| bring).await.map(drop)
+            match nearest.position == self.position {
+                true => drop(self.cell(table).set(nearest)),
+                false => starts.push((table, nearest)),
+            }
+        }
+        let mut loads = Vec::new();
+        for (table, leap) in company::leaps(starts, &self.target(), Errand::Statement, positions) {
+            let cell = self.cell(table);
+            loads.push(
+                async move { cell.get_or_try_init(|| leap.map_ok(Arc::new)).await.map(drop) },
+            );
+        }
+        futures::stream::iter(loads).buffer_unordered(LOADS_AT_ONCE).try_collect().await
+    }
+
+    fn target(&self) -> Target {
+        Target { position: self.position, catalog: self.catalog.clone() }
     }
 
     async fn bring(
@@ -200,8 +213,7 @@ impl View {
         if from.position == self.position {
             return Ok(from.clone());
         }
-        let target = Target { position: self.position, catalog: self.catalog.clone() };
-        Ok(from.leap(tables, &target, None, positions).await?.into())
+        Ok(from.leap(tables, &self.target(), None, None, positions).await?.into())
     }
 
     fn cell(&self, table: TableId) -> Arc<OnceCell<Arc<Snapshot>>> {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use base::Lsn;
 use feed::{Diff, News, Request, Target};
 use lake::{Cut, DataFile};
-use rows::{Catalog, Cursor, Table, TableId, Xid};
+use rows::{Catalog, Cursor, Patience, Table, TableId, Xid};
 use types::{Error, SqlState};
 
 use crate::positions::Positions;
@@ -148,16 +148,17 @@ impl Snapshot {
         older.chain([&self.cut]).map(|cut| cut.position).filter(|it| *it > Lsn::ZERO).min()
     }
 
-    /// Moves some tables, none of them behind, to a later position, however long that takes.
+    /// Moves some tables, none of them behind, to a later position. With no `patience`, none is left behind for its size.
     pub async fn leap(
         &self,
         tables: BTreeSet<TableId>,
         to: &Target,
         foresees: Option<u64>,
+        patience: Option<Patience>,
         Positions { feed, space, history, .. }: &Positions,
     ) -> Result<Snapshot> {
         let mut request = Request::only(tables.clone(), self.cursor.clone(), to);
-        request.scope.foresees = foresees;
+        (request.scope.foresees, request.scope.patience) = (foresees, patience);
         let history = Some(&**history).filter(|it| it.reaches(self.position));
         request.scope.ended_values = history.map(History::wanted).unwrap_or_default();
         let diff = feed.diff_or_whole(request).await?;

@@ -7,8 +7,8 @@ use futures::{StreamExt, stream};
 use node::State;
 use rand::random_range;
 use rand::seq::IndexedRandom;
-use testkit::Cluster;
 use testkit::oracle::Oracle;
+use testkit::{Cluster, wait_until};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Error};
 
@@ -157,6 +157,50 @@ async fn tables_that_keep_falling_behind_read_the_same() {
     churn.stop().await;
     cluster.compact().await;
     cluster.assert_no_image_was_refused();
+    cluster.verify().await;
+}
+
+/// Each change is too much for a step, so most partitions are left behind. The first is too large for a shared leap too.
+#[tokio::test(flavor = "multi_thread")]
+async fn partitions_that_leap_together_read_the_same() {
+    let options = ["--step-blocks", "32", "--cut-interval", "1s", "--shards", "2"];
+    let cluster = Cluster::start_engine_alone(&options).await;
+    let (writer, slow) = (cluster.connect().await, cluster.connect().await);
+    let setup = "CREATE TABLE scan (day int, n int, note text) PARTITION BY LIST (day);
+        DO $$ BEGIN FOR day IN 0..59 LOOP
+            EXECUTE format('CREATE TABLE scan_%s PARTITION OF scan FOR VALUES IN (%1$s)', day);
+        END LOOP; END $$";
+    writer.batch_execute(setup).await.unwrap();
+    let changes = [
+        "INSERT INTO scan SELECT n % 60, n FROM generate_series(1, 300) n
+            UNION ALL SELECT 0, n FROM generate_series(1, 9000) n",
+        "UPDATE scan SET day = (day + 7) % 60, note = md5(n::text) WHERE n BETWEEN 1 AND 100",
+        "BEGIN; DELETE FROM scan WHERE n > 0 AND n % 7 = 0; SAVEPOINT kept; UPDATE scan SET note = 'lost' WHERE n > 0;
+            ROLLBACK TO kept; COMMIT",
+    ];
+    let write = async {
+        for round in 0.. {
+            let open = "BEGIN; INSERT INTO scan SELECT n, -n FROM generate_series(0, 59) n";
+            slow.batch_execute(open).await.unwrap();
+            for change in changes {
+                writer.batch_execute(change).await.unwrap();
+            }
+            slow.batch_execute(if round % 3 == 0 { "ROLLBACK" } else { "COMMIT" }).await.unwrap();
+            let emptied = format!("TRUNCATE scan_0, scan_{}", 1 + round % 59);
+            writer.batch_execute(&emptied).await.unwrap();
+        }
+    };
+    let check = async {
+        let shared = async || cluster.metric("query-1", "tidemark_query_shared_leaps_total").await;
+        wait_until("shared leaps", async || shared().await > 0.0).await;
+        check_the_tip(&cluster, 8 * scale()).await;
+    };
+    tokio::select! {
+        () = write => {}
+        () = check => {}
+    }
+    drop((writer, slow));
+    cluster.checkpoint().await;
     cluster.verify().await;
 }
 

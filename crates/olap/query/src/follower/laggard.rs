@@ -1,16 +1,17 @@
 //! A table that the steps have left behind, and that moves by leaps of its own until it is level.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use base::Lsn;
 use feed::Target;
 use rows::TableId;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
+use crate::company::{self, Errand};
 use crate::positions::Positions;
 use crate::snapshot::Snapshot;
 use crate::task::Task;
@@ -18,23 +19,6 @@ use crate::task::Task;
 /// After a failure it rests for four times as long as that took, and twice as long as the last time.
 const REST_MIN: Duration = Duration::from_millis(500);
 const REST_MAX: Duration = Duration::from_secs(30);
-
-/// Each has a few pieces in flight.
-static LEAPS: Semaphore = Semaphore::const_new(32);
-
-/// A load into many partitions queues for all of those. So tables with the same columns also share one of these.
-static SPARE_LEAPS: [Semaphore; 64] = [const { Semaphore::const_new(1) }; 64];
-
-async fn turn(table: TableId, target: &Target) -> impl Send + use<> {
-    let columns = target.catalog.table(table).into_iter().flat_map(|it| it.columns.iter());
-    let mut hasher = DefaultHasher::new();
-    columns.for_each(|column| column.name.hash(&mut hasher));
-    tokio::select! {
-        biased;
-        turn = LEAPS.acquire() => turn,
-        turn = SPARE_LEAPS[hasher.finish() as usize % SPARE_LEAPS.len()].acquire() => turn,
-    }
-}
 
 #[derive(Clone)]
 pub struct Laggard {
@@ -93,48 +77,57 @@ impl Laggard {
         self.furthest()
     }
 
-    /// Begins a leap, unless one is under way or needless, or it rests. Says whether it did.
-    pub fn leap(
-        &mut self,
-        table: TableId,
+    /// Begins their leaps, but for those that have one under way, need none, or rest. Says whether it began any.
+    pub fn send(
+        all: &mut BTreeMap<TableId, Laggard>,
         to: &Target,
         positions: &Arc<Positions>,
         done: &Arc<Notify>,
     ) -> bool {
-        if self.leap.is_none() && self.rows.bloated(&positions.space).any(|it| it == table) {
-            let (rows, positions) = (self.rows.clone(), positions.clone());
-            let task = Task::spawn(done.clone(), async move {
-                let condensed = spawn_blocking(move || {
-                    let condensed = rows.condensed(table, &positions.lake, &positions.space);
-                    tokio::runtime::Handle::current().block_on(condensed).into()
-                });
-                condensed.await.map_err(|error| error.to_string())
-            });
-            let (to, began) = (self.rows.position, Instant::now());
-            self.leap = Some(Leap { to, condenses: true, began, task });
-            return true;
+        let (mut has_begun, mut starts) = (false, Vec::new());
+        for (&table, it) in all.iter_mut().filter(|(_, it)| it.leap.is_none()) {
+            if it.rows.bloated(&positions.space).any(|it| it == table) {
+                it.condense(table, positions, done);
+                has_begun = true;
+            } else if it.is_due(to, positions) {
+                starts.push((table, it.rows.clone()));
+            }
         }
+        for (table, leap) in company::leaps(starts, to, Errand::Following, positions.clone()) {
+            let task = Task::spawn(done.clone(), async move {
+                let landed = leap.await.map_err(|error| format!("{error:#}"))?;
+                match landed.cursor.failure(table) {
+                    Some(why) => Err(why.to_owned()),
+                    None => Ok(landed.into()),
+                }
+            });
+            let leap = Leap { to: to.position, condenses: false, began: Instant::now(), task };
+            all.entry(table).and_modify(|it| it.leap = Some(leap));
+            has_begun = true;
+        }
+        has_begun
+    }
+
+    fn is_due(&self, to: &Target, positions: &Positions) -> bool {
         let rests = self.setback.as_ref().is_some_and(|it| Instant::now() < it.until);
         // It is not taken back into the steps until all is foreseen, and no more log may come.
         let has_work = self.rows.position < to.position
             || self.rows.position == to.position
                 && self.rows.cursor.has_more_to_foresee(positions.large_blocks);
-        if self.leap.is_some() || rests || !has_work {
-            return false;
-        }
-        let (from, target, positions) = (self.rows.clone(), to.clone(), positions.clone());
+        has_work && !rests
+    }
+
+    fn condense(&mut self, table: TableId, positions: &Arc<Positions>, done: &Arc<Notify>) {
+        let (rows, positions) = (self.rows.clone(), positions.clone());
         let task = Task::spawn(done.clone(), async move {
-            let _turn = turn(table, &target).await;
-            let landed =
-                from.leap([table].into(), &target, Some(positions.large_blocks), &positions);
-            let landed = landed.await.map_err(|error| format!("{error:#}"))?;
-            match landed.cursor.failure(table) {
-                Some(why) => Err(why.to_owned()),
-                None => Ok(landed.into()),
-            }
+            let condensed = spawn_blocking(move || {
+                let condensed = rows.condensed(table, &positions.lake, &positions.space);
+                tokio::runtime::Handle::current().block_on(condensed).into()
+            });
+            condensed.await.map_err(|error| error.to_string())
         });
-        self.leap = Some(Leap { to: to.position, condenses: false, began: Instant::now(), task });
-        true
+        let (to, began) = (self.rows.position, Instant::now());
+        self.leap = Some(Leap { to, condenses: true, began, task });
     }
 
     pub fn give_up_leap_past(&mut self, position: Lsn) {

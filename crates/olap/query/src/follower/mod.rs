@@ -40,6 +40,10 @@ const QUICK_LEAP: Duration = Duration::from_millis(50);
 /// For laggards that have rested, and bridges that have failed.
 const TICK: Duration = Duration::from_millis(250);
 
+/// Tending visits every laggard. With many, it waits so much longer than it took, and then finds more that have landed.
+const MANY_LAGGARDS: usize = 64;
+const REST_FACTOR: u32 = 8;
+
 struct Follower {
     positions: Arc<Positions>,
     cuts: Cuts,
@@ -137,9 +141,18 @@ impl Follower {
                 self.start_from(cut);
                 return Ok(None);
             }
+            let began = Instant::now();
             if self.tend() {
                 self.publish();
             }
+            let (rest, are_many) =
+                (began.elapsed() * REST_FACTOR, self.laggards.len() >= MANY_LAGGARDS);
+            let next_to_tend = async {
+                if are_many {
+                    sleep(rest.min(TICK)).await;
+                }
+                timeout(TICK, done.notified()).await
+            };
             tokio::select! {
                 biased;
                 () = positions.space.damaged() => {
@@ -157,7 +170,7 @@ impl Follower {
                 }
                 outcome = &mut work => return Ok(Some(outcome)),
                 changed = self.cuts.changed() => changed?,
-                _ = timeout(TICK, done.notified()) => {}
+                _ = next_to_tend => {}
             }
         }
     }
@@ -228,10 +241,7 @@ impl Follower {
     }
 
     fn send_laggards_to(&mut self, target: &Target) -> bool {
-        let leap = |(table, laggard): (&TableId, &mut Laggard)| {
-            laggard.leap(*table, target, &self.positions, &self.done)
-        };
-        self.laggards.iter_mut().map(leap).filter(|has_begun| *has_begun).count() > 0
+        Laggard::send(&mut self.laggards, target, &self.positions, &self.done)
     }
 
     /// A table that the cut has behind keeps what this node has of it, if that is further on.
