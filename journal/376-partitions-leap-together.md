@@ -25,8 +25,8 @@ A statement that waits for many laggards shares its last differences in the same
 
 | | Before, release build | After, development build |
 |---|--:|--:|
-| CPU of the query node, s | About 42 | 2.9 |
-| CPU of the pageservers, s | About 45 | 3.1 |
+| CPU of the query node, s | 43 | 2.9 |
+| CPU of the pageservers, s | 48 | 3.1 |
 | Until published, s | 48 | 22 |
 
 The figures before include making the partitions, which took 1.4 and 3.6 s in the second run. `partitions_that_leap_together_read_the_same` compares with the row store under updates that move rows, open transactions and truncations.

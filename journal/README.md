@@ -118,6 +118,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [136](136-a-sweep-lists-what-has-grown-old.md) A sweep lists what has grown old
 - [215](215-verify-and-restore-in-pieces.md) `verify` in pieces, and copies bounded by bytes
 - [276](276-an-epoch-has-random-digits.md) An epoch has random digits
+- [375](375-a-restore-asks-for-what-is-missing.md) A restore asks for what is missing, and a copy goes on
 
 ## From pages to rows, and the lake
 
@@ -184,6 +185,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [305](305-totals-belong-to-a-position.md) Totals belong to a position
 - [306](306-totals-in-the-bucket-not-built.md) Totals in the bucket, not built
 - [325](325-bounds-on-the-bare-column-that-are-only-too-wide.md) Bounds on the bare column, which are only ever too wide
+- [376](376-partitions-leap-together.md) Partitions that are behind leap together
 
 ## The peak, and size
 
