@@ -68,6 +68,7 @@ pub struct Arrival {
     pub is_parked: bool,
     /// By the last of them.
     pub is_asleep: bool,
+    pub lends_turn: bool,
 }
 
 /// How a login ended.
@@ -298,6 +299,7 @@ impl Backend {
             let length = payload.len();
             self.replies.extend_from_slice(payload);
             arrival.is_asleep = length == 0;
+            arrival.lends_turn = length == 0 && needed.0 == FRAME_LENDS;
             if length > 0 {
                 arrival.needed = arrival.needed.max(needed);
             } else {

@@ -27,6 +27,7 @@ mod runner;
 mod session;
 mod shape;
 mod silence;
+mod sleepers;
 mod turns;
 mod waiting;
 mod workers;

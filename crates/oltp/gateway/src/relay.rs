@@ -30,7 +30,7 @@ pub enum Event {
     /// The backend waits for something other than the primary's capacity.
     Parked,
     /// The backend has left its core, perhaps only for a moment.
-    Asleep,
+    Asleep { lends_turn: bool },
 }
 
 /// Finds a backend that is sure to be idle, though its last messages had no answer: a Flush after a Sync, or the
@@ -91,6 +91,7 @@ pub struct Relay<'a> {
     has_waited_for_client: bool,
     is_parked: bool,
     is_asleep: bool,
+    lends_turn: bool,
     has_client_ended: bool,
     has_backend_heard_all: bool,
 }
@@ -122,6 +123,7 @@ impl<'a> Relay<'a> {
             has_waited_for_client: false,
             is_parked: false,
             is_asleep: false,
+            lends_turn: false,
             has_client_ended: false,
             has_backend_heard_all: false,
         }
@@ -163,7 +165,7 @@ impl<'a> Relay<'a> {
         } else if std::mem::replace(&mut self.is_waiting, is_waiting) != is_waiting {
             Poll::Ready(Ok(Event::Waiting(is_waiting)))
         } else if std::mem::take(&mut self.is_asleep) {
-            Poll::Ready(Ok(Event::Asleep))
+            Poll::Ready(Ok(Event::Asleep { lends_turn: self.lends_turn }))
         } else {
             Poll::Pending
         }
@@ -245,9 +247,9 @@ impl<'a> Relay<'a> {
 
     /// Returns whether the visit is over.
     pub fn pass_replies(&mut self) -> io::Result<bool> {
-        let Arrival { needed, is_parked, is_asleep } = self.backend.unframe()?;
+        let Arrival { needed, is_parked, is_asleep, lends_turn } = self.backend.unframe()?;
         self.is_parked |= is_parked;
-        self.is_asleep = is_asleep;
+        (self.is_asleep, self.lends_turn) = (is_asleep, lends_turn);
         if needed > Lsn::ZERO {
             self.client.hold(&self.backend.leader.gate, needed, self.reply_bytes_left == 0);
         }

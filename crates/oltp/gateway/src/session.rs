@@ -372,7 +372,7 @@ impl<'a> Session<'a> {
         );
         let mut turn = tokio::select! {
             biased;
-            turn = gateway.crowd_turns.take_for(&mut luggage.crowding, &pool.turns) => turn,
+            turn = gateway.crowd_turns.take_for(&mut luggage.crowding, luggage.shape, &pool.turns) => turn,
             turn = pool.preparing.take(), if only_prepares => turn,
             turn = pool.turns.get_by(&gateway.crowds, luggage.shape), if may_get_by => turn,
             outcome = waiting.until_urgent_with(self.ticket.as_ref()) => outcome.map(|()| pool.turns.go_without())?,
@@ -510,13 +510,16 @@ impl<'a> Session<'a> {
                             true => Length::Long,
                             false => Length::Brief,
                         };
-                        turn.iter().for_each(|turn| turn.note_outcome(self.luggage.crowding));
+                        if let Some(turn) = turn {
+                            turn.note_outcome(&mut self.luggage.crowding, self.luggage.shape);
+                        }
                         if self.luggage.crowding.was_just_met() {
                             self.gateway.crowds.note(self.luggage.shape);
                         }
                         return Ok(length);
                     }
-                    (_, None) | (Event::Asleep, _) => {}
+                    (_, None) | (Event::Asleep { lends_turn: false }, _) => {}
+                    (Event::Asleep { lends_turn: true }, Some(turn)) => turn.lend(),
                     (Event::Parked, Some(turn)) if !is_in_crowd => {
                         turn.park();
                         is_long = true;

@@ -52,6 +52,11 @@ pub fn count_if_whole_requests(input: &[u8]) -> Option<u64> {
 pub struct Shape(u64);
 
 impl Shape {
+    /// Its place in a table whose index has so many bits.
+    pub fn index(self, bits: u32) -> usize {
+        (self.0 >> (u64::BITS - bits)) as usize
+    }
+
     fn with(self, word: u64) -> Shape {
         Shape((self.0.rotate_left(5) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15))
     }
@@ -172,7 +177,7 @@ impl Default for Lengths {
 
 impl Lengths {
     fn strikes(&self, shape: Shape) -> &AtomicU8 {
-        &self.0[(shape.0 >> (u64::BITS - u16::BITS)) as usize]
+        &self.0[shape.index(u16::BITS)]
     }
 
     pub fn is_brief(&self, shape: Shape) -> bool {

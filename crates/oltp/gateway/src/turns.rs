@@ -1,8 +1,9 @@
 //! Admission: how many sessions may give the primary work at once.
 //!
 //! A session takes a turn for each visit to a backend, in the order of asking. When the primary slows
-//! down, turns last longer and fewer visits begin. Two things keep that from stopping everyone:
+//! down, turns last longer and fewer visits begin. Three things keep that from stopping everyone:
 //!
+//! - A visit whose backend sleeps *lends* its turn for the rest of that request, if there is [room](crate::sleepers).
 //! - A visit that is *parked* gives its turn back. It waits for a lock that does not change hands, a
 //!   timer, another server or its own client, and so its slowness says nothing about the primary's.
 //! - A visit that works for long becomes *overdue*, and goes on without a turn. It may be a large
@@ -10,7 +11,7 @@
 //!
 //! What suits the cores is still too many for one row: each waiter makes it slower for all. So sessions
 //! that have lately been in such a crowd take their turns from a much smaller set, which workers share.
-//! Until a new crowd has been sorted out, requests that look unlike it get by.
+//! That set grows while few of its visits meet a crowd after all. Until a new crowd has been sorted out, requests that look unlike it get by.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use tokio::time::sleep;
 
 use crate::metrics::{self, Counted};
 use crate::shape::{Crowds, Shape};
+use crate::sleepers::{Place, Sleepers, Sleeps};
 
 /// A turn has so many shares while a request is at the backend. Between the statements of a
 /// transaction it keeps one: the backend uses no core then, but it holds locks and a snapshot.
@@ -31,6 +33,8 @@ const PATIENCE_MIN: Duration = Duration::from_millis(20);
 const PATIENCE_MAX: Duration = Duration::from_secs(2);
 
 const CROWD_TURNS: [usize; 2] = [7, 2];
+/// The first set gains a share with each visit that meets no crowd, and loses so many with each that does.
+const SHARES_LOST_IN_A_CROWD: usize = 7;
 /// One transaction in a crowd counts for so many that were in none, since only some of a session's
 /// transactions may want the row.
 const CROWDING_VISITS: u8 = 16;
@@ -49,6 +53,7 @@ pub struct Crowding {
     /// Its last visit met one, as was expected.
     is_confirmed: bool,
     was_ever_confirmed: bool,
+    sleeps: Sleeps,
 }
 
 impl Crowding {
@@ -74,6 +79,7 @@ impl Crowding {
 }
 
 /// The turns of all the sessions that crowd at locks. They do not grow with the cores, since one row does not.
+/// Nor are they lent, since waiting is what a crowd does.
 pub struct CrowdTurns {
     for_all: Turns,
     /// So that a session which met a crowd by chance does not queue behind all of it.
@@ -82,19 +88,30 @@ pub struct CrowdTurns {
 
 impl CrowdTurns {
     pub fn new(pool_size: usize) -> CrowdTurns {
-        let [for_all, for_unconfirmed] = CROWD_TURNS.map(|count| Turns::new(count.min(pool_size)));
+        let never_lent = |count: usize| Turns {
+            sleepers: Sleepers::beside(0),
+            ..Turns::new(count.min(pool_size))
+        };
+        let [mut for_all, for_unconfirmed] = CROWD_TURNS.map(never_lent);
+        for_all.gained_shares_max = (pool_size - for_all.count) * SHARES;
         CrowdTurns { for_all, for_unconfirmed }
     }
 
     /// One of these, or else one of the worker's `own`.
-    pub async fn take_for<'a>(&'a self, crowding: &mut Crowding, own: &'a Turns) -> Turn<'a> {
+    pub async fn take_for<'a>(
+        &'a self,
+        crowding: &mut Crowding,
+        shape: Shape,
+        own: &'a Turns,
+    ) -> Turn<'a> {
         if !crowding.is_expected() {
+            let place = own.sleepers.reserve(crowding.sleeps, shape).await;
             if let Some(turn) = own.try_take() {
-                return turn;
+                return turn.with(place);
             }
             let turn = own.take().await;
             if !own.presume(crowding) {
-                return turn;
+                return turn.with(place);
             }
         }
         metrics::CROWD_VISITS.inc();
@@ -109,7 +126,9 @@ impl CrowdTurns {
 
 pub struct Turns {
     count: usize,
+    gained_shares_max: usize,
     free_shares: Semaphore,
+    sleepers: Sleepers,
     books: Mutex<Books>,
 }
 
@@ -118,6 +137,7 @@ struct Books {
     /// Shares that open transactions have taken beyond those that there are. They never queue,
     /// since those ahead of them in the queue could be about to wait for their locks.
     debt: usize,
+    gained_shares: usize,
     overdue: usize,
     crowded_in_a_row: u32,
     presumed: usize,
@@ -128,6 +148,9 @@ struct Books {
 pub struct Turn<'a> {
     turns: &'a Turns,
     shares: usize,
+    /// Among the sleepers.
+    place: Option<Place<'a>>,
+    has_slept: bool,
     is_overdue: bool,
     given_up: Option<Counted>,
     pass: Option<Shape>,
@@ -135,7 +158,8 @@ pub struct Turn<'a> {
 
 impl Turns {
     pub fn new(count: usize) -> Turns {
-        Turns { count, free_shares: Semaphore::new(count * SHARES), books: Mutex::default() }
+        let (free_shares, sleepers) = (Semaphore::new(count * SHARES), Sleepers::beside(count));
+        Turns { count, gained_shares_max: 0, free_shares, sleepers, books: Mutex::default() }
     }
 
     /// How many visits can have a share at once.
@@ -151,24 +175,24 @@ impl Turns {
     fn try_take(&self) -> Option<Turn<'_>> {
         self.free_shares.try_acquire_many(SHARES as u32).ok()?.forget();
         self.books.lock().presumed = 0;
-        Some(self.turn())
+        Some(self.turn(SHARES))
     }
 
     pub async fn take(&self) -> Turn<'_> {
         self.free_shares.acquire_many(SHARES as u32).await.expect("it is never closed").forget();
-        self.turn()
+        self.turn(SHARES)
     }
 
     /// For a request that cannot wait any longer. It is parked from the start.
     pub fn go_without(&self) -> Turn<'_> {
-        let given_up = Some(Counted::new(&metrics::LONG_VISITS));
-        Turn { turns: self, shares: 0, is_overdue: false, given_up, pass: None }
+        let mut turn = self.turn(0);
+        turn.park();
+        turn
     }
 
     /// For a request that is at a backend already. Those who queue wait until it has been paid for.
     pub fn take_on_credit(&self) -> Turn<'_> {
-        let mut turn = self.turn();
-        turn.shares = 0;
+        let mut turn = self.turn(0);
         turn.keep(SHARES);
         turn
     }
@@ -191,8 +215,20 @@ impl Turns {
         passing.len() <= self.count && passing.insert(shape)
     }
 
-    fn turn(&self) -> Turn<'_> {
-        Turn { turns: self, shares: SHARES, is_overdue: false, given_up: None, pass: None }
+    fn turn(&self, shares: usize) -> Turn<'_> {
+        let (place, has_slept, is_overdue, given_up, pass) = Default::default();
+        Turn { turns: self, shares, place, has_slept, is_overdue, given_up, pass }
+    }
+
+    /// Changes a count of shares that are out of reach from `before` to `after`.
+    fn withhold(&self, books: &mut Books, before: usize, after: usize) {
+        if after > before {
+            books.debt += after - before - self.free_shares.forget_permits(after - before);
+        } else if after < before {
+            let repaid = (before - after).min(books.debt);
+            books.debt -= repaid;
+            self.free_shares.add_permits(before - after - repaid);
+        }
     }
 
     /// When visit after visit has met a crowd, those who queue are taken to be heading for it too. Otherwise
@@ -213,16 +249,41 @@ impl Turns {
     }
 }
 
-impl Turn<'_> {
+impl<'a> Turn<'a> {
+    fn with(mut self, place: Option<Place<'a>>) -> Turn<'a> {
+        self.place = place;
+        self
+    }
+
     /// The backend begins or ceases to wait for the session's next request.
     pub fn set_working(&mut self, is_working: bool) {
-        if self.shares > 0 {
+        if self.given_up.is_none() {
             self.keep(if is_working { SHARES } else { 1 });
         }
     }
 
-    pub fn note_outcome(&self, crowding: Crowding) {
-        let books = &mut *self.turns.books.lock();
+    /// The backend sleeps. It will not say when it wakes, so this lasts until it has answered.
+    pub fn lend(&mut self) {
+        self.has_slept = true;
+        if self.given_up.is_none() && self.place.is_none() {
+            self.place = self.turns.sleepers.find_place();
+        }
+        if self.place.is_some() {
+            self.keep(0);
+        }
+    }
+
+    pub fn note_outcome(&self, crowding: &mut Crowding, shape: Shape) {
+        let turns = self.turns;
+        turns.sleepers.note(&mut crowding.sleeps, shape, self.has_slept);
+        let books = &mut *turns.books.lock();
+        let gained = match crowding.was_just_met() {
+            true => books.gained_shares.saturating_sub(SHARES_LOST_IN_A_CROWD),
+            false => turns.gained_shares_max.min(books.gained_shares + 1),
+        };
+        let gained_before = std::mem::replace(&mut books.gained_shares, gained);
+        turns.withhold(books, gained, gained_before);
+
         let in_a_row = if crowding.was_just_met() { books.crowded_in_a_row + 1 } else { 0 };
         books.crowded_in_a_row = in_a_row.min(*PRESUMING_AFTER.end() - 1);
         books.presumed = if PRESUMING_AFTER.contains(&in_a_row) { 1 << in_a_row } else { 0 };
@@ -239,11 +300,11 @@ impl Turn<'_> {
     }
 
     pub fn is_parked(&self) -> bool {
-        self.shares == 0 && !self.is_overdue
+        self.given_up.is_some() && !self.is_overdue
     }
 
     pub fn note_age(&mut self, age: Duration) {
-        if self.shares > 0 && age >= self.turns.patience() {
+        if self.given_up.is_none() && age >= self.turns.patience() {
             self.give_up(true);
         }
     }
@@ -252,6 +313,7 @@ impl Turn<'_> {
         self.given_up.get_or_insert_with(|| Counted::new(&metrics::LONG_VISITS));
         self.set_overdue(is_overdue);
         self.keep(0);
+        self.place = None;
     }
 
     fn set_overdue(&mut self, is_overdue: bool) {
@@ -262,15 +324,8 @@ impl Turn<'_> {
     }
 
     fn keep(&mut self, shares: usize) {
-        let Turns { free_shares, books, .. } = self.turns;
-        let (before, debt) = (std::mem::replace(&mut self.shares, shares), &mut books.lock().debt);
-        if shares > before {
-            *debt += shares - before - free_shares.forget_permits(shares - before);
-        } else {
-            let repaid = (before - shares).min(*debt);
-            *debt -= repaid;
-            free_shares.add_permits(before - shares - repaid);
-        }
+        let before = std::mem::replace(&mut self.shares, shares);
+        self.turns.withhold(&mut self.turns.books.lock(), before, shares);
     }
 }
 
@@ -332,7 +387,7 @@ mod tests {
             for &was_contended in outcomes {
                 let mut crowding = Crowding::default();
                 crowding.note(was_contended);
-                take_all(&turns)[0].note_outcome(crowding);
+                take_all(&turns)[0].note_outcome(&mut crowding, Shape::default());
             }
             (0..1000).filter(|_| turns.presume(&mut Crowding::default())).count()
         };
@@ -349,7 +404,7 @@ mod tests {
         let mut crowding = Crowding::default();
         let mut gets_a_turn_after = |was_contended| {
             crowding.note(was_contended);
-            crowd.take_for(&mut crowding, &own).now_or_never().is_some()
+            crowd.take_for(&mut crowding, Shape::default(), &own).now_or_never().is_some()
         };
         assert_eq!([true, true, false].map(&mut gets_a_turn_after), [true, false, true]);
     }
@@ -361,10 +416,48 @@ mod tests {
         let mut crowding = Crowding::default();
         own.books.lock().presumed = 1;
         assert!(own.presume(&mut crowding));
-        let turn = crowd.take_for(&mut crowding, &own);
+        let turn = crowd.take_for(&mut crowding, Shape::default(), &own);
         assert!(tokio::time::timeout(20 * BYSTANDER_WAIT_MAX, turn).await.is_ok());
         crowding.note(false);
         assert!(!crowding.is_expected());
+    }
+
+    #[test]
+    fn sleepers_lend_within_a_bound_and_leave_the_turns_to_others() {
+        let (crowd, own, shape) = (CrowdTurns::new(2), Turns::new(2), Shape::default());
+        let take = |mut session| crowd.take_for(&mut session, shape, &own).now_or_never();
+        let asleep = |session| {
+            let mut turn = take(session)?;
+            turn.lend();
+            Some(turn)
+        };
+        let (newcomer, mut sleeper) = (Crowding::default(), Crowding::default());
+        asleep(sleeper).unwrap().note_outcome(&mut sleeper, shape);
+
+        let mut expected = Vec::from_iter(std::iter::from_fn(|| asleep(sleeper)));
+        assert_eq!((expected.len(), take_all(&own).len()), (6, 2));
+        let unexpected = Vec::from_iter(std::iter::from_fn(|| asleep(newcomer)));
+        assert_eq!((unexpected.len(), take_all(&own).len()), (4, 0));
+        drop(unexpected);
+
+        expected[0].set_working(true);
+        assert_eq!(take_all(&own).len(), 1);
+        expected[0].note_age(PATIENCE_MAX);
+        assert!(take(sleeper).is_some(), "a long sleeper has kept its place");
+    }
+
+    #[test]
+    fn the_crowds_turns_grow_only_while_few_meet_a_crowd() {
+        let crowd = CrowdTurns::new(100);
+        let turns_if_crowded_every = |period: usize| {
+            for visit in 1..=2000 {
+                let mut crowding = Crowding::default();
+                crowding.note(visit % period == 0);
+                crowd.for_all.try_take().unwrap().note_outcome(&mut crowding, Shape::default());
+            }
+            take_all(&crowd.for_all).len()
+        };
+        assert_eq!([4, 25, usize::MAX, 4].map(turns_if_crowded_every), [7, 98, 100, 7]);
     }
 
     #[test]

@@ -117,7 +117,7 @@ static bool await_supervisor(void)
 {
     struct pollfd readable = {.fd = supervisor, .events = POLLIN};
 
-    placement_note_sleep();
+    frames_lend_turn();
     return poll(&readable, 1, POLL_MS) > 0;
 }
 

@@ -12,7 +12,7 @@
 typedef struct ssl_st SSL;
 int SSL_write(SSL *tls, const void *bytes, int length);
 
-static bool is_framing, is_writing;
+static bool is_framing, is_writing, has_lent_turn;
 
 /* The frame that is on its way. It is a copy, so a write that is tried again is the same write. */
 static struct {
@@ -90,6 +90,7 @@ ssize_t frames_write(const char *bytes, size_t length)
             if (!gate_mark(bytes, taken, &needed))
                 return fail(EIO);
             make_frame(bytes, taken, needed);
+            has_lent_turn = false;
         }
         if ((outcome = write_frame()) <= 0)
             return outcome;
@@ -118,7 +119,16 @@ void frames_interject(const char *bytes, size_t length)
 
 void frames_say_asleep(void)
 {
-    interject("", 0, FRAME_ASLEEP);
+    if (!has_lent_turn)
+        interject("", 0, FRAME_ASLEEP);
+}
+
+/* It is lent until this backend has answered, so once is enough. */
+void frames_lend_turn(void)
+{
+    if (!has_lent_turn)
+        interject("", 0, FRAME_LENDS);
+    has_lent_turn = true;
 }
 
 void frames_say_parked(void)

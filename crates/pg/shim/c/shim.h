@@ -132,6 +132,7 @@ bool frames_are_being_encrypted(void);
 ssize_t frames_write(const char *bytes, size_t length);
 void frames_interject(const char *bytes, size_t length);
 void frames_say_asleep(void);
+void frames_lend_turn(void);
 void frames_say_parked(void);
 
 /* placement.c */

@@ -69,6 +69,16 @@ static const void *head_of_lock_queue(void)
     return lock != NULL ? first_waiter_for(lock) : NULL;
 }
 
+/* Where others wait for the same lock, the next request may well join them, and each that does slows all. */
+static bool is_in_a_queue(uint32 event)
+{
+    const volatile LOCK *lock = MyProc != NULL ? MyProc->waitLock : NULL;
+
+    if ((event & 0xFF000000) != PG_WAIT_LOCK)
+        return false;
+    return event == (PG_WAIT_LOCK | LOCKTAG_TUPLE) || lock_sleeps > 1 || lock == NULL || lock->nRequested - lock->nGranted > 1;
+}
+
 static int wait_for_request(int set, struct epoll_event *events, int room, int timeout_ms)
 {
     int count;
@@ -94,7 +104,7 @@ int epoll_wait(int set, struct epoll_event *events, int room, int timeout_ms)
     withdrawals_note_sleep(event);
     note_sleeps((event & 0xFF000000) == PG_WAIT_LOCK);
     if (patience >= 0 && timeout_ms != 0)
-        placement_note_sleep();
+        (is_in_a_queue(event) ? placement_note_sleep : frames_lend_turn)();
     while (patience >= 0 && (timeout_ms < 0 || timeout_ms > patience)) {
         const void *head = head_of_lock_queue();
         int count = REAL(epoll_wait)(set, events, room, patience);

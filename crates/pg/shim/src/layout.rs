@@ -96,6 +96,8 @@ pub mod pooling {
     pub const FRAME_HEADER_BYTES: usize = 12;
     /// As an empty frame's position: the backend is not parked, and has only left the worker's core for now.
     pub const FRAME_ASLEEP: u64 = 1;
+    /// Likewise, and its turn may be lent too, since it is in no crowd. Earlier gateways take it for [`FRAME_ASLEEP`].
+    pub const FRAME_LENDS: u64 = 16;
     /// Likewise, in a batch: the frames since the last of these are a whole answer, and its session has left.
     pub const FRAME_SESSION_LEFT: u64 = 2;
     /// It ends a batch after one of those. No later envelope has been opened, and none will be.
@@ -367,6 +369,7 @@ pub fn c_header() -> String {
         FLAG_HOLDS_LOCKS,
         FRAME_HEADER_BYTES,
         FRAME_ASLEEP,
+        FRAME_LENDS,
         FRAME_PAYLOAD_BYTES_MAX,
         POOLED_ID_MIN,
         CONTROL_BACKEND,

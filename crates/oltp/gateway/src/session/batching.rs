@@ -174,7 +174,7 @@ impl<'a> Session<'a> {
         match ending {
             Ok(ending) => match batch.finish(ending) {
                 Some(backend) => {
-                    turn.note_outcome(self.luggage.crowding);
+                    turn.note_outcome(&mut self.luggage.crowding, self.luggage.shape);
                     seat.leave(backend);
                 }
                 None => seat.hand_over(),
