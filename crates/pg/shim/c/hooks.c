@@ -218,14 +218,20 @@ static Datum switch_segment(PG_FUNCTION_ARGS)
     return result;
 }
 
+/* For an entry in one of PostgreSQL's constant tables of functions. */
+void make_writable(void *entry)
+{
+    if (mprotect((void *) TYPEALIGN_DOWN(getpagesize(), entry), getpagesize(), PROT_READ | PROT_WRITE) < 0)
+        elog(FATAL, "cannot replace a function in one of PostgreSQL's tables: %m");
+}
+
 /* No hook sees the arguments of a built-in function. Every call finds it in this table, under whatever name. */
 void replace_builtin(Oid function, PGFunction replacement)
 {
     PGFunction *entry = (PGFunction *) &fmgr_builtins[fmgr_builtin_oid_index[function]].func;
     MemoryContext outer = MemoryContextSwitchTo(TopMemoryContext);
 
-    if (mprotect((void *) TYPEALIGN_DOWN(getpagesize(), entry), getpagesize(), PROT_READ | PROT_WRITE) < 0)
-        elog(FATAL, "cannot replace the built-in function %u: %m", function);
+    make_writable(entry);
     *entry = replacement;
     replaced_builtins = lappend_oid(replaced_builtins, function);
     MemoryContextSwitchTo(outer);

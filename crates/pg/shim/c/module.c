@@ -97,6 +97,8 @@ void _PG_init(void)
     stamps_init();
     serial_init();
     slrus_init();
+    newest_init();
+    elders_init();
     admit_init();
     operator_init();
     confinement_init();

@@ -289,6 +289,7 @@ void recover_free_space(void);
 /* hooks.c */
 struct FunctionCallInfoBaseData;
 void hooks_init(void);
+void make_writable(void *entry);
 void replace_builtin(Oid function, Datum (*replacement)(struct FunctionCallInfoBaseData *));
 void operator_init(void);
 void confinement_init(void);
@@ -404,6 +405,14 @@ void serial_init(void);
 /* slrus.c */
 void slrus_init(void);
 void slrus_watch(void);
+
+/* elders.c */
+void elders_init(void);
+void elders_watch(TransactionId old_before);
+
+/* newest.c */
+void newest_init(void);
+void newest_watch(void);
 
 /* stamps.c */
 void stamps_init(void);

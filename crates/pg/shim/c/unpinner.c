@@ -22,6 +22,7 @@ static void tick(void)
         reloads_watch();
         pacing_watch();
         slrus_watch();
+        newest_watch();
         hugepages_watch();
         warmth_watch();
         cache_move_inherited();
