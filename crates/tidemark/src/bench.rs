@@ -29,6 +29,9 @@ pub struct BenchOptions {
     /// The length of each trial
     #[arg(long, requires = "search", default_value = "20s", value_parser = kestrel::parse_time)]
     trial: Duration,
+    /// Load Kestrel's tables, or finish a load that was interrupted, and run nothing
+    #[arg(long, conflicts_with_all = ["search", "json"])]
+    load_only: bool,
     /// End with one line of JSON
     #[arg(long)]
     json: bool,
@@ -76,7 +79,9 @@ pub async fn bench(dir: &ClusterDir, options: BenchOptions) -> Result<()> {
         run(job).await
     };
     let measuring = async {
-        if options.search {
+        if options.load_only {
+            kestrel::load(&options.job, &target, |line| progress(line)).await
+        } else if options.search {
             let search =
                 kestrel::search(&options.job, options.trial, run_afresh, |line| progress(line))
                     .await?;

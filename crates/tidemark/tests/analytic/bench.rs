@@ -86,3 +86,50 @@ async fn a_part_of_the_mix_says_so_and_a_wrong_answer_ends_a_search() {
     let last = complaint.trim_end().lines().last().unwrap();
     assert!(complaint.lines().any(is_note) && !last.contains("public.bad"), "{complaint}");
 }
+
+#[tokio::test]
+async fn a_load_outlasts_a_failover_and_an_interruption_and_is_frozen() {
+    let cluster = Cluster::start_with(&["--primary-cache", "16MB"]).await;
+    let load = ["bench", "--load-only", "--bookings", "600000"];
+    let connection = cluster.connect().await;
+    // A load waits at its last step for as long as this session lasts.
+    let stall = "BEGIN; LOCK booking IN ACCESS SHARE MODE";
+    let mut first = cluster.command(&load).kill_on_drop(true).spawn().unwrap();
+    let has_begun = async || cluster.psql("SELECT to_regclass('booking') IS NOT NULL").await == "t";
+    wait_until("the load has begun", has_begun).await;
+    connection.batch_execute(stall).await.unwrap();
+    let has_slices = async || cluster.psql("SELECT count(*) > 2 FROM kestrel_load").await == "t";
+    wait_until("some slices are in", has_slices).await;
+    first.kill().await.unwrap();
+
+    let other_size = cluster.try_tidemark(&["bench", "--load-only"]).await.unwrap_err();
+    assert!(other_size.contains("--bookings 600000 would finish"), "{other_size}");
+    let fail_over = async {
+        let loaders =
+            "SELECT count(*) > 1 FROM pg_stat_activity WHERE application_name = 'tidemark bench'
+                       AND backend_start > now() - interval '1s'";
+        let stalled = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted";
+        let is_at_work =
+            async || cluster.psql(&format!("{loaders}; {stalled}")).await.contains('t');
+        wait_until("the load goes on", is_at_work).await;
+        cluster.failover().await
+    };
+    tokio::join!(cluster.tidemark(&load), fail_over);
+
+    let whole = "SELECT count(*), count(DISTINCT id), min(id), max(id),
+                        sum(teu) = (SELECT sum(booked_teu) FROM sailing),
+                        min(amount) >= 500 AND max(amount) <= 20000 FROM booking";
+    assert_eq!(cluster.psql(whole).await, "600000|600000|1|600000|t|t");
+    assert_eq!(cluster.olap(whole).await, "600000|600000|1|600000|t|t");
+    let made = "SELECT string_agg(indexdef, '; ' ORDER BY indexname) FROM pg_indexes
+                WHERE schemaname = current_schema AND tablename = 'booking'";
+    let schema = include_str!("../../../../bench/kestrel/schema.sql").replace(":bookings", "10");
+    let by_hand = format!("CREATE SCHEMA by_hand; SET search_path = by_hand; {schema}; {made}");
+    assert_eq!(cluster.psql(made).await, cluster.psql(&by_hand).await.replace("by_hand", "public"));
+    cluster.psql("CREATE EXTENSION pg_visibility; CREATE EXTENSION amcheck").await;
+    let sound = "SELECT count(bt_index_check(indexrelid, true)) FROM pg_index WHERE indrelid = 'booking'::regclass";
+    assert_eq!(cluster.psql(sound).await, "3");
+    let frozen = "SELECT all_frozen * 8192.0 / pg_relation_size('booking') > 0.9
+                  FROM pg_visibility_map_summary('booking')";
+    assert_eq!(cluster.psql(frozen).await, "t");
+}

@@ -4,6 +4,8 @@
 mod analysts;
 mod checks;
 mod endpoint;
+mod history;
+mod loader;
 mod login;
 mod report;
 mod row_store;
@@ -61,6 +63,9 @@ pub struct Job {
     /// Drop Kestrel's tables first, and load them again
     #[arg(long)]
     pub reload: bool,
+    /// Make the indexes before the bookings. That is slower, but needs no room to sort, which takes 70 bytes a booking on the primary's disk
+    #[arg(long)]
+    pub index_first: bool,
     /// How long to run, such as 90s or 10m
     #[arg(long, visible_aliases = ["duration", "seconds"], default_value = "10m", value_parser = parse_time)]
     pub time: Duration,
@@ -107,20 +112,33 @@ struct Run {
     samples: Samples,
 }
 
+impl Target {
+    /// For transactions, and for analysts.
+    fn endpoints(&self) -> Result<(Endpoint, Endpoint)> {
+        let tls = self.cluster.as_ref().map(|it| it.config.tls.clone()).unwrap_or_default();
+        Ok((
+            Endpoint::new("transaction", &self.oltp_url, tls.clone())?,
+            Endpoint::new("analytic", &self.olap_url, tls)?,
+        ))
+    }
+}
+
+/// Loads the data, unless it is there.
+pub async fn load(job: &Job, target: &Target, progress: impl Fn(&str)) -> Result<()> {
+    let oltp = login::without_privileges(target.endpoints()?.0).await?;
+    schema::load(&oltp, job, &progress).await.map(drop)
+}
+
 /// Loads the data, runs the job and checks it. `progress` gets a line for each step and each second.
 pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<Report> {
     let seed = job.seed.unwrap_or_else(rand::random);
     let mut seeds = SmallRng::seed_from_u64(seed);
-    let tls = target.cluster.as_ref().map(|it| it.config.tls.clone()).unwrap_or_default();
-    let (oltp, olap) = (
-        Endpoint::new("transaction", &target.oltp_url, tls.clone())?,
-        Endpoint::new("analytic", &target.olap_url, tls)?,
-    );
+    let (oltp, olap) = target.endpoints()?;
     let olap_is_tidemark =
         olap.connect().await?.simple_query("SHOW tidemark.read_at").await.is_ok();
     let oltp = login::without_privileges(oltp).await?;
     let olap = olap.with_login_of(&oltp);
-    let loaded = schema::load(&oltp, job, &progress).await?;
+    let loaded = schema::prepare(&oltp, job, &progress).await?;
     progress("Waiting for the analytic endpoint to show the data.");
     checks::wait_until_level(&oltp, &olap).await?;
     progress(&format!(
