@@ -15,6 +15,11 @@ const INTERVALS_MAX: u32 = 6;
 /// With this much new log, a cut of few files does not wait for the interval to end.
 const LOG_BYTES_URGENT: u64 = 128 << 20;
 
+/// Beyond this much new log, each further share earns one more object. A bulk load's files are large, and
+/// its stripes cannot be imaged until a cut has them. See journal 351.
+const LOG_BYTES_BULK: u64 = 256 << 20;
+const BULK_BYTES_PER_OBJECT: u64 = 16 << 20;
+
 /// A table cannot be read until a cut has replaced its lost file. This is for one that fails to.
 const MENDING_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -62,6 +67,8 @@ impl Pace {
             return new_log_bytes > 0;
         };
         let least = if new_log_bytes >= LOG_BYTES_URGENT { 0 } else { OBJECTS_PER_INTERVAL };
+        let earned = new_log_bytes.saturating_sub(LOG_BYTES_BULK) / BULK_BYTES_PER_OBJECT;
+        let objects = u64::from(objects).saturating_sub(earned) as u32;
         let objects = objects.clamp(least, OBJECTS_PER_INTERVAL * INTERVALS_MAX);
         new_log_bytes > 0 && now >= started + self.interval * objects / OBJECTS_PER_INTERVAL
     }
@@ -88,8 +95,18 @@ mod tests {
     }
 
     #[test]
-    fn no_rate_of_log_makes_a_hundred_objects_in_any_minute() {
-        for (objects, rate) in (1..=28).flat_map(|it| [(it, 100), (it, 16 << 20), (it, 1 << 30)]) {
+    fn a_load_earns_cuts_but_not_tiny_files() {
+        assert!(cuts(200 << 20, 60).len() >= 100);
+        for (objects, rate) in [(28, 1 << 30), (60, 200 << 20), (500, 50 << 20)] {
+            let earned = 600 * rate / BULK_BYTES_PER_OBJECT;
+            let allowed = (1000 + earned).max(10 * u64::from(objects));
+            assert!(cuts(rate, objects).len() as u64 * u64::from(objects) <= allowed);
+        }
+    }
+
+    #[test]
+    fn no_rate_of_transactions_makes_a_hundred_objects_in_any_minute() {
+        for (objects, rate) in (1..=28).flat_map(|it| [(it, 100), (it, 16 << 20), (it, 20 << 20)]) {
             let cuts = cuts(rate, objects);
             for (first, start) in cuts.iter().enumerate() {
                 let count = cuts[first..].partition_point(|second| *second <= start + 60);

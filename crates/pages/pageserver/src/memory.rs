@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use node::ClusterConfig;
 use pageclient::protocol::Refusal;
+use pageclient::{PAGE_BYTES, STRIPE_BLOCKS};
 use tokio::time::{Instant, sleep};
 
 use crate::metrics::METRICS;
@@ -65,12 +66,17 @@ impl Shares {
             archived_run: (part(1) / 4).min(128 << 20),
             cache: (part(1) / 2).min(256 << 20),
             outlines: part(1),
-            imaged_pages: part(1).min(256 << 20) as u32,
+            imaged_pages: part(1).min(1 << 30) as u32,
             image_file: (part(1) / 2).min(128 << 20) as usize,
             row: part(1).min(1 << 30) as usize,
             large_tasks: cores.div_ceil(4).min((config.memory_bytes >> 30).max(1) as usize),
             own: part(13),
         }
+    }
+
+    /// How many full stripes may be imaged side by side.
+    pub fn stripes_at_once(&self) -> usize {
+        (self.imaged_pages as usize / (STRIPE_BLOCKS as usize * PAGE_BYTES)).max(1)
     }
 
     /// Holds this process to its part.

@@ -38,6 +38,9 @@ const IMAGED_FOR_AGE_BYTES_MAX: u64 = 1 << 30;
 /// ...but only where this part of a stripe's bytes, or of its rows, has changed.
 const DEBT_PART_MAX: u64 = 10;
 
+/// A stripe with no image is still being filled while this part of it has changed since the cut.
+const FILLING_PART_MIN: u64 = 32;
+
 /// Fewer dead rows than this slow no scan down, however small the stripe.
 const DEAD_ROWS_MIN: u64 = 4096;
 
@@ -107,6 +110,8 @@ pub struct Candidate {
     is_outdated: bool,
     /// It has no image, and reads through to the database that it was copied from.
     pub is_copy: bool,
+    /// It is a table's with no image, and has changes of about this size that one at the cut would lack.
+    pub later_bytes: u64,
 }
 
 /// How a stripe's rows in the lake differ from those of its image.
@@ -133,6 +138,7 @@ impl Candidate {
             is_lost: false,
             is_outdated: false,
             is_copy: false,
+            later_bytes: 0,
         }
     }
 
@@ -158,16 +164,25 @@ impl Candidate {
         self.blocks().max(1) as u64 * PAGE_BYTES as u64
     }
 
+    /// It would have to be imaged again at once.
+    fn is_filling(&self) -> bool {
+        self.later_bytes * FILLING_PART_MIN > u64::from(STRIPE_BLOCKS) * PAGE_BYTES as u64
+    }
+
+    /// Until it is imaged it is in the bucket twice, as changes and as loose rows.
+    pub fn has_filled_up(&self) -> bool {
+        self.blocks() == STRIPE_BLOCKS as usize
+            && !self.is_filling()
+            && self.untidy.is_some_and(|it| it.loose_rows * 2 > it.live_rows)
+    }
+
     fn is_worth_imaging(&self) -> bool {
-        // A stripe that has just filled up is in the bucket twice, as changes and as loose rows.
-        let is_full = self.blocks() == STRIPE_BLOCKS as usize;
-        let tidies_much = |it: Untidy| {
-            it.dead_rows >= DEAD_ROWS_MIN.max(it.live_rows / 4)
-                || is_full && it.loose_rows * 2 > it.live_rows
-        };
+        let is_outweighed =
+            self.depth >= DEPTH_WORTH_IMAGING_IF_LARGER && self.change_bytes >= self.cost_bytes();
+        let is_hollow = |it: Untidy| it.dead_rows >= DEAD_ROWS_MIN.max(it.live_rows / 4);
         self.depth >= depth_worth_imaging(self.stripe)
-            || self.depth >= DEPTH_WORTH_IMAGING_IF_LARGER && self.change_bytes >= self.cost_bytes()
-            || self.untidy.is_some_and(tidies_much)
+            || is_outweighed && !self.is_filling()
+            || self.untidy.is_some_and(is_hollow)
     }
 
     fn can_wait(&self) -> bool {

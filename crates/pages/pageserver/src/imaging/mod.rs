@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::Lsn;
+use futures::{StreamExt, stream};
 use pageclient::protocol::Refusal;
 
 pub use jobs::all as jobs;
@@ -150,9 +151,7 @@ impl Imager {
         span: Span,
         is_local: bool,
     ) -> Result<(), Refusal> {
-        // A stripe that cannot be read must not keep the others from being imaged.
-        let mut outcome = Ok(());
-        for batch in pages::batches(chosen) {
+        let write = |batch: Vec<Candidate>| async move {
             self.shard
                 .until_layers(|layers| !eviction::is_backlog_too_large(&self.shard, layers))
                 .await;
@@ -165,9 +164,13 @@ impl Imager {
                 METRICS.imaged_stripes.inc_by(batch.len() as u64);
                 Ok(())
             };
-            outcome = outcome.and(self.shard.read(write).await);
-        }
-        outcome
+            self.shard.read(write).await
+        };
+        // Tables may be imaged meanwhile.
+        let at_once = self.shard.shares.stripes_at_once().div_ceil(2);
+        let outcomes = stream::iter(pages::batches(chosen)).map(write).buffer_unordered(at_once);
+        // A stripe that cannot be read must not keep the others from being imaged.
+        outcomes.collect::<Vec<_>>().await.into_iter().collect()
     }
 }
 

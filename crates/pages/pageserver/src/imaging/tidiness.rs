@@ -85,6 +85,13 @@ pub fn candidates(
         }
     }
 
+    for candidate in found.values_mut().filter(|it| matches!(image_of(it.stripe), Some(None))) {
+        let layers = view.layers.stripe(candidate.stripe).into_iter();
+        let shares = layers.flat_map(|it| it.changes(cut.position, view.applied));
+        let later = shares.filter(|(_, share)| share.newest > cut.position);
+        candidate.later_bytes = later.map(|(_, share)| share.bytes).sum();
+    }
+
     let is_of_use = |candidate: &Candidate| {
         image_of(candidate.stripe).is_some_and(|image| match image.map(Image::position) {
             Some(position) if position == cut.position => {

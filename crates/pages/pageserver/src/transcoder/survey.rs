@@ -90,14 +90,18 @@ fn wanted(
     let own = all.filter(|layer| layer.kind == LayerKind::Images).cloned().collect();
     let layers = LayerMap::new(Catalog { own, ..Catalog::default() });
     let mut wanted = Vec::new();
-    for (&table, files) in cut.current_tables() {
+    for (&table, files) in &cut.tables {
+        // A table that is being loaded may be slow in every cut.
+        let position =
+            cut.cursor.position_of(table).filter(|_| cut.cursor.failure(table).is_none());
+        let Some(position) = position else { continue };
         let Some(file) = cut.catalog.table(table).and_then(|it| it.file()) else { continue };
         let images_of = |number| {
             let stripe = Stripe { relation: file.fork(Fork::Main), number };
             is_own(stripe).then(|| layers.stripe(stripe))?
         };
         for (number, files) in files.files_by_stripe(|number| images_of(number).is_some()) {
-            let image = images_of(number).and_then(|it| it.image(Lsn::ZERO, cut.position));
+            let image = images_of(number).and_then(|it| it.image(Lsn::ZERO, position));
             let Some(image) = image else { continue };
             let own = image.data_files().filter(|(of, _)| *of == table).map(|(_, it)| it.clone());
             let image = StripeImage {
