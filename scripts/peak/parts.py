@@ -164,13 +164,17 @@ class Run:
         slowest = ranked[: max(round(count * SLOWEST_SHARE), 1)]
         return mean(ranked[count // 4 : count - count // 4]), mean(slowest), ranked
 
-    def compared(self, by: str, measures: dict[str, Measure], columns: list[str]) -> str:
-        """Also the worst second of each of the four worst bursts."""
-        typical, slowest, ranked = self.classes(by)
+    def peaks(self, by: str, count: int) -> list[Second]:
+        """The worst second of each of the worst bursts."""
         peaks: list[Second] = []
-        for second in ranked:
-            if len(peaks) < 4 and all(abs(second["job"]["number"] - it["job"]["number"]) > 3 for it in peaks):
+        for second in self.classes(by)[2]:
+            if len(peaks) < count and all(abs(second["job"]["number"] - it["job"]["number"]) > 3 for it in peaks):
                 peaks.append(second)
+        return peaks
+
+    def compared(self, by: str, measures: dict[str, Measure], columns: list[str]) -> str:
+        typical, slowest, _ = self.classes(by)
+        peaks = self.peaks(by, 4)
         rows = (f"{it['job']['number']:.0f}: {joined((measures[name](it) for name in columns), ' ')}" for it in peaks)
         return (
             "typical/slowest: "

@@ -10,6 +10,7 @@ import time
 import tomllib
 import urllib.request
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from pathlib import Path
 
 # By kind, and then by name.
@@ -34,6 +35,11 @@ def read(path: str) -> str:
             return (file.read() or b"").decode(errors="replace")
     except OSError:
         return ""
+
+
+def callers(task: str) -> list[str]:
+    """Where in the kernel a thread sleeps, from the inside out."""
+    return [it.strip("_")[:22] for it in re.findall(r"\] (\w+)", read(f"{task}/stack")) if not SLEEPS.search(it)]
 
 
 def empty() -> Second:
@@ -75,7 +81,7 @@ class Sampler:
         self.seconds: list[Second] = []
         self.first = self.last = 0.0
 
-    def follow(self) -> None:
+    def follow(self, on_start: Callable[[], None]) -> None:
         """Until the job ends. It keeps to the background's cores, so that no transaction waits behind it."""
         os.sched_setaffinity(0, [it for it in self.cores if share_of(it, self.cores) == "background"] or self.cores)
         psql = subprocess.Popen(["psql", "-XAtq", self.url], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
@@ -84,7 +90,10 @@ class Sampler:
                 print(line, end="", file=sys.stderr, flush=True)
                 if not re.match(r" *\d+s ", line):
                     continue
-                second, self.last = self.second(), time.monotonic()
+                self.last = time.monotonic()
+                if not self.first:
+                    on_start()
+                second = self.second()
                 if self.first:
                     self.seconds.append(second)
                 else:
@@ -149,9 +158,8 @@ class Sampler:
             now["ran", group, task], now["queued", group, task] = int(times[0]) / 1e9, int(times[1]) / 1e9
             now["kernel", group, task] = int(fields[12]) / 100
             if fields[0] == "D":
-                callers = [it for it in re.findall(r"\] (\w+)", read(f"{task}/stack")) if not SLEEPS.search(it)]
                 second["blocked"][group] += 1
-                second["blocked in"][f"{group}:{''.join(callers[:1]).strip('_')[:18]}"] += 1
+                second["blocked in"][f"{group}:{''.join(callers(task)[:1])}"] += 1
 
     def count_machine(self, now: Counts, second: Second) -> None:
         for core, ticks in re.findall(r"^cpu(\d+) (.*)", read("/proc/stat"), re.MULTILINE):
