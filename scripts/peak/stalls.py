@@ -10,7 +10,7 @@ from pathlib import Path
 from statistics import median
 from typing import Any
 
-from peak.parts import Run, joined, short
+from peak.parts import Run, joined, ratio, short
 from peak.sampler import Second
 from peak.tracer import LOOKS_FILE, PROFILE_FILE, PROFILE_HZ
 
@@ -93,10 +93,15 @@ class Stalls:
         return " ".join(f"{re.sub('_total|_seconds_sum', '', it)} x{times[it]:.0f}" for it in names[:4])
 
     def onset(self, second: Second) -> float:
-        """The start of the 0.2 s in which the least log was written, in that second or just before."""
-        start = max(self.zero + second["job"]["number"] - 1.5, self.whole[0])
-        starts = [start + it * SLICE / 2 for it in range(28)]
-        return min(starts, key=lambda it: self.rate("primary", "primary_log_bytes_total", (it, it + 2 * SLICE)))
+        """Just before the requests in the gateway first reached half their peak, in that second or the one before."""
+        end = self.zero + second["job"]["number"]
+        counts = [
+            (at, look.get("gateway_held_replies", 0) + look.get("gateway_queued_sessions", 0))
+            for at, look in self.looks["gateway"]
+            if end - 2 <= at < end
+        ]
+        peak = max((count for _, count in counts), default=0)
+        return next((at for at, count in counts if count >= peak / 2), end - 1) - 1.5 * SLICE
 
     def describe(self, second: Second) -> str:
         at = self.onset(second)
@@ -106,18 +111,27 @@ class Stalls:
         def rates(kind: str, name: str, unit: float = 1) -> str:
             return joined((self.rate(kind, name, it) / unit for it in slices), " ")
 
+        def means_ms(kind: str, name: str) -> str:
+            parts = ([self.rate(kind, f"{name}_seconds_{part}", it) for part in ("sum", "count")] for it in slices)
+            return joined((1e3 * ratio(*it) for it in parts), " ")
+
         rows = {
             f"@{at - self.zero:.1f}s p99": short(second["job"]["p99"]),
             "log": rates("primary", "primary_log_bytes_total", 1e6),
             "held": " ".join(self.highest("gateway_held_replies", it) for it in slices),
             "queue": " ".join(self.highest("gateway_queued_sessions", it) for it in slices),
+            "quorum": means_ms("primary", "primary_commit"),
+            "sync": means_ms("safekeeper", "safekeeper_sync"),
+            "opened": rates("gateway", "gateway_backends_opened_total", 1 / SLICE),
+            "steal": rates("machine", "steal"),
             "disk": rates("machine", "written"),
-            "idle/steal/kfaults/freed/discarded": joined(
+            "idle/kfaults/freed/discarded": joined(
                 self.rate("machine", name, span) / unit
-                for name, unit in (("idle", 1), ("steal", 1), ("faults", 1e3), ("freed", 1), ("discarded", 1))
+                for name, unit in (("idle", 1), ("faults", 1e3), ("freed", 1), ("discarded", 1))
             ),
             "waits": self.unusual_in("waits", span, 3),
             "blocked": self.unusual_in("blocked", span, 3),
+            "committers": self.unusual_in("committers", span, 3),
             "ran": self.busier(self.by_group, span, 3),
             "in": self.busier(self.by_function, span, 4),
             "counts": self.rare_counts(int(second["job"]["number"])),
@@ -125,9 +139,18 @@ class Stalls:
         }
         return "; ".join(f"{name} {text}" for name, text in rows.items() if text) + "\n"
 
+    def chores(self) -> str:
+        """The seconds in which each periodic job ended."""
+        seconds = self.run.seconds
+        kept = "safekeeper_retained_bytes"
+        ends = {"trims": [it for before, it in pairwise(seconds) if it["gauges"][kept] < before["gauges"][kept]]}
+        for name, counter in ("cuts", "lake_cuts_total"), ("rounds", "pageserver_rounds_total"):
+            ends[name] = [it for it in seconds if it["counts"][counter]]
+        return "; ".join(f"{name} {joined((it['job']['number'] for it in at), ' ')}" for name, at in ends.items())
+
     def text(self) -> str:
         slow = [it["job"] for it in self.run.seconds if it["job"]["p99"] > 25]
         slow = sorted(sorted(slow, key=lambda it: -it["p99"])[:14], key=lambda it: it["number"])
         usual = median(it["job"]["p99"] for it in self.run.seconds)
         head = f"second:p99 (mostly {short(usual)}) " + " ".join(f"{it['number']:.0f}:{it['p99']:.0f}" for it in slow)
-        return f"{head}\n" + "".join(map(self.describe, self.run.peaks("p99", 6)))
+        return f"{head}\n{self.chores()}\n" + "".join(map(self.describe, self.run.peaks("p99", 6)))

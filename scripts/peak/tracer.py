@@ -61,6 +61,8 @@ class Tracer:
             ("machine", self.machine, STEP),
             ("gateway", lambda: self.metrics("gateway"), STEP),
             ("primary", lambda: self.metrics("primary"), STEP),
+            ("safekeeper", lambda: self.metrics("safekeeper"), 2 * STEP),
+            ("committers", self.committers, STEP / 2),
             ("logs", self.new_lines, 2 * STEP),
         ):
             threading.Thread(target=self.repeat, args=[kind, look, interval], daemon=True).start()
@@ -101,6 +103,11 @@ class Tracer:
         stacks = ((it, callers(it)) for it in tasks)
         return [f"{self.names.get(it)}:{'<'.join(stack[:3])}" for it, stack in stacks if ") D " in read(f"{it}/stat")]
 
+    def committers(self) -> list[str]:
+        """What the threads that every commit waits for are doing, which may be to wait for a lock."""
+        tasks = ((task, group) for task, group in self.names.items() if group.endswith(".commit"))
+        return [f"{group[:4]}.{read(f'{it}/comm').strip()}:{''.join(callers(it)[:1]) or 'runs'}" for it, group in tasks]
+
     def machine(self) -> Look:
         ticks = [int(it) / 100 for it in read("/proc/stat").split(maxsplit=10)[1:9]]
         disks = [read(f"{it}/stat").split() for it in Path("/sys/block").iterdir()]
@@ -118,7 +125,7 @@ class Tracer:
         look: Look = {}
         for member in self.sampler.members:
             for name, labels, value in self.sampler.metrics(member) if member["role"] == role else []:
-                if not labels and re.search("queued_sessions|held_replies|log_bytes|commit_seconds", name):
+                if not labels and re.search("queued_sessions|held_replies|log_bytes|commit_seconds|sync_seconds|backends_opened", name):
                     look[name] = look.get(name, 0) + float(value)
         return look
 
