@@ -88,7 +88,7 @@ def damaged_safekeeper(run, rng):
     how = rng.choice(["flipped", "flipped", "zeroed"])
     for path in files:
         with contextlib.suppress(OSError), open(path, "r+b", buffering=0) as file:
-            written = file.read().rstrip(b"\0")
+            written = file.read(16 << 20).partition(b"unused WAL")[0].rstrip(b"\0")
             for at in {len(written) - 1 - rng.randrange(min(len(written), rng.choice([10**3, 10**5, 10**7]))) for _ in range(5 * bool(written))}:
                 os.pwrite(file.fileno(), bytes([written[at] ^ 1 << rng.randrange(8)]) if how == "flipped" else bytes(min(512, len(written) - at)), at)
     cluster.start(name)

@@ -48,7 +48,7 @@ impl Imprint {
     }
 
     /// The disk may be ahead, since it is written first.
-    pub(crate) fn vouches_for(self, disk: Imprint) -> bool {
+    pub fn vouches_for(self, disk: Imprint) -> bool {
         let has_promises = disk.promised >= self.promised
             && disk.followed >= self.followed
             && disk.roster >= self.roster

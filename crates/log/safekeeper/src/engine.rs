@@ -195,7 +195,7 @@ impl Engine {
 
     fn finish_group(&mut self) -> Result<()> {
         self.carry_out_effects()?;
-        let (flushed, received) = self.disk.sync()?;
+        let (flushed, received) = self.disk.sync_group(self.acceptor.leader_commit())?;
         let is_full = self.disk.is_full()?;
         self.acceptor.set_full(is_full);
         self.acceptor.synced(now(), flushed, received);

@@ -99,8 +99,14 @@ impl NamedFile {
     /// Creates the file if it is missing.
     pub fn open(path: &Path) -> Result<NamedFile> {
         let name = path.display().to_string();
-        let file = File::options().write(true).create(true).truncate(false).open(path);
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
         Ok(NamedFile { file: file.with_context(|| format!("cannot open {name}"))?, name })
+    }
+
+    pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        self.file
+            .read_exact_at(buffer, offset)
+            .with_context(|| format!("cannot read {}", self.name))
     }
 
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {

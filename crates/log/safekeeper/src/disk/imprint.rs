@@ -32,7 +32,9 @@ struct Subject {
 }
 
 impl Subject {
-    fn of(config: &NodeConfig, token: Vec<u8>) -> Result<Subject> {
+    fn of(config: &NodeConfig) -> Result<Subject> {
+        let lock = config.dir.join("lock");
+        let token = fs::read(&lock).with_context(|| format!("cannot read {}", lock.display()))?;
         let cannot_read = |path| format!("cannot read {path}");
         let network = fs::read_link(NETWORK).with_context(|| cannot_read(NETWORK))?;
         Ok(Subject {
@@ -42,6 +44,10 @@ impl Subject {
             token,
             place: format!("{} {} {}", config.cluster.id, config.me()?.address, network.display()),
         })
+    }
+
+    fn imprint_in(&self, file: &File) -> Option<Imprint> {
+        read(file).filter(|(of, _)| of.has_disk_of(self))?.1
     }
 
     fn has_disk_of(&self, other: &Subject) -> bool {
@@ -62,17 +68,21 @@ impl ImprintFile {
         Ok(Path::new(MEMORY).join(format!("{}{}-{dir:08x}", prefix(), config.cluster.id)))
     }
 
+    /// What [`ImprintFile::open`] would find.
+    pub fn peek(config: &NodeConfig) -> Result<Option<Imprint>> {
+        let subject = Subject::of(config)?;
+        Ok(open_own(&ImprintFile::path(config)?, false).ok().and_then(|it| subject.imprint_in(&it)))
+    }
+
     /// The caller holds the directory's lock.
     pub fn open(config: &NodeConfig) -> Result<(ImprintFile, Option<Imprint>)> {
         let lock = config.dir.join("lock");
-        let token = fs::read(&lock).with_context(|| format!("cannot read {}", lock.display()))?;
-        let (path, mut subject) = (ImprintFile::path(config)?, Subject::of(config, token)?);
+        let (path, mut subject) = (ImprintFile::path(config)?, Subject::of(config)?);
         remove_outdated(&subject)?;
         let file = open_own(&path, true).with_context(|| {
             format!("cannot open {}, by which a crash is told from a rollback", path.display())
         })?;
-        let found =
-            read(&file).filter(|(of, _)| of.has_disk_of(&subject)).and_then(|(_, imprint)| imprint);
+        let found = subject.imprint_in(&file);
         if found.is_none() {
             subject.token = rand::random::<[u8; 16]>().to_vec();
             // In place, since a full disk would give no new block.

@@ -4,8 +4,8 @@
 //! |---|---|---|
 //! | `control` | the promise, the term history, the roster, the incarnations | before each vote, new leader or new roster |
 //! | `start` | where the log begins | when it is trimmed |
-//! | `wal/` | the log, as PostgreSQL's segment files | and synced before each acknowledgement |
-//! | `progress` | how far the log was synced and committed, under which term, the peers' marks, and the [scars](scars), twice | after each sync of the log, and synced before the acknowledgement |
+//! | `wal/` | the log, as PostgreSQL's segment files, each followed by the [seal](seals) of its last write | and synced before each acknowledgement |
+//! | `progress` | how far the log was synced and committed, under which term, the peers' marks, the [scars](scars), and where the seals are, twice | after each sync of the log. It is synced before the acknowledgement, unless a seal stands in for that |
 //! | `spare/`, `reserve/`, `*.spare` | blocks for the next segments, and for a [full disk](room) | ahead of need |
 //! | `lock` | which imprint is about this directory | at a start that finds none |
 //! | `lease-holders-1.json` | the query nodes that may have a [lease](node::holders) | when that changes, and not synced |
@@ -18,8 +18,12 @@ mod aside;
 mod files;
 pub mod fuzz;
 mod imprint;
+#[cfg(test)]
+mod power_cuts;
+mod progress;
 mod room;
 mod scars;
+mod seals;
 mod segments;
 mod store;
 mod sums;
@@ -27,30 +31,26 @@ mod syncer;
 mod writer;
 
 use std::fs::{self, File};
-use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use backon::{BlockingRetryable, ConstantBuilder};
-use base::{ClusterId, Epoch, LogEnd, Lsn, Term};
+use base::{ClusterId, Epoch, LogEnd, Lsn};
 use node::NodeConfig;
-use pgformat::wal::{LOG_PAGE_BYTES, ScanError, page_header, segment_start};
+use pgformat::wal::{LOG_PAGE_BYTES, SEGMENT_BYTES, ScanError, page_header, segment_start};
 use quorum::{Imprint, Marks, Recovered, Roster, Saved, Seat};
 use serde::{Deserialize, Serialize};
 
 use files::NamedFile;
 pub use imprint::ImprintFile;
-use scars::{SavedScars, Scar};
+use progress::Progress;
+use seals::{Place, Reach};
 use segments::Segments;
 pub use store::{BATCH_BYTES, Records, Store, Unreadable, View};
 use syncer::Syncer;
 use writer::Writer;
-
-/// Where in its file each copy of the [`Progress`] is. They are overwritten in place, so they are
-/// far enough apart that one torn or lost sector leaves the other.
-const PROGRESS_OFFSETS: [usize; 2] = [0, 32 << 10];
 
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -60,45 +60,6 @@ struct Control {
     epoch: Epoch,
     name: String,
     saved: Saved,
-}
-
-/// All of it is true whenever it is written, so an old copy is merely less useful.
-///
-/// It is what tells damage from a torn tail: log before `flushed` may have been acknowledged.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Progress {
-    flushed: LogEnd,
-    commit: Lsn,
-    marks: Marks,
-    /// Only as loaded. They are saved last, where earlier versions pass over them.
-    #[serde(skip)]
-    scars: Vec<Scar>,
-}
-
-impl Progress {
-    /// None if the file is missing, no copy is whole, or the disk has lost writes to it or to `control`.
-    fn load(dir: &Path, saved: &Saved) -> Result<Option<Progress>> {
-        let bytes = match fs::read(dir.join("progress")) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            read => read.context("cannot read the file \"progress\"")?,
-        };
-        let copies = PROGRESS_OFFSETS.iter().filter_map(|offset| bytes.get(*offset..));
-        let noted = copies.map(Progress::unseal).find_map(Result::transpose).transpose()?;
-        // A term is saved before any of its log, and after the cut that makes room for it.
-        let fits = |(progress, term): &(Progress, Option<Term>)| {
-            let terms = saved.history.tip(progress.flushed.end).term..=saved.history.leader_term();
-            is_only_voter(saved) || term.is_none_or(|term| terms.contains(&term))
-        };
-        Ok(noted.filter(fits).map(|(progress, _)| progress))
-    }
-
-    /// With the term that was followed when it was written. Earlier versions wrote none, and pass over it.
-    fn unseal(bytes: &[u8]) -> Result<Option<(Progress, Option<Term>)>> {
-        if let Ok(Some((progress, term, SavedScars::Format1(scars)))) = files::unseal(bytes) {
-            return Ok(Some((Progress { scars, ..progress }, term)));
-        }
-        files::unseal(bytes).or_else(|_| Ok(files::unseal(bytes)?.map(|progress| (progress, None))))
-    }
 }
 
 fn is_only_voter(saved: &Saved) -> bool {
@@ -114,6 +75,10 @@ pub struct Disk {
     progress: Progress,
     progress_file: NamedFile,
     syncer: Syncer,
+    /// Of the seals that are written now.
+    series: u64,
+    /// Something has been written that the synced `progress` does not lead to.
+    owes_sync: bool,
     /// The end of an append that found no room, and when that was last tried.
     lacks: Option<(Lsn, Instant)>,
     _lock: DirectoryLock,
@@ -232,11 +197,13 @@ impl Disk {
         let noted = Progress::load(&config.dir, &disk.control.saved)?;
         // Nobody else has cut the log of an only voter, and nobody could give it another.
         let is_unproven = noted.is_none() && !view.was_alone;
+        let mut sealed = None;
         if let Some(noted) = noted {
             let flushed =
                 if noted.flushed.end > view.start.end { noted.flushed } else { view.start };
             disk.store.take_scars(noted.scars.clone()).context("cannot read the log")?;
             disk.progress = Progress { flushed, commit: noted.commit.max(view.commit), ..noted };
+            sealed = disk.sealed_reach(config)?;
         } else {
             // It was synced before the first control file. Without it a torn tail cannot be told
             // from damage, so the cut below may take what was acknowledged.
@@ -248,6 +215,11 @@ impl Disk {
         }
 
         let mut end = disk.adopt_tail(Lsn::MAX)?;
+        if let Some(Reach { flushed, commit }) = sealed {
+            // What cannot be read of it is damaged, and is fetched again.
+            end = std::cmp::max_by_key(end, flushed, |it| it.end);
+            disk.progress.commit = disk.progress.commit.max(commit);
+        }
         if is_unproven && end != view.start {
             let preamble = disk.store.preamble(view.start.end).context("cannot read the log")?;
             disk.store.exchange_log(|aside| aside.keep(end, &view.history))?;
@@ -257,6 +229,28 @@ impl Disk {
         disk.cut(end, Lsn::MAX)?;
         tracing::info!("the log runs from {} to {}", view.start.end, end.end);
         Ok(disk)
+    }
+
+    /// What was acknowledged with one sync, if `progress` may lack some of that.
+    fn sealed_reach(&mut self, config: &NodeConfig) -> Result<Option<Reach>> {
+        let flushed = self.progress.flushed.end;
+        let place = self.progress.seals.filter(|it| flushed < it.segment + SEGMENT_BYTES);
+        let Some(place) = place else { return Ok(None) };
+        // Only the process has ended, and the kernel has kept all that it wrote.
+        let noted = Imprint::of(&self.control.saved, flushed);
+        if ImprintFile::peek(config)?.is_some_and(|it| it.vouches_for(noted)) {
+            return Ok(None);
+        }
+        let reach = seals::reach(&self.store.segments, place).context("cannot read the log")?;
+        if reach.is_none() {
+            tracing::warn!(
+                "the end of the file wal/{} is missing or damaged, so acknowledged log may be lost; \
+                 this safekeeper will not vote or count until it has caught up",
+                pgformat::wal::segment_name(place.segment)
+            );
+            self.save(Saved { rejoining: true, ..self.control.saved.clone() })?;
+        }
+        Ok(reach)
     }
 
     /// Gives the end of the good records that follow the noted ones.
@@ -291,6 +285,7 @@ impl Disk {
                 commit: start.end,
                 marks: control.saved.known.marks.clone(),
                 scars: Vec::new(),
+                seals: None,
             },
             progress_file: NamedFile::open(&config.dir.join("progress"))?,
             syncer: Syncer::start(NamedFile::open(&config.dir.join("progress"))?)?,
@@ -298,6 +293,8 @@ impl Disk {
             control_path: config.dir.join("control"),
             writer: Writer::new(store.clone(), start),
             store,
+            series: rand::random(),
+            owes_sync: true,
             lacks: None,
             _lock: lock,
         })
@@ -308,7 +305,8 @@ impl Disk {
     }
 
     pub fn save(&mut self, saved: Saved) -> Result<()> {
-        self.control.saved = saved;
+        // Should the disk lose this write, the term in `progress` must show that.
+        (self.control.saved, self.owes_sync) = (saved, true);
         self.store.segments.with_room(|| files::replace(&self.control_path, &self.control))
     }
 
@@ -349,9 +347,23 @@ impl Disk {
     }
 
     /// Gives the end of the whole records on disk, and the end of the bytes.
-    pub fn sync(&mut self) -> Result<(LogEnd, Lsn)> {
+    fn sync(&mut self) -> Result<(LogEnd, Lsn)> {
+        self.sync_group(self.progress.commit)
+    }
+
+    /// As [`Disk::sync`], when the log is known to be committed up to `commit`.
+    pub fn sync_group(&mut self, commit: Lsn) -> Result<(LogEnd, Lsn)> {
         self.syncer.check()?;
-        self.writer.sync()?;
+        if self.writer.pending_bytes() > 0 {
+            // With so few voters, no other could mend a sector that has torn within itself.
+            let may_seal = !self.control.saved.known.roster.has_few_voters()
+                && !self.store.scars.lock().is_growing();
+            let claim = may_seal.then(|| self.writer.claim(self.series, commit));
+            let place =
+                self.writer.sync(claim)?.map(|it| Place { segment: it, series: self.series });
+            self.owes_sync |= place.is_none() || place != self.progress.seals;
+            self.progress.seals = place.or(self.progress.seals.filter(|_| may_seal));
+        }
         Ok((self.writer.log_end(), self.writer.received()))
     }
 
@@ -369,17 +381,19 @@ impl Disk {
     pub fn restart(&mut self, start: LogEnd, preamble: &[u8]) -> Result<()> {
         self.truncate(self.writer.log_end())?;
         self.writer = Writer::begin(self.store.clone(), start, preamble)?;
+        self.owes_sync = true;
         self.store.trim(start)
     }
 
-    /// Until this is synced, a loss of power would make damage to the last group look like a torn tail.
+    /// After this, no loss of power can make damage to the log before `flushed` look like a torn tail.
     pub fn note_progress(&mut self, flushed: LogEnd, commit: Lsn, marks: &Marks) -> Result<()> {
         let noted = &self.progress;
         if (noted.flushed, noted.commit, &noted.marks) != (flushed, commit, marks) {
             let has_grown = flushed != noted.flushed;
-            self.progress = Progress { flushed, commit, marks: marks.clone(), scars: Vec::new() };
+            let (marks, seals) = (marks.clone(), noted.seals);
+            self.progress = Progress { flushed, commit, marks, scars: Vec::new(), seals };
             self.write_progress()?;
-            if has_grown {
+            if has_grown && std::mem::take(&mut self.owes_sync) {
                 self.syncer.sync()?;
             }
         }
@@ -387,15 +401,14 @@ impl Disk {
     }
 
     fn write_progress(&self) -> Result<()> {
-        let term = Some(self.control.saved.history.leader_term());
-        let scars = SavedScars::Format1(self.store.scars.lock().all());
-        let sealed = files::seal(&(&self.progress, term, scars));
-        PROGRESS_OFFSETS.iter().try_for_each(|at| self.progress_file.write_at(*at as u64, &sealed))
+        let (term, scars) =
+            (self.control.saved.history.leader_term(), self.store.scars.lock().all());
+        self.progress.write(&self.progress_file, term, scars)
     }
 
     fn cut(&mut self, end: LogEnd, written: Lsn) -> Result<()> {
         // First, or after a crash the cut would be taken for damage.
-        self.progress.flushed = end;
+        (self.progress.flushed, self.progress.seals, self.series) = (end, None, rand::random());
         self.write_progress()?;
         self.syncer.sync()?;
         self.store.cut(end, written)?;

@@ -45,6 +45,11 @@ impl Scars {
         self.all.iter().find(|it| (it.start.end..it.dead_until).contains(&position)).copied()
     }
 
+    /// Whether the next write changes a sum.
+    pub fn is_growing(&self) -> bool {
+        self.all.last().is_some_and(|it| it.end < it.dead_until)
+    }
+
     /// `bytes` have been written at `start`, and the whole records end at `flushed`.
     pub fn note(&mut self, start: Lsn, bytes: &[u8], flushed: Lsn) {
         let Some(last) = self.all.last_mut().filter(|it| it.end < it.dead_until) else { return };

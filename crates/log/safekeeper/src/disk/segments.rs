@@ -2,7 +2,7 @@
 //!
 //! Syncing a file that grows makes the file system commit its journal too, which takes several
 //! times as long. So log is written only into blocks that have been written before: those of a
-//! trimmed segment, or zeros.
+//! trimmed segment, or filler.
 //!
 //! A segment has all its blocks before any log is taken for it, so a full disk never fails a write.
 
@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use base::{ClusterId, Lsn};
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use node::vitals::{Disk, disk_of};
 use pgformat::wal::{SEGMENT_BYTES, page_header, parse_segment_name, segment_name, segment_start};
 
@@ -21,11 +22,27 @@ use super::room::{self, unless_lacking};
 
 /// Trimming comes in bursts, as the archive grows.
 const SPARES_MAX: usize = 16;
-/// On a busy machine they are larger, and deleting a segment or zeroing another would hold up commits.
+/// On a busy machine they are larger, and deleting a segment or filling another would hold up commits.
 const BUSY_SPARES_MAX: usize = 96;
 
-/// Zeros are synced in pieces, so that no commit queues behind a whole segment of them.
-const ZERO_PIECE_BYTES: u64 = 256 << 10;
+/// Filler is synced in pieces, so that no commit queues behind a whole segment of it.
+const PIECE_BYTES: u64 = 256 << 10;
+
+/// The kernel caches a file in units as large as the writes that made it, and each commit walks a whole one.
+const FOLIO_BYTES: usize = 64 << 10;
+
+pub const BLOCK_BYTES: u64 = 4096;
+
+/// What follows the log in a segment's file: a block for each copy of the [seal](super::seals).
+pub const TRAILER_BYTES: u64 = 2 * BLOCK_BYTES;
+
+/// Zeros would not do: a sector that a write never reached must not look like one that the disk has lost.
+pub fn filler(length: usize) -> Vec<u8> {
+    const TEXT: &[u8] = b"unused WAL ";
+    let mut bytes = TEXT.repeat(length.div_ceil(TEXT.len()));
+    bytes.truncate(length);
+    bytes
+}
 
 pub struct Segments {
     cluster: ClusterId,
@@ -53,13 +70,30 @@ impl Segments {
     }
 
     /// Fills `buffer`, which must not reach into the next segment. What is missing reads as zeros.
-    pub fn read(&self, from: Lsn, mut buffer: &mut [u8]) -> io::Result<()> {
+    pub fn read(&self, from: Lsn, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_file(from, from.0 % SEGMENT_BYTES, buffer)
+    }
+
+    pub fn trailer(&self, segment: Lsn) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; TRAILER_BYTES as usize];
+        self.read_file(segment, SEGMENT_BYTES, &mut bytes).map(|()| bytes)
+    }
+
+    /// The writer reads what it replaces, and must not wait for the disk to give it.
+    pub fn bring_into_cache(&self, segment: Lsn) -> io::Result<()> {
+        let (file, mut buffer) = (File::open(self.path(segment))?, vec![0; PIECE_BYTES as usize]);
+        // The kernel would read megabytes at once, ahead of the commits.
+        posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM)?;
+        let mut pieces = (0..SEGMENT_BYTES).step_by(PIECE_BYTES as usize);
+        pieces.try_for_each(|offset| file.read_exact_at(&mut buffer, offset))
+    }
+
+    fn read_file(&self, segment: Lsn, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
         buffer.fill(0);
-        let file = match File::open(self.path(from)) {
+        let file = match File::open(self.path(segment)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
             opened => opened?,
         };
-        let mut offset = from.0 % SEGMENT_BYTES;
         while !buffer.is_empty()
             && let read @ 1.. = file.read_at(buffer, offset)?
         {
@@ -87,7 +121,7 @@ impl Segments {
             allotted => allotted?,
         };
         if is_new {
-            self.zero(&file, 0, ZERO_PIECE_BYTES)?;
+            self.blank(&file, 0, PIECE_BYTES)?;
         }
         sync_directory(&self.wal)?;
         Ok(file)
@@ -97,8 +131,9 @@ impl Segments {
     pub fn stock(&self) -> Result<()> {
         if list(&self.spares)?.is_empty() {
             self.make(&self.spares.join(segment_name(Lsn::ZERO)), |file| {
-                let mut pieces = (0..SEGMENT_BYTES).step_by(ZERO_PIECE_BYTES as usize);
-                pieces.try_for_each(|offset| self.zero(file, offset, offset + ZERO_PIECE_BYTES))
+                let end = SEGMENT_BYTES + TRAILER_BYTES;
+                let mut pieces = (0..end).step_by(PIECE_BYTES as usize);
+                pieces.try_for_each(|at| self.blank(file, at, end.min(at + PIECE_BYTES)))
             })?;
         }
         self.stock_reserve()
@@ -116,7 +151,7 @@ impl Segments {
 
     /// It leaves the disk's last blocks to small files.
     fn make(&self, path: &Path, fill: impl FnOnce(&NamedFile) -> Result<()>) -> Result<()> {
-        if self.disk()?.free_bytes < SEGMENT_BYTES + ZERO_PIECE_BYTES {
+        if self.disk()?.free_bytes < SEGMENT_BYTES + PIECE_BYTES {
             return Ok(());
         }
         let filled = NamedFile::open(&self.unfinished_spare).and_then(|file| fill(&file));
@@ -173,7 +208,7 @@ impl Segments {
             if !(from..until).contains(&segment) {
                 continue;
             }
-            let keep = || self.zero(&allot(&self.path(segment))?, 0, SEGMENT_BYTES);
+            let keep = || self.blank(&allot(&self.path(segment))?, 0, SEGMENT_BYTES);
             if !room::is_short(self.disk()?) || unless_lacking(keep())?.is_none() {
                 remove(&self.path(segment))?;
             }
@@ -181,7 +216,7 @@ impl Segments {
         let segment = segment_start(from);
         if segment < from {
             let until = until.bytes_since(segment).min(SEGMENT_BYTES);
-            self.zero(&self.install(from)?, from.bytes_since(segment), until)?;
+            self.blank(&self.install(from)?, from.bytes_since(segment), until)?;
         }
         sync_directory(&self.wal)
     }
@@ -202,8 +237,16 @@ impl Segments {
         Ok(())
     }
 
-    fn zero(&self, file: &NamedFile, from: u64, until: u64) -> Result<()> {
-        file.write_at(from, &vec![0; until.saturating_sub(from) as usize])?;
+    /// Zeros to the end of the block, which stock tools take for the end of the log, and then filler.
+    fn blank(&self, file: &NamedFile, from: u64, until: u64) -> Result<()> {
+        let mut bytes = filler(until.saturating_sub(from) as usize);
+        bytes
+            .iter_mut()
+            .take((from.next_multiple_of(BLOCK_BYTES) - from) as usize)
+            .for_each(|it| *it = 0);
+        for (at, piece) in (from..).step_by(FOLIO_BYTES).zip(bytes.chunks(FOLIO_BYTES)) {
+            file.write_at(at, piece)?;
+        }
         if from == 0 {
             // pg_waldump takes the segment size from whichever file it finds first.
             file.write_at(0, &page_header(self.cluster, Lsn::ZERO, 0))?;

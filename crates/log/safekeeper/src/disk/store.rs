@@ -371,10 +371,13 @@ impl Store {
     /// Gets the segment after the writer's ready, so that entering it costs nothing.
     pub fn prepare_next_segment(&self) -> Result<()> {
         self.segments.stock()?;
-        let _layout = self.layout.lock();
+        let layout = self.layout.lock();
         let next = *self.writing.borrow() + SEGMENT_BYTES;
         let file = unless_lacking(self.segments.install(next))?;
         *self.prepared.lock() = file.map(|file| (next, file));
+        drop(layout);
+        // Only speed depends on it.
+        self.segments.bring_into_cache(next).ok();
         Ok(())
     }
 

@@ -16,6 +16,8 @@ pub struct Syncer {
     requests: Sender<()>,
     /// One for each request. The first failure is the last, and comes also if nobody has asked.
     outcomes: Receiver<Result<()>>,
+    #[cfg(test)]
+    pub was_asked: std::cell::Cell<bool>,
 }
 
 impl Syncer {
@@ -33,10 +35,17 @@ impl Syncer {
             }
         };
         std::thread::Builder::new().name("progress".into()).spawn(keep_syncing)?;
-        Ok(Syncer { requests, outcomes })
+        Ok(Syncer {
+            requests,
+            outcomes,
+            #[cfg(test)]
+            was_asked: false.into(),
+        })
     }
 
     pub fn sync(&self) -> Result<()> {
+        #[cfg(test)]
+        self.was_asked.set(true);
         self.requests.send(()).ok();
         self.outcomes.recv().context("an earlier sync has failed")?
     }

@@ -53,9 +53,18 @@ async fn a_failed_write_of_progress_is_not_missed_though_the_janitor_meets_it_fi
     group.kill(1);
     let before = writer.end();
     group.set_disk_fault(0, "progress-is-lost", true);
-    writer.append(1, 100);
+    // Too large for a seal, so its acknowledgement rests on that file.
+    writer.append(1, 100_000);
     writer.wait_until_lease_lapses().await;
     assert_eq!(writer.committed(), before);
+}
+
+#[tokio::test]
+async fn a_failed_sync_of_progress_stops_the_member_though_no_commit_waits_for_it() {
+    let mut group = Group::start(3).await;
+    group.lead().await.commit(1, 100).await;
+    group.set_disk_fault(0, "progress-fails", true);
+    group.wait_for_failure(0, "cannot sync").await;
 }
 
 #[tokio::test]

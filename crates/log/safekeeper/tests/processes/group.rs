@@ -175,7 +175,11 @@ impl Group {
     pub fn stored(&self, member: usize, from: Lsn, until: Lsn) -> Vec<u8> {
         let segments = (from.0 / SEGMENT_BYTES..until.0.div_ceil(SEGMENT_BYTES))
             .map(|number| fs::read(self.segment(member, Lsn(number * SEGMENT_BYTES))))
-            .map(|read| read.unwrap_or_else(|_| vec![0; SEGMENT_BYTES as usize]));
+            .map(|read| {
+                let mut bytes = read.unwrap_or_default();
+                bytes.resize(SEGMENT_BYTES as usize, 0);
+                bytes
+            });
         let bytes = segments.collect::<Vec<_>>().concat();
         bytes[(from.0 % SEGMENT_BYTES) as usize..][..until.bytes_since(from) as usize].to_vec()
     }

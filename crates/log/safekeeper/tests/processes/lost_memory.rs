@@ -327,17 +327,31 @@ async fn a_lone_member_does_not_cut_a_last_record_that_is_damaged() {
 
 #[tokio::test]
 async fn two_members_mend_each_others_last_group_after_a_loss_of_power() {
+    two_members_mend_each_others_last_group(0).await;
+}
+
+/// A term's first groups take two syncs.
+#[tokio::test]
+async fn and_so_they_do_if_that_group_took_one_sync() {
+    two_members_mend_each_others_last_group(3).await;
+}
+
+async fn two_members_mend_each_others_last_group(earlier_groups: usize) {
     let mut group = Group::start(3).await;
     (0..2).for_each(|member| group.set_disk_fault(member, "power-will-fail", true));
     let mut writer = group.lead().await;
     group.wait_until_all_are_level().await;
     group.kill(2);
+    for _ in 0..earlier_groups {
+        writer.commit(1, 100).await;
+    }
+    let last = writer.end();
     writer.commit(2, 1000).await;
     let written = writer.written();
     for (member, offset) in [(0, 500), (1, 1500)] {
         group.shut_down(member);
         group.lose_power(member);
-        group.flip_bit(member, written.start + offset);
+        group.flip_bit(member, last + offset);
     }
     drop(writer);
     (0..3).for_each(|member| group.run(member));
