@@ -12,8 +12,8 @@ use logclient::{Leader, Time};
 use pgformat::wal::{LogEnd, Scanner};
 use shim::Channel;
 use tokio::sync::watch;
-use tokio::time::sleep_until;
 
+use crate::alarm::Alarm;
 use crate::herald::News;
 use crate::metrics;
 use crate::throttle::Throttle;
@@ -21,10 +21,9 @@ use crate::throttle::Throttle;
 /// With this much sent and not yet committed, the ring is left to fill, and PostgreSQL waits.
 const UNCOMMITTED_BYTES_MAX: u64 = 32 << 20;
 
-/// With so many groups of commits under way, the next waits for one to end, or else for the timer's
-/// first tick this long after the last. A safekeeper syncs one at a time, and each message costs several wake-ups.
-const GROUPS_MAX: usize = 3;
-const GROUP_SPACING: Duration = Duration::from_micros(500);
+/// A message follows the last after so long for each one that is under way. Messages are thus spread
+/// evenly, and a safekeeper that ends a sync finds all but the newest log. See journal 336.
+const SPACING: Duration = Duration::from_micros(50);
 
 pub async fn run(
     cluster: ClusterId,
@@ -38,13 +37,9 @@ pub async fn run(
     let mut progress = leader.progress();
     let mut log = Outgoing::new(cluster, start);
     let mut rounds = Rounds::default();
+    let (mut alarm, mut sent_at) = (Alarm::new()?, Instant::now());
     loop {
         let now = *progress.borrow_and_update();
-        if rounds.may_begin(now.answered_round)
-            && let Some(written) = channel.take_round()
-        {
-            rounds.under_way.push_back(Round { written, began: leader.begin_round() });
-        }
         let safe_log = log.open_to(now.commit, now.answered_round);
         let open_to = safe_log + rounds.count_over(safe_log, now.answered_round);
         channel.open_gate(open_to, now.lease_until);
@@ -56,34 +51,40 @@ pub async fn run(
         let uncommitted_bytes = log.sent().bytes_since(now.commit);
         metrics::UNCOMMITTED_BYTES.set(uncommitted_bytes as i64);
 
-        let may_drain = async {
-            throttle.wait().await;
-            if let Some(last) = log.waiting.back().filter(|_| log.waiting.len() >= GROUPS_MAX) {
-                sleep_until((last.sent_at + GROUP_SPACING).into()).await;
-            }
-        };
-        let for_round = rounds.may_begin(now.answered_round);
+        let under_way = log.waiting.len().max(rounds.under_way.len());
         let rung = async {
+            alarm.sleep_until(sent_at + SPACING * under_way as u32).await?;
             tokio::select! {
                 biased;
-                () = may_drain, if uncommitted_bytes < UNCOMMITTED_BYTES_MAX => {}
-                rung = doorbell.rung(false, for_round) => return rung,
+                () = throttle.wait(), if uncommitted_bytes < UNCOMMITTED_BYTES_MAX => {}
+                rung = doorbell.rung(false) => return rung,
             }
-            doorbell.rung(true, for_round).await
+            doorbell.rung(true).await
         };
-        tokio::select! {
-            changed = progress.changed() => changed?,
-            has_log = rung => if has_log? {
-                let records = log.take_whole_records(|buffer| channel.drain(buffer))?;
-                if records.is_empty() {
-                    log.hold_last_until(leader.begin_round());
-                } else {
-                    metrics::LOG_BYTES.inc_by(records.len() as u64);
-                    throttle.charge(records.len(), now.commit);
-                    leader.append(records);
-                }
+        let has_log = tokio::select! {
+            biased;
+            changed = progress.changed() => {
+                changed?;
+                continue;
+            }
+            has_log = rung => has_log?,
+        };
+
+        // The round and the log leave in one message.
+        if let Some(written) = channel.take_round() {
+            rounds.under_way.push_back(Round { written, began: leader.begin_round() });
+        }
+        if has_log {
+            let records = log.take_whole_records(|buffer| channel.drain(buffer))?;
+            if records.is_empty() {
+                log.hold_last_until(leader.begin_round());
+            } else {
+                metrics::LOG_BYTES.inc_by(records.len() as u64);
+                throttle.charge(records.len(), now.commit);
+                leader.append(records);
             }
         }
+        sent_at = Instant::now();
     }
 }
 
@@ -100,11 +101,6 @@ struct Round {
 }
 
 impl Rounds {
-    /// One at a time, so that each serves all who have come meanwhile.
-    fn may_begin(&self, answered: Time) -> bool {
-        self.under_way.back().is_none_or(|last| last.began <= answered)
-    }
-
     /// A round does not count before the log that was written when it began, or it would stand in for that.
     fn count_over(&mut self, safe_log: Lsn, answered: Time) -> u64 {
         let is_over = |round: &mut Round| round.began <= answered && round.written <= safe_log;

@@ -321,15 +321,14 @@ pub struct Doorbell<'a> {
 
 impl Doorbell<'_> {
     /// Returns once one of the two is there, and says whether it is log. Only one call may wait.
-    pub async fn rung(&self, for_log: bool, for_round: bool) -> io::Result<bool> {
+    pub async fn rung(&self, for_log: bool) -> io::Result<bool> {
         let words = self.channel.words();
-        let reasons =
-            u64::from(for_log) * DOORBELL_FOR_LOG + u64::from(for_round) * DOORBELL_FOR_ROUND;
+        let reasons = u64::from(for_log) * DOORBELL_FOR_LOG + DOORBELL_FOR_ROUND;
         loop {
             // Armed before the look, so that a writer either is seen or rings.
             words.doorbell_armed.set(reasons);
             let has_log = for_log && words.written.get() > words.consumed.get();
-            if has_log || for_round && self.channel.wants_round() {
+            if has_log || self.channel.wants_round() {
                 words.doorbell_armed.set(0);
                 return Ok(has_log);
             }
