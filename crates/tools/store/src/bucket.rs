@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use tempfile::NamedTempFile;
 
+use crate::cooling::{self, Cooling};
 use crate::listing::{self, Listing, Query};
 use crate::reserve::{self, Reserve};
 
@@ -80,6 +81,7 @@ pub struct Bucket {
     /// writes are atomic and no reader sees what a power cut could take back.
     names: Arc<RwLock<Written>>,
     reserve: Arc<Reserve>,
+    cooling: Arc<Cooling>,
 }
 
 struct Written {
@@ -120,6 +122,7 @@ impl Bucket {
                 replaced: HashMap::new(),
             })),
             reserve: Arc::new(Reserve::new(&reserve)),
+            cooling: Cooling::start(objects.to_owned())?,
         })
     }
 
@@ -157,6 +160,7 @@ impl Bucket {
         if let Condition::HasTag(_) = condition {
             written.replaced.insert(key.to_owned(), change_time(&file)?);
         }
+        self.cooling.note_use(key, version.size_bytes);
         Ok(version)
     }
 
@@ -206,7 +210,10 @@ impl Bucket {
     pub fn read(&self, key: &str) -> Result<(File, Version), Error> {
         let path = self.path_of(key)?;
         let _names = self.names.read().expect("a writer never panics");
-        open_object(&path)?.ok_or(Error::NotFound)
+        let (file, version) = open_object(&path)?.ok_or(Error::NotFound)?;
+        self.cooling.note_use(key, version.size_bytes);
+        cooling::read_only_what_is_asked(&file);
+        Ok((file, version))
     }
 
     /// Deletes the object, if there is one. Durable on return. Fails if `tie` does not hold.

@@ -2,6 +2,7 @@
 
 mod api;
 mod bucket;
+mod cooling;
 mod faults;
 mod link;
 mod listing;
