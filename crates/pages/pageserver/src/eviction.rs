@@ -18,13 +18,13 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::disk::Residence;
-use crate::excerpt;
 use crate::layer::{Layer, LayerKind};
 use crate::layer_map::LayerMap;
 use crate::metrics::METRICS;
 use crate::read::View;
 use crate::repair::{self, CHECKS_MAX};
 use crate::shard::Shard;
+use crate::{excerpt, superseded};
 
 const TICK: Duration = Duration::from_millis(200);
 
@@ -179,7 +179,13 @@ pub fn wake(shard: &Shard) {
 pub async fn run(shard: &Arc<Shard>) {
     let (mut checks, mut asked) = (FuturesUnordered::new(), HashSet::new());
     let mut answers: HashMap<_, (bool, Instant)> = HashMap::new();
+    let (mut needless, mut looked_at) = (Vec::new(), Instant::now());
     loop {
+        if looked_at.elapsed() > superseded::LOOK_EVERY && asked.is_empty() {
+            (needless, looked_at) = (shard.blocking(superseded::surplus).await, Instant::now());
+        }
+        needless.retain(|it| shard.disk.has(it) && !shard.health.losses.contains(it.id));
+        let needless = needless.clone();
         answers.retain(|_, (_, at)| at.elapsed() < ANSWER_LASTS);
         let is_whole: HashMap<_, _> = answers.iter().map(|(id, it)| (*id, it.0)).collect();
         let make_room = move |shard: &Shard| {
@@ -188,7 +194,7 @@ pub async fn run(shard: &Arc<Shard>) {
             let (mut unchecked, surplus) = (Vec::new(), surplus(shard));
             // Taken afterwards, so that it has every published layer among them.
             let layers = shard.layers();
-            for layer in surplus {
+            for layer in surplus.into_iter().chain(needless) {
                 match (layers.published(&layer), is_whole.get(&layer.id)) {
                     (Some(published), None) => unchecked.push(published),
                     (Some(_), Some(false)) => {}

@@ -315,9 +315,13 @@ impl LayerMap {
     /// The layers that a restart, or a read of the newest pages, may need. The rest serve only old
     /// positions.
     pub fn current(&self, lifetimes: &Lifetimes) -> HashSet<LayerId> {
+        self.needed_at(lifetimes, Lsn::MAX)
+    }
+
+    pub fn needed_at(&self, lifetimes: &Lifetimes, at: Lsn) -> HashSet<LayerId> {
         let live = self.stripes().filter_map(|(stripe, layers)| {
-            Some(layers.needed(lifetimes.stripe_origin(stripe, Lsn::MAX)?.since, Lsn::MAX))
+            Some(layers.needed(lifetimes.stripe_origin(stripe, at)?.since, at))
         });
-        live.flatten().chain(&self.ledger_layers(Lsn::MAX)).map(|layer| layer.id).collect()
+        live.flatten().chain(&self.ledger_layers(at)).map(|layer| layer.id).collect()
     }
 }

@@ -46,6 +46,7 @@ mod service;
 mod shard;
 mod slices;
 mod split;
+mod superseded;
 mod transcoder;
 mod unmarked;
 pub mod usage;
