@@ -27,3 +27,5 @@ Measured together with all the other fixes, so no share can be given to this one
 Both held the rate, with no wrong answer.
 
 **Tests.** safekeeper `lost_memory`: `two_members_mend_each_others_last_group_after_a_loss_of_power`, which failed without the fix. `tests/bugs/admitted/damaged_last_group_is_cut_on_two_disks.sh` passes.
+
+**Since then** most groups take one sync, and this script passes unchanged: [journal 335](../335-one-sync-with-a-seal.md).
