@@ -8,12 +8,12 @@ use pgformat::record::{Compression, Record, Rmgr};
 const NATIVE: [Rmgr; 5] = [Rmgr::Heap, Rmgr::Heap2, Rmgr::Btree, Rmgr::Sequence, Rmgr::Generic];
 const IMAGE_LOGGED: [Rmgr; 5] = [Rmgr::Hash, Rmgr::Gin, Rmgr::Gist, Rmgr::SpGist, Rmgr::Brin];
 
-/// These need a `wal_level` other than ours, and change no page.
-const NEVER_LOGGED: [&str; 4] =
-    ["Heap TRUNCATE", "Heap2 REWRITE", "Heap2 NEW_CID", "Gist ASSIGN_LSN"];
+/// It needs `wal_level = minimal`, and changes no page.
+const NEVER_LOGGED: [&str; 1] = ["Gist ASSIGN_LSN"];
 
-/// This one is logged, but has no page to compare.
-const WITHOUT_PAGES: &str = "Btree REUSE_PAGE";
+/// These are logged, but have no page to compare.
+const WITHOUT_PAGES: [&str; 4] =
+    ["Btree REUSE_PAGE", "Heap TRUNCATE", "Heap2 REWRITE", "Heap2 NEW_CID"];
 
 /// A path through redo that an operation takes only sometimes.
 type Variant = (&'static str, &'static str, fn(&Record<'_>) -> bool);
@@ -34,6 +34,9 @@ const VARIANTS: &[Variant] = &[
     ("Heap HOT_UPDATE", "borrows a suffix", |r| r.main_data[7] & 0x60 == 0x40),
     ("Heap HOT_UPDATE", "borrows both", |r| r.main_data[7] & 0x60 == 0x60),
     ("Heap HOT_UPDATE", "hands on a lock", |r| r.main_data[8..12] != [0; 4]),
+    ("Heap DELETE", "with its old row", |r| r.main_data[7] & 0x02 != 0),
+    ("Heap UPDATE", "with its old key", |r| r.main_data[7] & 0x08 != 0),
+    ("Heap HOT_UPDATE", "with its old row", |r| r.main_data[7] & 0x04 != 0),
     ("Heap LOCK", "by a multixact", |r| r.main_data[6] & 0x03 == 0x03),
     ("Heap LOCK", "of an updated row", |r| r.main_data[6] & 0x03 == 0x01),
     ("Heap LOCK", "clears the frozen bit", |r| r.main_data[7] & 0x01 != 0),
@@ -100,7 +103,8 @@ impl Coverage {
 
     pub fn unexercised(&self, version: Version) -> Vec<String> {
         let is_native = |kind: &str| {
-            NATIVE.iter().any(|rmgr| kind.starts_with(&format!("{rmgr} "))) && kind != WITHOUT_PAGES
+            NATIVE.iter().any(|rmgr| kind.starts_with(&format!("{rmgr} ")))
+                && !WITHOUT_PAGES.contains(&kind)
         };
         let exercised = |kind: &String| {
             self.0.get(kind).is_some_and(|counts| counts.compared > 0 || !is_native(kind))

@@ -29,6 +29,8 @@ use crate::replay::Replay;
 use crate::stock::Stock;
 use crate::vandal::Vandal;
 
+const LOGICAL: &str = "wal_level = logical";
+
 /// A script in `workloads/`, and the settings that it adds to the server's.
 const WORKLOADS: &[(&str, &str)] = &[
     ("heap", ""),
@@ -42,6 +44,8 @@ const WORKLOADS: &[(&str, &str)] = &[
     ("bloom", "wal_compression = off"),
     ("backup", "wal_compression = pglz"),
     ("hints", "wal_log_hints = on \n full_page_writes = on"),
+    ("catalogs", LOGICAL),
+    ("heap", LOGICAL),
 ];
 
 #[test]

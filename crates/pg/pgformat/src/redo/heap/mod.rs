@@ -29,6 +29,9 @@ const MULTI_INSERT: u8 = 0x50;
 const LOCK_UPDATED: u8 = 0x60;
 const NEW_CID: u8 = 0x70;
 
+/// Beside the map's bits, in 18 with the change stream. It is for a standby's slots.
+const VISIBLE_IN_CATALOG: u8 = 0x04;
+
 /// Beside the operation: the new tuples are the first on their page.
 const INIT_PAGE: u8 = 0x80;
 
@@ -282,5 +285,5 @@ fn split_visible(split: &mut Split<'_, '_>) -> Result {
     let (_cutoff_xid, bits) = (main.u32()?, main.u8()?);
     let (map, heap) = (split.block(0)?, split.block(1)?);
     split.change(heap, Change::AllVisible)?;
-    visibility::set(split, map, heap.page, bits)
+    visibility::set(split, map, heap.page, bits & !VISIBLE_IN_CATALOG)
 }
