@@ -93,6 +93,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: Writes will stop for lack of transaction ids, runbook: Vacuum is behind}
+      - alert: TidemarkSlotBehind
+        expr: max(tidemark_primary_slots_at_risk) > 0 or max(tidemark_primary_slots_invalid) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: A replication slot is far behind or invalid, runbook: A replication slot is behind}
 
   - name: tidemark-disk
     rules:

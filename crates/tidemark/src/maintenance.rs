@@ -130,6 +130,16 @@ fn leader_among<'a>(primaries: &[(&'a Member, Status)]) -> Option<(&'a Member, T
 
 /// One node at a time, each with this program, so that it is also how a cluster is upgraded.
 pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
+    restart_those(dir, unlogged, |_| true).await?;
+    progress("Restarted every node.");
+    Ok(())
+}
+
+pub async fn restart_those(
+    dir: &ClusterDir,
+    unlogged: Unlogged,
+    is_chosen: fn(&Member) -> bool,
+) -> Result<()> {
     let mut cluster = dir.load()?;
     resume_restart(dir, &cluster, unlogged).await?;
     crate::preflight::check(dir, &mut cluster).await?;
@@ -155,7 +165,7 @@ pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
         true => (Role::Primary, true, true),
         false => (member.role, status.state == State::Leading, false),
     });
-    for (member, before) in nodes {
+    for (member, before) in nodes.into_iter().filter(|(member, _)| is_chosen(member)) {
         if before.state == State::Leading {
             await_warm_successors(&cluster).await;
         }
@@ -179,7 +189,6 @@ pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
         restart_node(dir, &member.name, true).await?;
         await_caught_up(&cluster, member).await?;
     }
-    progress("Restarted every node.");
     Ok(())
 }
 

@@ -71,7 +71,7 @@ async fn serve(role: Role, config: NodeConfig, takes_over: bool) -> Result<()> {
         }
         Role::Primary => {
             clean_stop::withdraw_for(&config)?;
-            primary::run(config, check_bucket).await
+            primary::run(config, check_bucket, pageserver::archive::tail).await
         }
         Role::Gateway => {
             let dashboard = monitor::dashboard::start(&config.cluster);

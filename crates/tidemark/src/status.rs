@@ -182,6 +182,9 @@ impl fmt::Display for Report {
         for table in survey.nodes.iter().flat_map(|node| &node.status.held_back) {
             writeln!(f, "{:<14}{table}", "Held back")?;
         }
+        for slot in &survey.slots {
+            writeln!(f, "{:<14}{slot}", "Slot")?;
+        }
         writeln!(f)?;
         self.write_nodes(f)?;
         if survey.problems.is_empty() {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logclient::Census;
@@ -21,7 +21,7 @@ use crate::nodes::{self, POLL_EVERY, Started};
 use crate::options::UpOptions;
 use crate::restore::voters;
 use crate::unlogged::Unlogged;
-use crate::{create, interruption, output, progress, restore, status};
+use crate::{create, interruption, maintenance, output, progress, restore, status};
 
 /// How long the cluster may go without answering while no pageserver gets any further.
 const STALL_MAX: Duration = Duration::from_secs(60);
@@ -83,11 +83,13 @@ async fn bring_up(
     options.check_settings(&postgres)?;
     ensure_dir(dir.root(), PASSABLE)?;
     let lock = dir.lock().await?;
+    let mut has_stale_primaries = false;
     let mut cluster = match dir.load_if_created()? {
         Some(mut cluster) => {
             progress(format_args!("Resuming the cluster in {}.", dir.root().display()));
             crate::preflight::check(dir, &mut cluster).await?;
-            adjust(dir, options, cluster)?
+            has_stale_primaries = adjust(dir, options, &mut cluster)?;
+            cluster
         }
         None => {
             progress(format_args!("Creating a cluster in {}.", dir.root().display()));
@@ -109,6 +111,12 @@ async fn bring_up(
     drop(lock);
 
     let url = await_endpoints(&cluster, started).await?;
+    if has_stale_primaries {
+        progress("Restarting the primaries, one at a time.");
+        maintenance::restart_those(dir, Unlogged::default(), |it| it.role == Role::Primary)
+            .await
+            .context("the settings are saved, and take effect after \"tidemark restart\"")?;
+    }
     // A full disk must not stop the cluster. Without the note, a restore only asks more.
     drop(restore::home::note(dir, cluster.epoch));
     if dir.new_password_file().exists() {
@@ -146,21 +154,25 @@ pub async fn await_endpoints(cluster: &ClusterConfig, started: &mut [Started]) -
     Ok(url)
 }
 
-fn adjust(
-    dir: &ClusterDir,
-    options: &UpOptions,
-    mut cluster: ClusterConfig,
-) -> Result<ClusterConfig> {
-    let before = toml::to_string(&cluster)?;
-    options.adjust(&mut cluster)?;
-    if toml::to_string(&cluster)? != before {
-        ensure!(
-            Processes::scan().belonging_to(&dir.homes()).is_empty(),
-            "the cluster is running with other options; run \"tidemark down\" first"
-        );
-        dir.save(&cluster)?;
+/// Says whether primaries are running with other settings of the change stream, which alone can change under load.
+fn adjust(dir: &ClusterDir, options: &UpOptions, cluster: &mut ClusterConfig) -> Result<bool> {
+    let but_for_stream = |cluster: &ClusterConfig| {
+        let mut rest = cluster.clone();
+        rest.postgres.settings.retain(|name, _| !primary::is_stream_setting(name));
+        toml::to_string(&rest)
+    };
+    let (before, rest_before) = (toml::to_string(cluster)?, but_for_stream(cluster)?);
+    options.adjust(cluster)?;
+    if toml::to_string(cluster)? == before {
+        return Ok(false);
     }
-    Ok(cluster)
+    let is_running = !Processes::scan().belonging_to(&dir.homes()).is_empty();
+    ensure!(
+        !is_running || but_for_stream(cluster)? == rest_before,
+        "the cluster is running with other options; run \"tidemark down\" first"
+    );
+    dir.save(cluster)?;
+    Ok(is_running)
 }
 
 async fn await_answer(url: &str, tls: &Tls) {

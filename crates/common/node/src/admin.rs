@@ -124,6 +124,9 @@ pub struct Status {
     pub columnar: Option<Lsn>,
     /// A primary's postmaster.
     pub postmaster_pid: Option<u32>,
+    /// A leader's replication slots.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub slots: Vec<crate::slots::SlotStatus>,
     /// The version in which a primary asks for pages.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub page_protocol: Option<u64>,

@@ -18,6 +18,7 @@ pub mod processes;
 pub mod roles_lease;
 pub mod roster;
 pub mod shards;
+pub mod slots;
 pub mod sql;
 pub mod testimony;
 pub mod vitals;

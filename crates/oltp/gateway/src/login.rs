@@ -45,6 +45,7 @@ const LOOK_AT_CLIENT_EVERY: Duration = Duration::from_secs(1);
 /// So many of those who wait for a place try for one, this often.
 const AT_THE_DOOR_MAX: usize = 64;
 const LOOK_EVERY: Duration = Duration::from_millis(10);
+const LOOK_FOR_HEIR_EVERY: Duration = Duration::from_millis(100);
 /// For a session that has left the predecessor.
 const ON_ITS_WAY_MAX: Duration = Duration::from_secs(1);
 /// After this, a login that has had no answer holds up no other.
@@ -182,7 +183,9 @@ async fn run_session(
     };
     visitor.admit();
     let _open = Counted::new(&metrics::SESSIONS);
-    let own_backend = gateway.own_backends.try_acquire().ok();
+    // The shim never shares a replication connection's backend, so it takes no turn and counts against no limit here.
+    let is_stream = asks_for_replication(&startup);
+    let own_backend = gateway.own_backends.try_acquire().ok().filter(|_| !is_stream);
     let session = async {
         let (name, luggage) = (gateway.cancels.new_name(), Luggage::default());
         let seed = rand::random::<[u8; LOGIN_SEED_BYTES]>().map(|it| format!("{it:02x}")).concat();
@@ -198,8 +201,22 @@ async fn run_session(
         let newcomer = Newcomer { name, luggage, keeps_backend: own_backend.is_some() };
         Session::run(client, backend, welcome, newcomer, gateway, pool).await
     };
-    let Err(end) = session.await;
-    end
+    tokio::select! {
+        biased;
+        Err(end) = session => end,
+        // It cannot move to the heir, and never ends by itself. Its consumer connects again.
+        () = until_succeeded(gateway), if is_stream => End::Quietly,
+    }
+}
+
+fn asks_for_replication(startup: &Packet) -> bool {
+    protocol::parameter(startup, b"replication") == b"database"
+}
+
+async fn until_succeeded(gateway: &Gateway) {
+    while gateway.heir.get().is_none() {
+        sleep(LOOK_FOR_HEIR_EVERY).await;
+    }
 }
 
 /// If the gateway is full, the login whose client has been silent for longest makes room.

@@ -122,11 +122,15 @@ pub fn negotiate(startup: &Packet) -> (u32, BytesMut) {
     (VERSION_3, message(b'v', [VERSION_3, 0].map(u32::to_be_bytes).as_flattened())[..].into())
 }
 
-/// The role that a startup packet names. As in PostgreSQL, the last one counts.
 pub fn user_of(startup: &Packet) -> &[u8] {
+    parameter(startup, b"user")
+}
+
+/// As in PostgreSQL, the last one counts.
+pub fn parameter<'a>(startup: &'a Packet, wanted: &[u8]) -> &'a [u8] {
     let mut words = startup.body.split(|byte| *byte == 0);
     let pairs = std::iter::from_fn(|| words.next().zip(words.next()));
-    pairs.filter(|(name, _)| *name == b"user").last().map_or(&[], |(_, value)| value)
+    pairs.filter(|(name, _)| *name == wanted).last().map_or(&[], |(_, value)| value)
 }
 
 pub fn message(kind: u8, body: &[u8]) -> BytesMut {

@@ -26,6 +26,7 @@ use crate::rows_at::Standby;
 use crate::server::Server;
 use crate::settings::Settings;
 use crate::stored::{self, Trials};
+use crate::stream::{self, Archive, Source, Stream};
 use crate::succession::Succession;
 use crate::throttle::Throttle;
 use crate::unlogged::Unlogged;
@@ -60,6 +61,7 @@ pub struct Supervisor {
     pub unlogged: Unlogged,
     findings: watch::Receiver<fork::Findings>,
     commit_thread: Handle,
+    archive: Archive,
     status: watch::Sender<Status>,
     /// The last boot failed or left settings out, so the next tries what ALTER SYSTEM has stored first.
     doubts_stored_settings: bool,
@@ -79,6 +81,7 @@ impl Supervisor {
         config: NodeConfig,
         commit_thread: Handle,
         status: watch::Sender<Status>,
+        archive: Archive,
     ) -> Result<Supervisor> {
         crate::settings::check(&config.cluster.postgres.settings)?;
         let postgres = Postgres::of(config.cluster.id)?;
@@ -100,6 +103,7 @@ impl Supervisor {
             leases: Leases::default(),
             warmth: Warmth::new()?,
             commit_thread,
+            archive,
             status,
             doubts_stored_settings: false,
             boot_state_wait: BOOT_STATE_WAIT_MIN,
@@ -197,7 +201,10 @@ impl Supervisor {
         let loaded = skipped.load_settings();
         let overwritten = skipped.declare_overwritten();
         let safe = skipped.declare_safe();
-        let boot = skipped.boot(Mode::Primary, crate::server::unix_seconds());
+        let mut boot = skipped.boot(Mode::Primary, crate::server::unix_seconds());
+        let slots = state.state.slots().clone();
+        slots.add_to(&mut boot.directory, state.state.version(), cluster.epoch);
+        let stream_plan = stream::Plan::of(&cluster.postgres.settings, &slots)?;
         let next_xid = skipped.state.next_xid();
         drop(skipped);
         let records = [&skip[..], &abort, &loaded, &overwritten, &safe, &boot.checkpoint];
@@ -212,6 +219,7 @@ impl Supervisor {
         )?;
         let channel = self.warmth.begin(channel, held)?;
         channel.set_forked(self.findings.borrow().is_forked);
+        channel.expect_slots(slots.lasting_count());
         self.rooms.enforce(&channel);
         incarnation.channel = Some(channel.clone());
         self.unlogged.begin(&channel);
@@ -246,6 +254,7 @@ impl Supervisor {
         let mut settings = Settings::for_primary(&cluster.postgres, &self.config.me()?.address)?
             .with_status_caches(self.postgres.version())?
             .with_definitions_limit(cluster.definitions_bytes())
+            .with_stream(&stream_plan)
             .with_tls(&cluster.tls)
             .with_gateway(&cluster.secret);
         let stored = stored::lines(state.state.auto_conf());
@@ -260,6 +269,13 @@ impl Supervisor {
         }
         let problem = stored::complaint(cluster, &settings.left_out);
         let directory = Directory::write(&self.config.dir, boot.directory, &settings).await?;
+        let source = Source {
+            config: self.config.clone(),
+            archive: self.archive,
+            progress: leader.progress(),
+        };
+        let stream =
+            stream_plan.settings.map(|_| Stream::start(directory.path(), source)).transpose()?;
         // A page that the cache lacks is the same at every position since it was evicted. The upper
         // limit keeps a deposed primary from being handed its successor's pages.
         let (booted_at, progress) = (inherited.end, leader.progress());
@@ -289,6 +305,7 @@ impl Supervisor {
         tracing::info!("leading, {:?} after the election", started.elapsed());
         metrics::BOOT_SECONDS.set(started.elapsed().as_secs_f64());
         let postmaster_pid = server.pid();
+        let problem = problem.or(stream_plan.complaint.map(String::from));
         let told_to_stop = async {
             while !channel.is_asked_to_stop() {
                 tokio::time::sleep(WATCH_INTERVAL).await;
@@ -299,7 +316,7 @@ impl Supervisor {
             () = told_to_stop => Err(anyhow!("PostgreSQL has been told to shut down")),
             stopped = pump => stopped?.context("the log cannot be sent"),
             reason = server.until_gone() => Err(reason),
-            never = self.report(leader, &channel, postmaster_pid, problem) => match never {},
+            never = self.report(leader, &channel, postmaster_pid, problem, stream.as_ref()) => match never {},
         }
     }
 
@@ -309,6 +326,7 @@ impl Supervisor {
         channel: &Channel,
         postmaster_pid: u32,
         problem: Option<String>,
+        stream: Option<&Stream>,
     ) -> Infallible {
         let mut dissent = fork::Dissent::new(&self.config.cluster);
         loop {
@@ -326,6 +344,7 @@ impl Supervisor {
                 commit: Some(commit),
                 written: Some(channel.written()),
                 postmaster_pid: Some(postmaster_pid),
+                slots: stream.map(Stream::slots).unwrap_or_default(),
                 problem: no_lease
                     .or(dissent)
                     .or_else(|| is_forked.then(|| fork::COMPLAINT.to_owned()))

@@ -22,6 +22,7 @@ mod rows_at;
 mod server;
 mod settings;
 mod stored;
+mod stream;
 mod succession;
 mod throttle;
 mod unlogged;
@@ -39,6 +40,7 @@ use incarnation::Supervisor;
 pub use rows_at::{PrivateRows, RowsAt, rows_at};
 pub use settings::{DEFAULTS, check as check_settings, fixed as fixed_settings};
 pub use stored::are_all_ignored as ignores_stored_settings;
+pub use stream::is_setting as is_stream_setting;
 pub use succession::ask_for_handover;
 pub use unlogged::{
     UNLOGGED_BAR_PATH, UNLOGGED_CONSENT_PATH, UNLOGGED_ROWS_PATH, consent_to_discard,
@@ -50,12 +52,15 @@ pub use warmth::until_warm;
 pub async fn run<F: Future<Output = Result<()>> + Send + 'static>(
     config: NodeConfig,
     check_bucket: fn(ClusterConfig) -> F,
+    archive: stream::Archive,
 ) -> Result<()> {
     // Opened here, so that its work stays off the commit thread.
     let safekeepers = Directory::of(&config.cluster);
     tokio::spawn(signpost::keep_up_to_date(config.cluster.clone(), safekeepers, check_bucket));
     let (status, current) = watch::channel(Status { state: State::Waiting, ..Status::default() });
-    let mut supervisor = Supervisor::new(config.clone(), commit_thread()?, status)?;
+    let mut supervisor = Supervisor::new(config.clone(), commit_thread()?, status, archive)?;
+    // So that the alerts' metrics are there without the stream.
+    stream::export_slots(&[], base::Lsn::ZERO);
     let page_protocol = Some(pageclient::protocol::PROTOCOL.version.into());
     let throttle = supervisor.throttle.clone();
     let status = move || {

@@ -65,3 +65,13 @@ metric!(FETCH_SECONDS: Histogram = register_histogram(
     "Time for one request to the pageservers",
     exponential_buckets(62.5e-6, 2.0, 18).expect("the buckets grow")
 ));
+metric!(SLOTS_AT_RISK: IntGauge = register_int_gauge(
+    "tidemark_primary_slots_at_risk",
+    "Replication slots that are far behind, and will be invalidated"
+));
+metric!(SLOTS_INVALID: IntGauge = register_int_gauge("tidemark_primary_slots_invalid", "Replication slots that have been invalidated"));
+metric!(SLOT_LAG_BYTES: IntGaugeVec = register_int_gauge_vec(
+    "tidemark_primary_slot_lag_bytes",
+    "Log that a slot's consumer has yet to confirm",
+    &["slot"]
+));

@@ -10,9 +10,12 @@ use pgformat::Version;
 use shim::ShimDirectory;
 use shim::pooling::{GATEWAY_KEY_FILE, GATEWAY_KEY_PURPOSE};
 
-/// What is off here would give a stock server its own durability, standbys and logical replication. The
+use crate::stream;
+
+/// What is off here would give a stock server its own durability, standbys and subscriptions. The
 /// safekeepers and pageservers do that work, so none of it is ever to be turned on, and no gain from it was
 /// measured. Each group has its reason. See journal/01, and journal/08 for the log's contents.
+/// A primary with the change stream has other values for [`stream::SETTINGS`].
 const PINNED: &[(&str, &str)] = &[
     // What the log holds. One committed record that pageservers cannot read would stop them all.
     ("wal_level", "replica"),
@@ -84,6 +87,8 @@ pub const DEFAULTS: &[(&str, &str)] = &[
     ("max_wal_size", "16GB"),
     ("checkpoint_timeout", "15min"),
     ("log_checkpoints", "off"),
+    // The bucket keeps it. At 40,000 writes a second this lasts about as long as a slot's transaction ids.
+    ("max_slot_wal_keep_size", "512GB"),
     // A connection that never logs in holds one of `max_connections` until then.
     ("authentication_timeout", "20s"),
     // A backend whose peer has gone without a word keeps its locks until it finds that out: after
@@ -178,11 +183,12 @@ pub struct Settings {
 /// The names of the pinned settings, of any version.
 pub fn fixed() -> impl Iterator<Item = &'static str> {
     let of_versions = PINNED_IN.iter().map(|(_, name, _)| *name);
-    PINNED.iter().map(|(name, _)| *name).chain(of_versions).chain([
-        WAL_CONSISTENCY_CHECKING,
-        LISTEN_ADDRESSES,
-        PORT,
-    ])
+    PINNED
+        .iter()
+        .map(|(name, _)| *name)
+        .filter(|name| !stream::is_setting(name))
+        .chain(of_versions)
+        .chain([WAL_CONSISTENCY_CHECKING, LISTEN_ADDRESSES, PORT])
 }
 
 /// Refuses a cluster's configuration that names a pinned setting.
@@ -193,7 +199,7 @@ pub fn check(settings: &BTreeMap<String, String>) -> Result<()> {
             "the PostgreSQL setting {name} cannot be changed, because Tidemark's safety rests on it"
         );
     }
-    Ok(())
+    stream::check(settings)
 }
 
 impl Settings {
@@ -229,7 +235,8 @@ impl Settings {
         // Naming it is how any PostgreSQL is opened to prepared transactions.
         let is_opened = config.settings.contains_key(MAX_PREPARED_TRANSACTIONS);
         settings.set(PREPARE_TRANSACTIONS, is_opened);
-        config.settings.iter().for_each(|(name, value)| settings.set(name, value));
+        let adjustable = config.settings.iter().filter(|(name, _)| !stream::is_setting(name));
+        adjustable.for_each(|(name, value)| settings.set(name, value));
         Ok(settings)
     }
 
@@ -262,6 +269,14 @@ impl Settings {
         settings.pinned.retain(|(name, _)| TRIAL.iter().all(|(own, _)| own != name));
         settings.pinned.extend(TRIAL.iter().map(|&(name, value)| (name, value.to_owned())));
         settings
+    }
+
+    pub fn with_stream(mut self, plan: &stream::Plan) -> Settings {
+        if let Some(values) = plan.settings.clone() {
+            self.pinned.retain(|(name, _)| !stream::is_setting(name));
+            self.pinned.extend(stream::SETTINGS.into_iter().zip(values));
+        }
+        self
     }
 
     /// For one role in one database, and twice that for all. Unless the operator has set them.

@@ -6,6 +6,7 @@
 //! earlier epoch's runs count only up to where the restores since have left that history.
 
 mod history;
+mod tail;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use crate::restore::Restores;
 use crate::sealed::unseal_manifest;
 pub(crate) use history::compare;
 pub use history::{check_history, upload};
+pub use tail::tail;
 
 pub(crate) const DIRECTORY: &str = "log";
 

@@ -46,7 +46,7 @@ pub struct Ledger {
     /// No later commit was made by a primary that does not mark.
     #[serde(skip)]
     pub unmarked_until: Lsn,
-    /// See [`Effect::Contested`]. A snapshot has it last, from format 5 on.
+    /// See [`Effect::Contested`]. A snapshot has it next, from format 5 on, and from format 6 on the state's slots after it.
     #[serde(skip)]
     pub is_contested: bool,
 }
@@ -221,7 +221,8 @@ impl Ledger {
     }
 
     pub fn encode(&self) -> Result<Vec<u8>> {
-        let marks = (self.marking, Some(self.unmarked_until), self.is_contested);
+        let marks =
+            (self.marking, Some(self.unmarked_until), self.is_contested, self.state.slots());
         Ok(postcard::to_stdvec(&(self, self.tail, &self.landmarks, &self.setbacks, marks))?)
     }
 
@@ -229,7 +230,7 @@ impl Ledger {
         fn later_part<T: Default + DeserializeOwned>(rest: &[u8]) -> postcard::Result<(T, &[u8])> {
             if rest.is_empty() { Ok((T::default(), rest)) } else { postcard::take_from_bytes(rest) }
         }
-        let (ledger, rest): (Ledger, _) = postcard::take_from_bytes(snapshot)?;
+        let (mut ledger, rest): (Ledger, _) = postcard::take_from_bytes(snapshot)?;
         let (tail, rest) = later_part(rest)?;
         let (landmarks, rest) = later_part(rest)?;
         let (setbacks, rest) = later_part(rest)?;
@@ -237,7 +238,8 @@ impl Ledger {
         let (unmarked_until, rest) = later_part::<Option<_>>(rest)?;
         let unmarked_until = unmarked_until.unwrap_or(ledger.position());
         // A release that did not keep this did not log which positions are safe either.
-        let is_contested = rest.is_empty() || later_part(rest)?.0;
+        let (is_contested, rest) = if rest.is_empty() { (true, rest) } else { later_part(rest)? };
+        ledger.state.set_slots(later_part(rest)?.0);
         Ok(Ledger { tail, landmarks, setbacks, marking, unmarked_until, is_contested, ..ledger })
     }
 

@@ -14,8 +14,8 @@ const RESTORES_FORMAT: u16 = 2;
 
 /// Of layers that hold a journal or a snapshot. In format 1 they have nothing of the records' checksums,
 /// in format 2 nothing of a clock that was set back, in format 3 not whether the log would tell of that,
-/// and in format 4 nothing of safe positions.
-const LEDGER_FORMAT: u16 = 5;
+/// in format 4 nothing of safe positions, and in format 5 no replication slots.
+const LEDGER_FORMAT: u16 = 6;
 
 /// Of a manifest and the local catalog. In format 1, the manifest has no [`Origin`], and in format 2
 /// its fingerprint has no tail. Up to format 3 no layer is a merged one, and the catalog has no lists.

@@ -30,7 +30,7 @@ use crate::metrics::METRICS;
 use crate::read::{ReadError, Reader, View};
 use crate::relations::Lifetimes;
 use crate::remote::Bucket;
-use crate::retention::Retention;
+use crate::retention::{LogHolds, Retention};
 use crate::split::handover;
 use crate::unmarked::Stamps;
 use crate::workers::Workers;
@@ -58,6 +58,7 @@ pub struct Shard {
     /// All work on the directory, which must end before the next copy begins.
     pub work: TaskTracker,
     pub retention: Retention,
+    pub log_holds: LogHolds,
     pub ledgers: Arc<Ledgers>,
     /// Of those layers of an earlier version's log that have been read.
     pub stamps: Mutex<HashMap<LayerId, Stamps>>,
@@ -113,6 +114,7 @@ impl Shard {
             ledgers: Arc::default(),
             stamps: Mutex::default(),
             writers: Mutex::default(),
+            log_holds: LogHolds::default(),
             retention,
             adopted: Mutex::new(holder.following(layers.catalog.manifest.position)),
             holder,

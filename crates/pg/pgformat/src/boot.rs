@@ -14,7 +14,7 @@ use crate::directory::{DataDirectory, File, Placeholder, database_path};
 use crate::record::Rmgr;
 use crate::relation::{BLOCKS_PER_FILE, BlockNumber, Fork, Oid, RelFork};
 use crate::sealed::{DecodeError, Seal};
-use crate::state::{self, ClusterState};
+use crate::state::{self, ClusterState, Slots};
 use crate::wal::{self, Encoder, LOG_PAGE_BYTES, LogEnd, SEGMENT_BYTES};
 use crate::{PAGE_BYTES, Version};
 
@@ -78,11 +78,13 @@ pub struct Boot {
 
 impl BootState {
     pub fn encode(&self) -> Vec<u8> {
-        SEAL.encode(self)
+        SEAL.encode(&(self, self.state.slots()))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<BootState, DecodeError> {
-        SEAL.decode(bytes)
+        let (mut boot, slots): (BootState, _) = SEAL.decode_with_addition(bytes)?;
+        boot.state.set_slots(slots.unwrap_or_else(Slots::unknown));
+        Ok(boot)
     }
 
     /// Passes over transaction ids that the last primary may have given out, though the log lacks them.

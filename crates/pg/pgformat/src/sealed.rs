@@ -26,6 +26,22 @@ impl Seal {
     }
 
     pub fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, DecodeError> {
+        postcard::from_bytes(self.open(bytes)?).map_err(|error| self.damaged(error))
+    }
+
+    /// For a pair, of which earlier releases write and read only the first.
+    pub fn decode_with_addition<T: DeserializeOwned, Added: DeserializeOwned>(
+        &self,
+        bytes: &[u8],
+    ) -> Result<(T, Option<Added>), DecodeError> {
+        let read = |(value, rest): (T, &[u8])| match rest {
+            [] => Ok((value, None)),
+            _ => Ok((value, Some(postcard::from_bytes(rest)?))),
+        };
+        postcard::take_from_bytes(self.open(bytes)?).and_then(read).map_err(|it| self.damaged(it))
+    }
+
+    fn open<'a>(&self, bytes: &'a [u8]) -> Result<&'a [u8], DecodeError> {
         let too_short = || self.damaged("it is too short");
         let (checked, checksum) = bytes.split_last_chunk().ok_or_else(too_short)?;
         if crc32c::crc32c(checked) != u32::from_le_bytes(*checksum) {
@@ -39,7 +55,7 @@ impl Seal {
         if found != self.format {
             return Err(DecodeError::OtherFormat { what: self.what, found, known: self.format });
         }
-        postcard::from_bytes(body).map_err(|error| self.damaged(error))
+        Ok(body)
     }
 
     pub fn damaged(&self, problem: impl ToString) -> DecodeError {

@@ -37,6 +37,8 @@ pub struct Formats {
     pub control_version: u32,
     /// Where `pg_control` has its checksum, which is its last field.
     pub control_checksum_at: usize,
+    /// Of a replication slot's file.
+    pub slot_version: u32,
     pub checkpoint_has_wal_level: bool,
     /// An online checkpoint begins with a record of its own.
     pub has_checkpoint_redo: bool,
@@ -61,6 +63,7 @@ const FORMATS_15: Formats = Formats {
     page_magic: 0xD110,
     control_version: 1300,
     control_checksum_at: 288,
+    slot_version: 2,
     checkpoint_has_wal_level: false,
     has_checkpoint_redo: false,
     clog_page_number_bytes: 4,
@@ -77,6 +80,7 @@ const FORMATS_18: Formats = Formats {
     page_magic: 0xD118,
     control_version: 1800,
     control_checksum_at: 292,
+    slot_version: 5,
     checkpoint_has_wal_level: true,
     has_checkpoint_redo: true,
     clog_page_number_bytes: 8,

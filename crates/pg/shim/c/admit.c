@@ -15,6 +15,7 @@
 #include "libpq/libpq.h"
 #include "libpq/sasl.h"
 #include "libpq/scram.h"
+#include "replication/walsender.h"
 #include "storage/ipc.h"
 #include "utils/builtins.h"
 #include "utils/memutils.h"
@@ -210,7 +211,8 @@ static void on_authentication(Port *port, int status)
         next_hook(port, status);
     libraries_load();
     notifications_begin();
-    if (purpose != NULL)
+    /* A replication connection keeps its backend, and the gateway only passes its bytes on. */
+    if (purpose != NULL && !am_walsender)
         session_begin(is_for_pool ? OPENED_FOR_POOL : OPENED_BY_LOGIN, passwords_mark_of(verifier));
 }
 

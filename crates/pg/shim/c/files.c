@@ -2,7 +2,7 @@
  * Replaces the C library's file calls, to send log segments to the ring and relations to the cache,
  * and to check the rest.
  */
-#include "shim.h"
+#include "stream.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -168,12 +168,15 @@ int open(const char *path, int flags, ...)
         if (channel->read_only)
             return fail(EROFS);
         fd = open_log_segment(path, flags);
+    } else if (decoding_has_slot() && is_log_segment(path, &file.log_start)) {
+        file.kind = DECODED_SEGMENT;
+        fd = decoding_open(file.log_start);
     } else if (IsUnderPostmaster && !AmStartupProcess() && is_log_segment(path, &file.log_start)) {
         messages_begin_reading_log();
         return log_being_read = REAL(open)(path, flags, mode);
     } else if ((file.kind = kind_of_own_file(path)) == VITAL_FILE || file.kind == SCRATCH_FILE) {
         /* Also for reading, since the sum of a block that is partly written needs the rest of it. */
-        fd = inventory_open(path, file.kind, flags & O_WRONLY ? (flags & ~O_ACCMODE) | O_RDWR : flags, mode, &file.id);
+        fd = inventory_open(path, file.kind, flags & O_WRONLY ? (flags & ~(O_ACCMODE | O_APPEND)) | O_RDWR : flags, mode, &file.id);
     } else if (file.kind == SHARED_MEMORY && !IsUnderPostmaster && (flags & O_CREAT)) {
         /* A mapping cannot be checked. The postmaster's is inherited, so it needs no name. */
         return memfd_create("tidemark-segments", 0);
@@ -195,6 +198,9 @@ int open(const char *path, int flags, ...)
         close(fd);
         return -1;
     }
+    /* Only a decoder appends, and to files of its own. */
+    if ((flags & O_APPEND) && file.kind == SCRATCH_FILE)
+        lseek(fd, 0, SEEK_END);
     if ((flags & O_EXCL) && is_own_free_space_map(path, &relation))
         size_free_space_map(fd, path, relation);
     return fd;
@@ -310,6 +316,8 @@ ssize_t pread(int fd, void *bytes, size_t length, off_t offset)
         return insist(checked->kind, checked_read(fd, checked->id, bytes, length, offset));
     if (file_of_kind(fd, PLACEHOLDER))
         return read_pages(fd, bytes, length, offset);
+    if (file_of_kind(fd, DECODED_SEGMENT))
+        return decoding_read(bytes, length, open_files[fd].log_start + offset);
     return REAL(pread)(fd, bytes, length, offset);
 }
 
@@ -464,5 +472,5 @@ int rename(const char *from, const char *to)
 {
     const FileKind kind = kind_of_file(to);
 
-    return is_in_inventory(kind) ? insist(kind, inventory_rename(from, to)) : REAL(rename)(from, to);
+    return is_in_inventory(kind) ? insist(kind, inventory_rename(from, to)) : slots_rename(from, to);
 }

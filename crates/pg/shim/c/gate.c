@@ -1,5 +1,5 @@
 /* The gate, which holds every reply until the log that it could reflect is on a majority. */
-#include "pooling.h"
+#include "stream.h"
 
 #include <linux/futex.h>
 #include <sys/socket.h>
@@ -304,6 +304,8 @@ static bool find_needed(bool is_for_client, const char *bytes, size_t length, XL
     /* A crash is announced from a signal handler, which may have interrupted a spinlock's holder. */
     if (channel->fenced || sigismember(&BlockSig, SIGQUIT))
         take_leave();
+    if (is_for_client && walsender_is_streaming())
+        exposure = SHOWS_NOTHING;
     if (exposure == SHOWS_VALUES)
         write_log_behind_values();
     *needed = exposure == SHOWS_NOTHING ? InvalidXLogRecPtr : next_mark();

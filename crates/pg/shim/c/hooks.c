@@ -1,5 +1,5 @@
 /* PostgreSQL's hooks: every commit reaches the log, and what could not survive a failover is refused. */
-#include "shim.h"
+#include "stream.h"
 
 #include <sys/mman.h>
 
@@ -29,6 +29,8 @@ static const char NO_REPLICATION[] = "The log is kept by the safekeepers and in 
 
 /* Each safekeeper and reader holds a record whole, and none takes one of 1 GB. */
 #define MESSAGE_MB_MAX 256
+/* Every commit waits for it. */
+#define USERS_MESSAGE_MB_MAX 1
 
 static ProcessUtility_hook_type next_utility_hook;
 static object_access_hook_type next_access_hook;
@@ -185,12 +187,15 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
     case F_PG_BACKUP_START:
         refuse("base backups", "The primary's files hold no data. Use pg_dump.");
     case F_PG_CREATE_PHYSICAL_REPLICATION_SLOT:
-    case F_PG_CREATE_LOGICAL_REPLICATION_SLOT:
     case F_PG_REPLICATION_ORIGIN_CREATE:
-        refuse("replication slots and origins", NO_REPLICATION);
+        refuse("physical replication slots and origins", NO_REPLICATION);
+    case F_PG_CREATE_LOGICAL_REPLICATION_SLOT:
+        if (!XLogLogicalInfoActive())
+            refuse("logical replication slots under wal_level = replica", HOW_TO_STREAM);
+        break;
     case F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT:
     case F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA:
-        if (!superuser())
+        if (!superuser() && !XLogLogicalInfoActive())
             refuse("logical messages, except from a superuser",
                    "Nothing here decodes them, and every commit would wait for a large one.");
         break;
@@ -202,9 +207,11 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
 /* Text and bytea are stored alike, so this serves for both forms. */
 static Datum emit_bounded_message(PG_FUNCTION_ARGS)
 {
-    if (toast_raw_datum_size(PG_GETARG_DATUM(1)) + toast_raw_datum_size(PG_GETARG_DATUM(2)) > (Size) MESSAGE_MB_MAX << 20)
+    const int mb_max = superuser() ? MESSAGE_MB_MAX : USERS_MESSAGE_MB_MAX;
+
+    if (toast_raw_datum_size(PG_GETARG_DATUM(1)) + toast_raw_datum_size(PG_GETARG_DATUM(2)) > (Size) mb_max << 20)
         ereport(ERROR, errcode(ERRCODE_PROGRAM_LIMIT_EXCEEDED),
-                errmsg("a logical message and its prefix can have at most %d MB", MESSAGE_MB_MAX));
+                errmsg("a logical message and its prefix can have at most %d MB", mb_max));
     return pg_logical_emit_message_bytea(fcinfo);
 }
 

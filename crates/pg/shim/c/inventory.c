@@ -21,7 +21,8 @@
 #define BUCKETS (1u << 18)
 #define LOCKS 1024
 
-#define PATH_BYTES 94
+/* The longest is that of a spilled transaction, under a slot's name. */
+#define PATH_BYTES 126
 #define INIT_SUFFIX "_init"
 #define INLINE_SUMS 8
 

@@ -1,5 +1,5 @@
 /* Loading: joins the supervisor's channel, and pins the settings that safety rests on. */
-#include "shim.h"
+#include "stream.h"
 
 #include <sys/mman.h>
 #include <sys/shm.h>
@@ -99,6 +99,7 @@ void _PG_init(void)
     slrus_init();
     newest_init();
     elders_init();
+    slots_init();
     admit_init();
     operator_init();
     confinement_init();

@@ -1,5 +1,5 @@
 /* Replaces the C library's calls that ask which files there are. The inventory answers for the disk. */
-#include "shim.h"
+#include "stream.h"
 
 #include <dirent.h>
 #include <sys/stat.h>
@@ -110,7 +110,10 @@ DIR *opendir(const char *path)
         doubt_missing_directory(path);
     else if (lists_template)
         remove_strays(listing, path);
-    if (lists_template || strcmp(path, "pg_twophase") == 0) {
+    /* A start reads the prepared transactions after the slots. */
+    if (AmStartupProcess() && strcmp(path, "pg_twophase") == 0)
+        slots_require_all();
+    if (lists_template || strcmp(path, "pg_twophase") == 0 || (decoding_has_slot() && strcmp(path, "pg_logical/mappings") == 0)) {
         strict_listing = listing;
         strlcpy(strict_path, path, sizeof(strict_path));
     }

@@ -33,11 +33,13 @@ static const struct {
     {LEFT_OUT_FILE, VITAL_FILE},
     {"pg_hba.conf", VITAL_FILE},
     {"pg_dynshmem/mmap.*", SHARED_MEMORY},
+    {"pg_logical/*/*", VITAL_FILE},
+    {"pg_replslot/*/xid*", SCRATCH_FILE},
 };
 
 /* What any role can make as large or as many as it likes, and only its statement needs. */
 static const char *const RATIONED_FILES[] = {
-    "base/pgsql_tmp/*", "base/*/t[0-9]*", "pg_notify/*", "pg_snapshots/*", "pg_dynshmem/*",
+    "base/pgsql_tmp/*", "base/*/t[0-9]*", "pg_notify/*", "pg_snapshots/*", "pg_dynshmem/*", "pg_replslot/*/xid*",
 };
 
 /* These two run for each segment after each invalidation, where the C library's took a sixth of the time. */

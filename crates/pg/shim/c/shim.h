@@ -37,6 +37,7 @@ typedef struct {
 typedef enum {
     ORDINARY_FILE,
     LOG_SEGMENT,
+    DECODED_SEGMENT,
     PLACEHOLDER,
     VITAL_FILE,   /* has checksums, and the incarnation cannot go on without it */
     SCRATCH_FILE, /* has checksums, and matters to one session */

@@ -1,5 +1,5 @@
 /* The background worker that decides when written pages may be evicted, trims the cache, and watches the rations and the lag. */
-#include "shim.h"
+#include "stream.h"
 
 #include "access/transam.h"
 #include "postmaster/bgworker.h"
@@ -23,6 +23,7 @@ static void tick(void)
         pacing_watch();
         slrus_watch();
         newest_watch();
+        slotwatch_tick();
         hugepages_watch();
         warmth_watch();
         cache_move_inherited();

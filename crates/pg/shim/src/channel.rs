@@ -103,6 +103,11 @@ impl Channel {
         Ok(())
     }
 
+    /// Must come before the shim starts.
+    pub fn expect_slots(&self, count: usize) {
+        self.words().slots_at_boot.set(count as u64);
+    }
+
     /// Those in shared buffers, as far as they leave a quarter of a cache like this one free.
     pub fn hot_pages(&self) -> io::Result<HotPages> {
         let words = self.words();

@@ -42,6 +42,8 @@ pub const HOT_FIELDS: [&str; 5] = ["database", "number", "fork", "block", "value
 
 /// In the data directory.
 pub const PAGE_SOCKET: &str = "tidemark.pages";
+pub const LOG_SOCKET: &str = "tidemark.log";
+pub const SLOTS_FILE: &str = "tidemark.slots";
 pub const CACHE_FILE: &str = "tidemark.cache";
 /// The lines of `postgresql.auto.conf` that stay in it, and are not to take effect.
 pub const LEFT_OUT_FILE: &str = "tidemark.left_out";
@@ -287,6 +289,8 @@ channel_words! {
     logged_next_xid,
     /// The first that this incarnation gives out.
     first_xid,
+    /// How many replication slots its directory begins with.
+    slots_at_boot,
     /// 1 while a planned stop relies on there being nothing in unlogged relations.
     unlogged_barred,
     /// 1 once the postmaster has been told to shut down, which it leaves to the supervisor.
@@ -333,6 +337,8 @@ pub fn c_header() -> String {
         LINE_BYTES_MAX,
         NOTICE_BYTES_MAX,
         PAGE_SOCKET,
+        LOG_SOCKET,
+        SLOTS_FILE,
         CACHE_FILE,
         LEFT_OUT_FILE,
         PLACEHOLDER_MODE,

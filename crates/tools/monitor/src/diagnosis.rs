@@ -90,6 +90,7 @@ pub fn diagnose(survey: &Survey) -> Vec<Problem> {
     }
     problems.extend(survey.nodes.iter().filter_map(|it| unknown_primary(it, survey)));
     problems.extend(unfinished_split(survey));
+    problems.extend(survey.slots.iter().filter_map(crate::Slot::problem));
     // One that is catching up knows only of the past.
     let statuses = survey.nodes.iter().map(|it| &it.status).filter(|it| it.xid_age.is_some());
     let newest = statuses.max_by_key(|it| it.consumed);
@@ -133,7 +134,7 @@ fn missing_nodes(team: &[&Sighting]) -> Option<Problem> {
     Some(Problem { severity, what, remedy, runbook })
 }
 
-fn warning(what: String, remedy: &str, runbook: &'static str) -> Problem {
+pub(crate) fn warning(what: String, remedy: &str, runbook: &'static str) -> Problem {
     Problem { severity: Severity::Warning, what, remedy: remedy.to_owned(), runbook }
 }
 

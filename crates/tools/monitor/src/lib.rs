@@ -5,7 +5,9 @@
 
 pub mod dashboard;
 mod diagnosis;
+mod slots;
 mod survey;
 
 pub use diagnosis::{Problem, Severity};
+pub use slots::Slot;
 pub use survey::{Lag, Sighting, Survey};

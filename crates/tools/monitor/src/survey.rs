@@ -13,6 +13,7 @@ use node::{ClusterConfig, Member, Role, State, Status};
 use serde::Serialize;
 use tokio::time::Instant;
 
+use crate::Slot;
 use crate::diagnosis::{Problem, diagnose};
 
 /// Scripts rely on these names, in `tidemark status --json`.
@@ -26,6 +27,8 @@ pub struct Survey {
     pub columnar_lag: Option<Lag>,
     pub shards: Option<u32>,
     pub splitting_into: Option<u32>,
+    /// The leader's replication slots.
+    pub slots: Vec<Slot>,
     /// The most serious comes first.
     pub problems: Vec<Problem>,
     #[serde(skip)]
@@ -141,9 +144,13 @@ impl Survey {
             columnar_lag: lag(columnar_lsn),
             shards,
             splitting_into: splitting_into.filter(|count| Some(*count) > shards),
+            slots: Vec::new(),
             problems: Vec::new(),
             nodes: answers.iter().map(sight).collect(),
         };
+        let slots = survey.leader().into_iter().flat_map(|leader| leader.status.slots.clone());
+        survey.slots =
+            slots.map(|status| Slot { lag: lag(status.confirmed_lsn), status }).collect();
         survey.problems = diagnose(&survey);
         survey
     }

@@ -55,6 +55,7 @@ impl Applier {
         take_room: SyncSender<()>,
     ) -> Applier {
         let scanner = Scanner::new(shard.config.cluster.id, ledger.lock().log_end);
+        shard.log_holds.follow(&ledger.lock(), shard.config.cluster.epoch);
         let batch = Batch::new(shard.view().tables[0].clone());
         Applier { shard, ledger, scanner, batch, fold_jobs, take_room }
     }
@@ -112,6 +113,7 @@ impl Applier {
         };
         let outcome = apply_records();
         if self.batch.end(&ledger) {
+            shard.log_holds.follow(&ledger, shard.config.cluster.epoch);
             self.shard.advance(ledger.position(), &ledger.relations.lifetimes);
         }
         outcome

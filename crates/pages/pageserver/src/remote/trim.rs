@@ -14,6 +14,7 @@ use logclient::{ArchiveReporter, LogReader};
 use node::Role;
 
 use super::{POLL_INTERVAL, all_manifests, status_of};
+use crate::retention::Place;
 use crate::shard::Shard;
 use crate::{repair, split};
 
@@ -49,7 +50,8 @@ pub async fn run(shard: &Arc<Shard>) -> Result<Infallible> {
         let statuses = join_all(pageservers.map(|member| status_of(shard, member))).await;
         let consumed = statuses.into_iter().flatten().map(|it| it.consumed.unwrap_or(Lsn::ZERO));
         let floor = Lsn(published.0.saturating_sub(HELD_BACK_BYTES_MAX));
-        safekeepers.report(consumed.fold(published, Lsn::min).max(floor));
+        let free = shard.log_holds.free_before(Place::Safekeepers, published, cluster.epoch);
+        safekeepers.report(consumed.fold(free, Lsn::min).max(floor));
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

@@ -8,6 +8,7 @@
 
 mod ages;
 mod layers;
+mod log;
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 use crate::metrics::METRICS;
 pub use ages::Ages;
 pub use layers::{needed_layers, oldest_position};
+pub use log::{LogHolds, Place};
 
 /// A longer time between two ticks was spent frozen.
 const TICK_MAX: Duration = Duration::from_secs(1);

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::{POLL_INTERVAL, Survey, Transcoder};
 use crate::manifest::{Generation, Manifest};
 use crate::remote::{Deposed, Swept, own_manifest, sweep};
+use crate::retention::Place;
 use crate::{archive, restore};
 
 /// Each attempt lists the whole log.
@@ -120,8 +121,10 @@ impl Transcoder {
         // The genesis's log may be a run of its own. Stock tools need it, as the first segment's beginning.
         let is_first =
             |run: &archive::Run| run.range == (pgformat::wal::segment_start(oldest)..oldest);
+        let epoch = self.shard.config.cluster.epoch;
+        let free = self.shard.log_holds.free_before(Place::Bucket, oldest, epoch);
         let is_garbage =
-            |run: &archive::Run| run.range.is_empty() || run.range.end <= oldest && !is_first(run);
+            |run: &archive::Run| run.range.is_empty() || run.range.end <= free && !is_first(run);
         let mut garbage = Vec::from_iter(runs.filter(is_garbage).map(|run| run.path));
         if !garbage.is_empty() {
             garbage.extend(restore::note_expiry(&self.shard, oldest).await?);

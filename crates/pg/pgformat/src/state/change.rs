@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::multixacts::{Member, RowLock};
 use super::records::{self, DatabaseRecord, Problem, StateError, XactRecord};
+use super::slots::{DROPPED_TAG, SAVED_TAG, SlotChange};
 use super::transactions::{Outcome, Transactions, Xid};
 use crate::control::{Checkpoint, Limits, WAL_LEVEL_REPLICA};
 use crate::record::{Reader, Record, Rmgr};
@@ -45,6 +46,7 @@ const STANDBY_LOCKS: u8 = 0x00;
 const STANDBY_RUNNING_XACTS: u8 = 0x10;
 const STANDBY_INVALIDATIONS: u8 = 0x20;
 
+const HEAP2_REWRITE: u8 = 0x00;
 const RELMAP_UPDATE: u8 = 0x00;
 const LOGICAL_MESSAGE: u8 = 0x00;
 
@@ -101,6 +103,7 @@ pub enum Effect {
     Contested,
     /// If they end at [`Lsn::MAX`], all are safe until they are contested again.
     Safe(RangeInclusive<Lsn>),
+    Slot(Box<SlotChange>),
 }
 
 impl StateChange {
@@ -154,6 +157,9 @@ impl Mentions<'_> {
 fn effect(record: &Record, xids: &mut Mentions) -> Result<Option<Effect>, Problem> {
     let data = &mut Reader::new(record.main_data);
     match record.rmgr {
+        Rmgr::Heap2 if record.info == HEAP2_REWRITE => {
+            Ok(Some(Effect::Slot(SlotChange::mapped(record)?.into())))
+        }
         // Their records change pages only, and `redo` refuses those that it does not know.
         Rmgr::Heap
         | Rmgr::Heap2
@@ -171,7 +177,7 @@ fn effect(record: &Record, xids: &mut Mentions) -> Result<Option<Effect>, Proble
         {
             Ok(None)
         }
-        Rmgr::Xlog => xlog_effect(record.info, data, xids),
+        Rmgr::Xlog => xlog_effect(record, data, xids),
         Rmgr::Transaction => xact_effect(record, xids),
         Rmgr::Clog => clog_effect(record, data),
         Rmgr::MultiXact => multixact_effect(record.info, data, xids),
@@ -199,15 +205,15 @@ fn effect(record: &Record, xids: &mut Mentions) -> Result<Option<Effect>, Proble
 }
 
 fn xlog_effect(
-    info: u8,
+    record: &Record,
     data: &mut Reader,
     xids: &mut Mentions,
 ) -> Result<Option<Effect>, Problem> {
-    Ok(match info {
+    Ok(match record.info {
         XLOG_CHECKPOINT_SHUTDOWN => Some(Effect::ShutdownCheckpoint(checkpoint(data, xids)?)),
         XLOG_CHECKPOINT_ONLINE => Some(Effect::OnlineCheckpoint(checkpoint(data, xids)?)),
         XLOG_NEXT_OID => Some(Effect::NextOid(data.u32()?)),
-        XLOG_NOOP => shim_effect(data.rest())?,
+        XLOG_NOOP => shim_effect(record.start, data.rest())?,
         XLOG_PARAMETER_CHANGE => {
             let limits = Limits::read(data)?;
             if data.u32()? < WAL_LEVEL_REPLICA {
@@ -226,12 +232,16 @@ fn xlog_effect(
     })
 }
 
-fn shim_effect(data: &[u8]) -> Result<Option<Effect>, Problem> {
+fn shim_effect(at: Lsn, data: &[u8]) -> Result<Option<Effect>, Problem> {
     let tag = data.split_inclusive(|byte| *byte == 0).next().unwrap_or_default();
     let rest = &mut Reader::new(&data[tag.len()..]);
     Ok(match tag {
         AUTO_CONF_TAG => Some(Effect::AutoConf(Bytes::copy_from_slice(rest.rest()))),
         CONTESTED_TAG => Some(Effect::Contested),
+        SAVED_TAG => Some(Effect::Slot(SlotChange::saved(at, rest)?.into())),
+        DROPPED_TAG => Some(Effect::Slot(SlotChange::dropped(rest.rest())?.into())),
+        // It precedes each new slot, since a release that would pass over slots takes it for damaged.
+        SAFE_TAG if rest.is_empty() => None,
         SAFE_TAG => Some(Effect::Safe(Lsn(rest.u64()?)..=Lsn(rest.u64()?))),
         _ => None,
     })

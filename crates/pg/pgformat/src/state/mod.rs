@@ -8,6 +8,7 @@ mod change;
 mod multixacts;
 mod records;
 mod relations;
+mod slots;
 mod slru;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ mod transactions;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use base::{ClusterId, Lsn};
 use bytes::Bytes;
@@ -26,6 +28,7 @@ pub use change::{AUTO_CONF_TAG, Effect, StateChange};
 pub use multixacts::{Member, RowLock};
 pub use records::StateError;
 pub use relations::{RelationEvent, relation_events};
+pub use slots::{SlotChange, SlotNeed, Slots};
 pub use timestamp::Timestamp;
 pub use transactions::{Outcome, Xid, XidStatus};
 
@@ -65,6 +68,9 @@ pub struct ClusterState {
     databases: BTreeMap<Oid, Bytes>,
     catalogs: CatalogVersions,
     auto_conf: Bytes,
+    /// Whatever stores the state has them after it, so that what was stored without them reads as before.
+    #[serde(skip)]
+    slots: Arc<Slots>,
 }
 
 impl ClusterState {
@@ -84,6 +90,7 @@ impl ClusterState {
             databases: files.iter().filter_map(relation_map).collect(),
             catalogs: CatalogVersions::default(),
             auto_conf: files.get(AUTO_CONF_PATH).cloned().unwrap_or_default(),
+            slots: Arc::default(),
         }
     }
 
@@ -135,8 +142,18 @@ impl ClusterState {
                 self.next_oid = checkpoint.next_oid;
                 self.transactions.abandon_running();
                 self.catch_up_with(checkpoint);
+                if !self.slots.is_empty() {
+                    Arc::make_mut(&mut self.slots).forget_temporary();
+                }
             }
-            Effect::Limits(limits) => self.limits = *limits,
+            Effect::Limits(limits) => {
+                self.limits = *limits;
+                // Only a primary of an earlier release runs without the stream while there are slots.
+                if limits.max_wal_senders == 0 && !self.slots.is_empty() {
+                    Arc::make_mut(&mut self.slots).invalidate_all();
+                }
+            }
+            Effect::Slot(change) => Arc::make_mut(&mut self.slots).apply(change),
             Effect::RelationMap { database, contents } => {
                 self.databases.insert(*database, contents.clone());
             }
@@ -169,11 +186,21 @@ impl ClusterState {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        SEAL.encode(self)
+        SEAL.encode(&(self, self.slots()))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<ClusterState, DecodeError> {
-        SEAL.decode(bytes)
+        let (mut state, slots): (ClusterState, _) = SEAL.decode_with_addition(bytes)?;
+        state.set_slots(slots.unwrap_or_default());
+        Ok(state)
+    }
+
+    pub fn slots(&self) -> &Arc<Slots> {
+        &self.slots
+    }
+
+    pub fn set_slots(&mut self, slots: Slots) {
+        self.slots = slots.into();
     }
 
     pub fn cluster_id(&self) -> ClusterId {

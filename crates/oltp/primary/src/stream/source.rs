@@ -1,0 +1,126 @@
+//! Sends each decoder the committed log, from the safekeepers or else from the bucket.
+//!
+//! A decoder connects, and sends the end of a record in 64 bits. It gets the log from there, as fast as it reads.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use base::Lsn;
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use logclient::{LogReader, Progress};
+use node::{ClusterConfig, NodeConfig};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::unix::WriteHalf;
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+/// Gives the archived log from a position on, as far as it can just now. An error says that some is lost.
+pub type Archive = fn(ClusterConfig, Lsn) -> BoxStream<'static, Result<Vec<u8>>>;
+
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+const COMMIT_LOOK_EVERY: Duration = Duration::from_millis(1);
+const ARCHIVE_RETRY: Duration = Duration::from_secs(1);
+
+/// A safekeeper that has the log may only have been slow to answer.
+const ARCHIVE_ATTEMPTS: usize = 3;
+
+/// After a small read. A call to a safekeeper for each group of commits would cost more than decoding them.
+const READ_PAUSE: Duration = Duration::from_millis(5);
+const SMALL_READ_BYTES: usize = 128 << 10;
+
+pub struct Source {
+    pub config: NodeConfig,
+    pub archive: Archive,
+    pub progress: watch::Receiver<Progress>,
+}
+
+impl Source {
+    pub async fn serve(self, listener: UnixListener) -> Infallible {
+        let (source, mut decoders) = (Arc::new(self), JoinSet::new());
+        loop {
+            match listener.accept().await {
+                Ok((socket, _)) => drop(decoders.spawn(source.clone().serve_decoder(socket))),
+                Err(error) => {
+                    tracing::warn!("cannot accept a decoder's connection: {error}");
+                    sleep(ACCEPT_RETRY).await;
+                }
+            }
+            while decoders.try_join_next().is_some() {}
+        }
+    }
+
+    async fn serve_decoder(self: Arc<Self>, mut socket: UnixStream) {
+        let Ok(from) = socket.read_u64_le().await else { return };
+        let (mut reader, writer) = socket.split();
+        let mut decoder = Decoder { source: &self, writer, at: Lsn(from) };
+        tokio::select! {
+            _gone = reader.read_u8() => {}
+            Err(error) = decoder.follow() => if !error.is::<Gone>() {
+                tracing::warn!("cannot read the log for a replication slot: {error:#}");
+            }
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the decoder has ended")]
+struct Gone;
+
+struct Decoder<'a> {
+    source: &'a Source,
+    writer: WriteHalf<'a>,
+    at: Lsn,
+}
+
+impl Decoder<'_> {
+    async fn follow(&mut self) -> Result<Infallible> {
+        let mut failures = 0;
+        loop {
+            let mut log = LogReader::new(&self.source.config, self.at);
+            while let Ok(chunk) = log.next().await {
+                self.send(&chunk.bytes).await?;
+                if chunk.bytes.len() < SMALL_READ_BYTES {
+                    sleep(READ_PAUSE).await;
+                }
+            }
+            drop(log);
+            let before = self.at;
+            let outcome = self.follow_archive().await;
+            failures = if outcome.is_ok() { 0 } else { failures + 1 };
+            match outcome {
+                Err(error) if failures >= ARCHIVE_ATTEMPTS || error.is::<Gone>() => {
+                    return Err(error);
+                }
+                _ if self.at == before => sleep(ARCHIVE_RETRY).await,
+                _ => {}
+            }
+        }
+    }
+
+    async fn follow_archive(&mut self) -> Result<()> {
+        let mut pieces = (self.source.archive)(self.source.config.cluster.clone(), self.at);
+        while let Some(piece) = pieces.try_next().await? {
+            self.send(&piece).await?;
+        }
+        Ok(())
+    }
+
+    /// Only what this term has committed. A deposed primary would read its successor's log by its own catalogs.
+    async fn send(&mut self, mut bytes: &[u8]) -> Result<(), Gone> {
+        while !bytes.is_empty() {
+            let committed = self.source.progress.borrow().commit.bytes_since(self.at);
+            let (piece, rest) = bytes.split_at(bytes.len().min(committed as usize));
+            if piece.is_empty() {
+                sleep(COMMIT_LOOK_EVERY).await;
+            }
+            self.writer.write_all(piece).await.map_err(|_| Gone)?;
+            (self.at, bytes) = (self.at + piece.len() as u64, rest);
+        }
+        Ok(())
+    }
+}

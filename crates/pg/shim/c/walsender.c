@@ -1,0 +1,132 @@
+/* A replication connection: it may only stream from a logical slot, and sends many changes with one call. */
+#include "stream.h"
+
+#include "libpq/auth.h"
+#include "libpq/libpq.h"
+#include "replication/walsender.h"
+#include "replication/walsender_private.h"
+#include "utils/memutils.h"
+
+#define GATHERED_BYTES_MAX (32 << 10)
+
+static const char WHY_INVALID[] = "A restore invalidates every slot. So does falling behind by max_slot_wal_keep_size or tidemark.max_slot_xid_age. "
+                                  "Drop the slot, make it again, and copy the tables anew.";
+
+/* For PostgreSQL's messages or details that begin so. */
+static const struct {
+    const char *text, *hint;
+} HINTS[] = {
+    {"This slot has been invalidated", WHY_INVALID},
+    {"This slot has never previously reserved WAL", WHY_INVALID},
+    {"This replication slot has been invalidated", WHY_INVALID},
+    {"no pg_hba.conf entry for replication connection", "Tidemark has only logical replication. Connect with replication=database."},
+};
+
+static ClientAuthentication_hook_type next_login_hook;
+static emit_log_hook_type next_log_hook;
+
+static const PQcommMethods *socket_methods;
+static PQcommMethods gathering_methods;
+
+/* Changes that wait in PostgreSQL's buffer, though the socket might take them. */
+static size_t gathered_bytes;
+/* Since PostgreSQL last wanted to send. */
+static bool has_new_change;
+static XLogRecPtr decoded_at_last_flush;
+
+/* What it sends then is made from committed log alone. An error may show anything. */
+bool walsender_is_streaming(void)
+{
+    return MyWalSnd != NULL && (MyWalSnd->state == WALSNDSTATE_CATCHUP || MyWalSnd->state == WALSNDSTATE_STREAMING) && decoding_has_slot() &&
+           CurrentMemoryContext != ErrorContext;
+}
+
+/* No hook sees a replication command. Each of these is refused at its first message, before any file has been read. */
+static int put_message(char type, const char *body, size_t length)
+{
+    if ((type == 'W' && !decoding_has_slot()) || (type == 'T' && MyWalSnd != NULL && MyWalSnd->state == WALSNDSTATE_BACKUP))
+        ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("Tidemark does not support physical replication or base backups"),
+                errdetail("The primary's files hold no data. Use a logical slot, or \"tidemark backup\"."));
+    if (type == 'W')
+        decoding_begin();
+    gathered_bytes = 0;
+    return socket_methods->putmessage(type, body, length);
+}
+
+static void put_without_blocking(char type, const char *body, size_t length)
+{
+    has_new_change = type == 'd' && body[0] == 'w' && (gathered_bytes > 0 || !socket_methods->is_send_pending());
+    gathered_bytes = has_new_change ? gathered_bytes + length : 0;
+    socket_methods->putmessage_noblock(type, body, length);
+}
+
+/* It asks after each change and each record, and once more before it sleeps. Only then has it got no further since the last time. */
+static int flush_if_writable(void)
+{
+    const bool is_under_way = has_new_change || (MyWalSnd != NULL && MyWalSnd->sentPtr != decoded_at_last_flush);
+
+    has_new_change = false;
+    decoded_at_last_flush = MyWalSnd != NULL ? MyWalSnd->sentPtr : InvalidXLogRecPtr;
+    if (is_under_way && gathered_bytes > 0 && gathered_bytes < GATHERED_BYTES_MAX)
+        return 0;
+    gathered_bytes = 0;
+    return socket_methods->flush_if_writable();
+}
+
+static bool is_send_pending(void)
+{
+    return gathered_bytes == 0 && socket_methods->is_send_pending();
+}
+
+/* A failure marks the connection as lost, which the next look for interrupts finds. */
+void walsender_send_gathered(void)
+{
+    if (gathered_bytes == 0)
+        return;
+    gathered_bytes = 0;
+    socket_methods->flush_if_writable();
+}
+
+static void on_login(Port *port, int status)
+{
+    if (next_login_hook)
+        next_login_hook(port, status);
+    if (!am_walsender)
+        return;
+    gathering_methods = *(socket_methods = PqCommMethods);
+    gathering_methods.putmessage = put_message;
+    gathering_methods.putmessage_noblock = put_without_blocking;
+    gathering_methods.flush_if_writable = flush_if_writable;
+    gathering_methods.is_send_pending = is_send_pending;
+    PqCommMethods = &gathering_methods;
+}
+
+static bool begins_with(const char *text, const char *start)
+{
+    return text != NULL && strncmp(text, start, strlen(start)) == 0;
+}
+
+static void add_hint(ErrorData *message)
+{
+    for (size_t i = 0; i < lengthof(HINTS); i++)
+        if (begins_with(message->message_id, HINTS[i].text) || begins_with(message->detail, HINTS[i].text))
+            message->hint = pstrdup(HINTS[i].hint);
+    if (max_wal_senders == 0 && begins_with(message->message_id, "number of requested standby connections"))
+        message->hint = pstrdup(HOW_TO_STREAM);
+}
+
+static void on_message(ErrorData *message)
+{
+    if (message->elevel >= ERROR && message->hint == NULL)
+        add_hint(message);
+    if (next_log_hook)
+        next_log_hook(message);
+}
+
+void walsender_init(void)
+{
+    next_login_hook = ClientAuthentication_hook;
+    ClientAuthentication_hook = on_login;
+    next_log_hook = emit_log_hook;
+    emit_log_hook = on_message;
+}
