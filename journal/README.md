@@ -186,6 +186,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [306](306-totals-in-the-bucket-not-built.md) Totals in the bucket, not built
 - [325](325-bounds-on-the-bare-column-that-are-only-too-wide.md) Bounds on the bare column, which are only ever too wide
 - [376](376-partitions-leap-together.md) Partitions that are behind leap together
+- [377](377-analysts-leave-a-trace.md) Analysts' statements leave a trace
 
 ## The peak, and size
 

@@ -1,8 +1,9 @@
 //! Who memory is charged to.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicIsize, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicIsize, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex};
+use std::time::Duration;
 
 /// A holder may have this many times what it leaves free. One alone gets most of the memory,
 /// several large ones tend to equal shares, and some is always left for one that comes later.
@@ -54,13 +55,23 @@ impl Tag {
 pub struct Holder {
     pub(crate) tag: Tag,
     inherited_bytes: isize,
+    pub(crate) cpu_nanos: AtomicU64,
 }
 
 impl Holder {
     /// `None` if there are too many.
     pub fn new() -> Option<Arc<Holder>> {
         let tag = UNUSED.lock().expect("nothing panics under it").pop_front()?;
-        Some(Arc::new(Holder { tag, inherited_bytes: tag.bytes().load(Relaxed) }))
+        Some(Arc::new(Holder {
+            tag,
+            inherited_bytes: tag.bytes().load(Relaxed),
+            cpu_nanos: 0.into(),
+        }))
+    }
+
+    /// Of all its work so far. A stretch counts once its thread has left it.
+    pub fn cpu_time(&self) -> Duration {
+        Duration::from_nanos(self.cpu_nanos.load(Relaxed))
     }
 
     pub fn bytes(&self) -> usize {

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::panic::resume_unwind;
 use std::pin::pin;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -93,6 +94,23 @@ impl Drop for Before {
     }
 }
 
+/// Charges a thread's CPU time since it began, also when it unwinds.
+struct Stretch<'a>(&'a Holder, u64);
+
+impl Drop for Stretch<'_> {
+    fn drop(&mut self) {
+        self.0.cpu_nanos.fetch_add(thread_nanos() - self.1, Ordering::Relaxed);
+    }
+}
+
+#[expect(unsafe_code)]
+fn thread_nanos() -> u64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: it writes only `time`.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    (time.tv_sec * 1_000_000_000 + time.tv_nsec).cast_unsigned()
+}
+
 impl Work {
     /// Work that changes only what is its own, but inside [`shared`].
     pub fn new(holder: Arc<Holder>) -> Work {
@@ -135,6 +153,7 @@ impl Work {
 
     /// Unwinds with a [`Stop`] if the work is stopped meanwhile, or has been.
     pub fn run<T>(&self, part: impl FnOnce() -> T) -> T {
+        let _stretch = MANNER.get().is_none().then(|| Stretch(&self.0.holder, thread_nanos()));
         let _before = Before::entering(Some(self.clone()), Manner::Own);
         checkpoint();
         part()

@@ -15,6 +15,8 @@ pub struct Metrics {
     pub rows_sent: IntCounter,
     pub errors: IntCounterVec,
     pub wait_seconds: Histogram,
+    pub statement_seconds: Histogram,
+    pub statement_cpu_seconds: prometheus::Counter,
     pub step_seconds: Histogram,
     pub tail_rows: IntGauge,
     pub foreseen_rows: IntGauge,
@@ -53,6 +55,15 @@ fn register() -> prometheus::Result<Metrics> {
             name("freshness_wait_seconds"),
             "How long queries waited for the latest position",
             seconds()?
+        )?,
+        statement_seconds: register_histogram!(
+            name("statement_seconds"),
+            "How long analysts' statements took, until their last row was sent",
+            exponential_buckets(0.001, 2.0, 21)?
+        )?,
+        statement_cpu_seconds: prometheus::register_counter!(
+            name("statement_cpu_seconds_total"),
+            "The CPU time of those, without their shares on other nodes and the row store's"
         )?,
         step_seconds: register_histogram!(
             name("step_seconds"),

@@ -20,17 +20,19 @@ use types::{Definitions, Error, Result, SqlState};
 use crate::choice::Choice;
 use crate::engine::Engine;
 use crate::metrics::count_error;
+use crate::neighbours;
 use crate::positions::Positions;
 use crate::protocol::arrival::{Arrival, Client, Request};
 use crate::protocol::backend::{Authentication, Output, Severity};
-use crate::protocol::frontend::{Body, Input, LOGIN_BYTES_MAX, violation};
+use crate::protocol::frontend::{Body, Errand, Input, LOGIN_BYTES_MAX, violation};
 use crate::protocol::scram::{self, Binding, Exchange, Verifier};
 use crate::reading::{Reading, View};
 use crate::row_store::RowStore;
 use crate::scan::Files;
 use crate::scatter::{self, Peers};
-use crate::session::{NO_ROLE, ROLE, Session, Settings, Stored};
-use crate::sessions::{Limits, Sessions};
+use crate::session::{NO_ROLE, Oversight, ROLE, Session, Settings, Stored};
+use crate::sessions::{self, Limits, Sessions};
+use crate::statistics::Statistics;
 use crate::tables::Identity;
 
 const LOGIN_TIME_MAX: Duration = Duration::from_secs(30);
@@ -55,7 +57,9 @@ pub struct Server {
     secrets_verifier: String,
     /// What an encrypted login can be bound to.
     certificate_digest: Option<Vec<u8>>,
+    pub name: String,
     pub sessions: Arc<Sessions>,
+    pub statistics: Statistics,
     pub peers: Peers,
 }
 
@@ -83,7 +87,9 @@ impl Server {
             credentials: cluster.credentials_at(config.me()?),
             cluster,
             version,
+            name: config.name.clone(),
             sessions: Arc::default(),
+            statistics: Statistics::default(),
             peers: Peers::default(),
         })
     }
@@ -104,8 +110,13 @@ impl Server {
             return;
         };
         let Client { mut input, mut output, is_encrypted, opening } = match arrival {
-            Arrival::Client(client) => client,
-            Arrival::Node(socket) => return Box::pin(scatter::serve(self, socket, visitor)).await,
+            Arrival::Client(client) => *client,
+            Arrival::Node(Errand::Share, socket) => {
+                return Box::pin(scatter::serve(self, socket, visitor)).await;
+            }
+            Arrival::Node(Errand::Sessions, socket) => {
+                return Box::pin(neighbours::serve(self, socket, visitor)).await;
+            }
         };
         let login = async {
             match opening? {
@@ -113,30 +124,26 @@ impl Server {
                     self.sessions.cancel(key);
                     Ok::<_, Error>(None)
                 }
-                Request::Startup(parameters) => {
-                    let (identity, settings) = self
-                        .log_in(
-                            visitor.address().ip(),
-                            parameters,
-                            is_encrypted,
-                            &mut input,
-                            &mut output,
-                        )
+                Request::Startup(mut parameters) => {
+                    let client = self.client(&mut parameters, visitor.address());
+                    let (identity, settings, oversight) = self
+                        .log_in(client.address, parameters, is_encrypted, &mut input, &mut output)
                         .await?;
                     let limits = Limits::of(&identity, &self.positions.available()?.catalog);
                     Result::Ok(Some((
-                        self.sessions.take_seat(identity, limits, visitor.address())?,
+                        self.sessions.take_seat(identity, limits, client)?,
                         settings,
+                        oversight,
                     )))
                 }
             }
         };
         match timeout_at(deadline, login).await {
-            Ok(Ok(Some((seat, settings)))) => {
+            Ok(Ok(Some((seat, settings, oversight)))) => {
                 visitor.admit();
                 tokio::select! {
                     biased;
-                    () = Session::new(self, seat, settings, output).run(input) => {}
+                    () = Session::new(self, seat, settings, oversight, output).run(input) => {}
                     // It must not hold a position, a seat or memory for ever.
                     () = liveness::until_gone(descriptor) => {}
                 }
@@ -151,6 +158,19 @@ impl Server {
         }
     }
 
+    /// A gateway vouches for its client's address.
+    fn client(
+        &self,
+        parameters: &mut BTreeMap<String, String>,
+        peer: std::net::SocketAddr,
+    ) -> sessions::Client {
+        let voucher = parameters.remove(node::guesses::CLIENT_PARAMETER);
+        match voucher.and_then(|it| node::guesses::vouched_for(&it, &self.cluster.secret)) {
+            Some(address) => sessions::Client { address, port: None },
+            None => sessions::Client { address: peer.ip(), port: Some(peer.port()) },
+        }
+    }
+
     async fn log_in(
         &self,
         address: std::net::IpAddr,
@@ -158,15 +178,13 @@ impl Server {
         is_encrypted: bool,
         input: &mut Input,
         output: &mut Output,
-    ) -> Result<(Identity, Settings)> {
+    ) -> Result<(Identity, Settings, Oversight)> {
         let refusal = SqlState::INVALID_AUTHORIZATION;
         let user = parameters.remove("user").ok_or_else(|| refusal.error("no user is named"))?;
         let database =
             parameters.remove("database").filter(|it| !it.is_empty()).unwrap_or(user.clone());
 
-        let client = parameters.remove(node::guesses::CLIENT_PARAMETER);
-        let client = client.and_then(|it| node::guesses::vouched_for(&it, &self.cluster.secret));
-        let account = node::guesses::Account::of(client.unwrap_or(address), user.as_bytes());
+        let account = node::guesses::Account::of(address, user.as_bytes());
         account.wait_out_debt().await;
         let (snapshot, staleness) = self.roles_for(&user).await?;
         let is_too_old = staleness.is_some() && !self.positions.lease.is_held();
@@ -223,7 +241,7 @@ impl Server {
         if let Some(taken) = identity.taken_role(settings.role(), catalog)? {
             settings.log_in_as(taken);
         }
-        Ok((identity, settings))
+        Ok((identity, settings, Oversight::of(&stored)?))
     }
 
     /// If the login's own settings name an old position.

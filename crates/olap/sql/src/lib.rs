@@ -39,7 +39,7 @@ pub use introspection::Introspection;
 pub use literals::{
     FunctionLiteral, FunctionLiterals, Occasion, Readings, changed_meaning, is_changed_meaning,
 };
-pub use parser::constants;
+pub use parser::{constants, without_constants};
 pub use physical::{EXACT_CONSUMER, Sieve, explained, passing, planner, with_nulls};
 pub use prepared::Revision;
 pub use query::{Description, Field, Plan, Query, Resolved};

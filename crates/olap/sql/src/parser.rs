@@ -65,7 +65,33 @@ pub fn constants(statement: &str) -> std::collections::BTreeSet<&str> {
     all.filter_map(|it| statement.get(it.start as usize..it.end as usize)).collect()
 }
 
-/// The same for what is inside its first brackets.
+/// Any text, with `$N` for each constant, no comments, and single spaces. It is as it was if it cannot be scanned.
+pub fn without_constants(text: &str) -> String {
+    use Token::*;
+    let mut tokens = tokens_of(text);
+    tokens.retain(|it| !matches!(it.token(), SqlComment | CComment));
+    let written = |it: &ScanToken| text.get(it.start as usize..it.end as usize).unwrap_or_default();
+    let parameters = tokens.iter().filter(|it| it.token() == Param);
+    let mut number = parameters
+        .filter_map(|it| written(it).get(1..)?.parse::<u32>().ok())
+        .max()
+        .map_or(0, u64::from);
+    let (mut shape, mut end) = (String::new(), 0);
+    for token in &tokens {
+        if token.start > std::mem::replace(&mut end, token.end) && !shape.is_empty() {
+            shape.push(' ');
+        }
+        if matches!(token.token(), Iconst | Fconst | Sconst | Usconst | Bconst | Xconst) {
+            number += 1;
+            shape += &format!("${number}");
+        } else {
+            shape += written(token);
+        }
+    }
+    if tokens.is_empty() { text.to_owned() } else { shape.trim_end_matches([';', ' ']).to_owned() }
+}
+
+/// Of a statement that has been parsed: what is inside its first brackets.
 pub fn bracketed(statement: &str) -> Option<&str> {
     let (inside, mut depth) = (after(statement, Token::Ascii40)?, 1);
     let closing = tokens_of(inside).into_iter().find(|it| {

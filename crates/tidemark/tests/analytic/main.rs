@@ -12,6 +12,7 @@ mod leases;
 mod levels;
 mod load;
 mod outages;
+mod oversight;
 mod past_privileges;
 mod past_routes;
 mod plans;

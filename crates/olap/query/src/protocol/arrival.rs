@@ -9,12 +9,12 @@ use tokio::net::TcpStream;
 use types::{Result, SqlState};
 
 use super::backend::Output;
-use super::frontend::{CancelKey, Input, Opening, violation};
+use super::frontend::{CancelKey, Errand, Input, Opening, violation};
 
 pub enum Arrival {
-    Client(Client),
-    /// It claims to be another node, which has a share of a query for this one.
-    Node(TcpStream),
+    Client(Box<Client>),
+    /// It claims to be another node.
+    Node(Errand, TcpStream),
 }
 
 pub struct Client {
@@ -46,7 +46,9 @@ impl Arrival {
                     socket.write_all(b"N").await?;
                     Stream::Plain(socket)
                 }
-                (Ok(Opening::Share), Stream::Plain(socket)) => return Ok(Arrival::Node(socket)),
+                (Ok(Opening::Node(errand)), Stream::Plain(socket)) => {
+                    return Ok(Arrival::Node(*errand, socket));
+                }
                 (_, settled) => {
                     stream = settled;
                     break;
@@ -61,7 +63,7 @@ impl Arrival {
         let mut output = Output::new(writing);
         let opening = opening.and_then(|opening| match opening {
             Opening::Tls | Opening::Gss => Err(violation("encryption was asked for again")),
-            Opening::Share => Err(violation("a node must say so first")),
+            Opening::Node(_) => Err(violation("a node must say so first")),
             // Clients send these in the clear.
             Opening::Cancel(key) => Ok(Request::Cancel(key)),
             Opening::Startup { .. } if is_exposed => Err(SqlState::INVALID_AUTHORIZATION
@@ -76,6 +78,8 @@ impl Arrival {
                 Ok(Request::Startup(parameters))
             }
         });
-        Ok(Arrival::Client(Client { input: Input::new(reading), output, is_encrypted, opening }))
+        Ok(Arrival::Client(
+            Client { input: Input::new(reading), output, is_encrypted, opening }.into(),
+        ))
     }
 }

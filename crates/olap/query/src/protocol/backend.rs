@@ -9,6 +9,7 @@ use types::{Error, PgType, Result, SqlState};
 use wire::WriteHalf;
 
 use super::frontend::CancelKey;
+use crate::statistics::Cost;
 
 const FLUSH_BYTES: usize = 64 << 10;
 
@@ -55,11 +56,19 @@ pub struct Output {
     buffer: Vec<u8>,
     sent: usize,
     pub encoding: Encoding,
+    /// Of the statement that is being answered.
+    pub cost: Cost,
 }
 
 impl Output {
     pub fn new(socket: WriteHalf) -> Output {
-        Output { socket, buffer: Vec::new(), sent: 0, encoding: Encoding::default() }
+        Output {
+            socket,
+            buffer: Vec::new(),
+            sent: 0,
+            encoding: Encoding::default(),
+            cost: Cost::default(),
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -121,6 +130,8 @@ impl Output {
     }
 
     pub fn complete(&mut self, tag: &str) {
+        let count = tag.rsplit(' ').next().and_then(|it| it.parse::<u64>().ok());
+        self.cost.rows += count.unwrap_or(0);
         self.message(b'C', |body| put_string(body, tag));
     }
 
@@ -262,6 +273,7 @@ impl Output {
         let length = i32::try_from(draft.buffer.len() - start - 1).map_err(too_long)?;
         draft.buffer[start + 1..][..4].copy_from_slice(&length.to_be_bytes());
         draft.kept = draft.buffer.len();
+        self.cost.bytes += (draft.kept - start) as u64;
         Ok(())
     }
 }

@@ -26,11 +26,22 @@ const GSS_REQUEST: u32 = 80_877_104;
 pub const SHARE_PACKET: &[u8] = b"\0\0\0\x08TMSH";
 const SHARE_REQUEST: u32 = u32::from_be_bytes(*b"TMSH");
 
+/// The same, if it asks about sessions.
+pub const SESSIONS_PACKET: &[u8] = b"\0\0\0\x08TMSE";
+const SESSIONS_REQUEST: u32 = u32::from_be_bytes(*b"TMSE");
+
+/// What another query node has come for.
+#[derive(Clone, Copy)]
+pub enum Errand {
+    Share,
+    Sessions,
+}
+
 /// A connection's first packet.
 pub enum Opening {
     Tls,
     Gss,
-    Share,
+    Node(Errand),
     Cancel(CancelKey),
     Startup { minor_version: u16, parameters: BTreeMap<String, String> },
 }
@@ -170,7 +181,8 @@ impl Body {
         match version {
             SSL_REQUEST => Ok(Opening::Tls),
             GSS_REQUEST => Ok(Opening::Gss),
-            SHARE_REQUEST => Ok(Opening::Share),
+            SHARE_REQUEST => Ok(Opening::Node(Errand::Share)),
+            SESSIONS_REQUEST => Ok(Opening::Node(Errand::Sessions)),
             CANCEL_REQUEST => {
                 Ok(Opening::Cancel(CancelKey { process: self.u32()?, secret: self.u32()? }))
             }

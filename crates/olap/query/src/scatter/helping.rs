@@ -20,9 +20,9 @@ use crate::choice::Choice;
 use crate::engine::Queue;
 use crate::engine::work::{apart, in_place};
 use crate::metrics::METRICS;
+use crate::neighbours::Neighbours;
 use crate::server::Server;
 use crate::session::Settings;
-use crate::sessions::Neighbours;
 use crate::tables::Tables;
 use crate::tail::without_dead_bytes;
 
@@ -124,7 +124,7 @@ impl Server {
         let reading = self.positions.anothers(statement.position, deadline).await?;
         let settings = Settings::of_another_node(statement.settings.clone(), self.version.0)?;
         let catalog = self.positions.available()?.catalog.clone();
-        let neighbours = Neighbours::new(Arc::default(), &statement.who, settings.role(), catalog)?;
+        let neighbours = Neighbours::new(None, &statement.who, settings.role(), catalog)?;
         let login = statement.who.names(&neighbours.catalog).0.clone();
         let tables = Tables::new(self.files.clone(), reading, neighbours, &settings)?;
         let session = sql::Session {

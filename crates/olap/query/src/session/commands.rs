@@ -65,7 +65,10 @@ impl Session {
                     .send(rows_max, &portal.formats, self.settings.zone(), &mut self.output)
                     .await?;
                 match rows.command {
-                    _ if Some(count) == rows_max => self.output.signal(Signal::PortalSuspended),
+                    _ if Some(count) == rows_max => {
+                        self.output.cost.rows += count;
+                        self.output.signal(Signal::PortalSuspended)
+                    }
                     Some(command) => self.output.complete(command),
                     None => self.output.complete(&format!("SELECT {count}")),
                 }

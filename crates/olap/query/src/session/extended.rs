@@ -13,7 +13,6 @@ use super::{Session, check_room};
 use crate::engine::work::apart;
 use crate::protocol::backend::{Signal, TransactionStatus};
 use crate::protocol::frontend::{Bind, Formats, Target, violation};
-use crate::sessions::shortened;
 
 const EXECUTE_DEPTH_MAX: usize = 16;
 /// More are decoded on another thread. A numeric of ten bytes can take milliseconds.
@@ -22,7 +21,6 @@ const QUICK_PARAMETER_BYTES_MAX: usize = 256;
 pub struct Prepared {
     /// `None` if the text was empty.
     statement: Option<Arc<Statement>>,
-    /// As it is shown to other sessions.
     text: Arc<str>,
     pub parameters: Vec<PgType>,
     /// `None` unless it gives rows.
@@ -50,7 +48,7 @@ impl Session {
         if name.is_empty() {
             self.statements.remove("");
         }
-        self.show_active(shortened(text));
+        self.begin_record(text.into());
         let mut statements = self.statements_in(text).await?;
         if statements.len() > 1 {
             let problem = "cannot insert multiple commands into a prepared statement";
@@ -84,7 +82,7 @@ impl Session {
             other => other,
         });
         let (parameters, columns) = self.describe_statement(statement.as_ref(), types).await?;
-        let text = self.seat.occupant.activity.lock().query.clone();
+        let text = self.record.as_ref().map(|it| it.request.text.clone()).unwrap_or_default();
         let (statement, prepared_at) =
             (statement.map(Arc::new), self.statement_start.map(|(at, _)| at));
         let prepared = Prepared { statement, text, parameters, columns, prepared_at };
@@ -129,7 +127,7 @@ impl Session {
 
     pub(super) async fn bind(&mut self, bind: Bind) -> Result<()> {
         let prepared = self.prepared(&bind.statement)?;
-        self.show_active(prepared.text.clone());
+        self.begin_record(prepared.text.clone());
         let (given, wanted) = (bind.parameters.len(), prepared.parameters.len());
         if given != wanted {
             return Err(violation(format!(
@@ -164,8 +162,12 @@ impl Session {
             false => apart(&self.seat.occupant.memory, decode).await?,
         };
 
+        self.record_parameters(&parameters);
+        prepared.statement.iter().for_each(|it| self.log_statement(it));
         let portal = self.open_prepared(&prepared, parameters).await?;
-        self.portals.insert(bind.portal, Portal { formats: bind.result_formats, ..portal });
+        let request = self.record.as_ref().map(|it| it.request.clone());
+        self.portals
+            .insert(bind.portal, Portal { formats: bind.result_formats, request, ..portal });
         self.output.signal(Signal::BindComplete);
         Ok(())
     }
@@ -214,6 +216,11 @@ impl Session {
     pub(super) async fn execute(&mut self, name: String, rows_max: Option<u64>) -> Result<()> {
         // It is put back only if all goes well, so one that was interrupted cannot skip rows.
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal("portal", &name))?;
+        let is_recorded =
+            |it: &_| self.record.as_ref().is_some_and(|now| Arc::ptr_eq(&now.request, it));
+        if let Some(request) = portal.request.clone().filter(|it| !is_recorded(it)) {
+            self.begin_record_of(request);
+        }
         if matches!(portal.work, Work::Rows(_) | Work::Fetch(_))
             && self.status() == TransactionStatus::Failed
         {

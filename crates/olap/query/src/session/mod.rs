@@ -8,8 +8,10 @@ mod fallback;
 mod fetch;
 mod keys;
 mod nans;
+mod oversight;
 mod portal;
 mod queries;
+mod record;
 mod rows;
 mod settings;
 mod spool;
@@ -37,10 +39,12 @@ use crate::metrics::count_error;
 use crate::protocol::backend::{Output, Severity, Signal, TransactionStatus};
 use crate::protocol::frontend::{Body, Input, MESSAGE_BYTES_MAX, Message, violation};
 use crate::server::Server;
-use crate::sessions::{Seat, shortened};
+use crate::sessions::Seat;
 use crate::temporary::{Room, Temporaries};
 use extended::Prepared;
+pub use oversight::Oversight;
 use portal::Portal;
+use record::Record;
 pub use settings::{
     IDENTIFIER_BYTES_MAX, NO_ROLE, ROLE, SEARCH_PATH, Scattering, Settings, is_made_up, only_tunes,
 };
@@ -63,6 +67,9 @@ pub struct Session {
     seat: Seat,
     output: Output,
     settings: Settings,
+    oversight: Oversight,
+    /// Of the statement that is under way.
+    record: Option<Record>,
     /// The catalog whose layer of the server's they have.
     settings_from: std::sync::Weak<::rows::Catalog>,
     /// A current catalog has had the stored settings that the session began with.
@@ -92,7 +99,13 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(server: Arc<Server>, seat: Seat, settings: Settings, output: Output) -> Session {
+    pub fn new(
+        server: Arc<Server>,
+        seat: Seat,
+        settings: Settings,
+        oversight: Oversight,
+        output: Output,
+    ) -> Session {
         let session_bytes = server.cluster.query.temporary_bytes() as usize / 2;
         Session {
             temporaries: Temporaries::default(),
@@ -102,6 +115,8 @@ impl Session {
             seat,
             output,
             settings,
+            oversight,
+            record: None,
             settings_from: Default::default(),
             are_settings_confirmed: false,
             reported: BTreeMap::new(),
@@ -121,11 +136,15 @@ impl Session {
         self.report_settings();
         self.output.cancel_key(self.seat.occupant.key);
         self.ready();
+        self.log_connection();
         let terminate = self.seat.occupant.terminate.clone();
         let outcome = terminate.run_until_cancelled(self.converse(&mut input)).await;
 
         if let Err(error) = outcome.unwrap_or_else(|| Err(terminated())) {
             self.portals.clear();
+            if self.record.is_some() {
+                self.end_record(Some(&error));
+            }
             self.output.report(Severity::Fatal, &error);
             let _ = timeout(FAREWELL_TIME_MAX, self.output.flush()).await;
         }
@@ -187,6 +206,9 @@ impl Session {
             {
                 return Err(timed_out(TRANSACTION_TIMEOUT));
             }
+            if outcome.is_err() || self.copy_in.is_none() && matches!(tag, b'Q' | b'E' | b'c') {
+                self.end_record(outcome.as_ref().err());
+            }
             if let Err(error) = &outcome {
                 count_error(error.code);
                 self.output.report(Severity::Error, error);
@@ -247,7 +269,7 @@ impl Session {
     async fn simple_query(&mut self, text: &str) -> Result<()> {
         self.statements.remove("");
         self.portals.remove("");
-        self.show_active(shortened(text));
+        self.begin_record(text.into());
         let statements = self.statements_in(text).await?;
         self.has_several_statements = statements.len() > 1;
         if statements.is_empty() {
@@ -283,6 +305,7 @@ impl Session {
     }
 
     async fn simple_statement(&mut self, statement: Statement) -> Result<()> {
+        self.log_statement(&statement);
         let mut portal = self.open(Arc::new(statement), Vec::new()).await?;
         // Only here does a cursor's own format count.
         if let Some(cursor) = portal.cursor().and_then(|name| self.portals.get(name)) {
@@ -304,7 +327,8 @@ impl Session {
             self.settings.start_transaction();
             self.transaction = Some(self.new_transaction(timestamp));
         }
-        let own = self.settings.statement_timeout().map(|it| start + it);
+        let limits = [self.settings.statement_timeout(), self.oversight.time_limit];
+        let own = limits.into_iter().flatten().min().map(|it| start + it);
         let (at, work) =
             (own.into_iter().chain(self.transaction_deadline()).min()?, Work::current()?);
         let alarm = self.server.engine.alarms.spawn(async move {
@@ -316,7 +340,8 @@ impl Session {
 
     fn ready(&mut self) {
         (self.statement_start, self.is_skipping) = (None, false);
-        self.has_several_statements = false;
+        // One that was only prepared or bound has not run.
+        (self.has_several_statements, self.record) = (false, None);
         self.report_settings();
         self.output.ready(self.status());
 
@@ -325,18 +350,11 @@ impl Session {
             TransactionStatus::Idle => "idle",
             TransactionStatus::InBlock => "idle in transaction",
             TransactionStatus::Failed => "idle in transaction (aborted)",
-        };
+        }
+        .into();
         activity.transaction_start = self.transaction.as_ref().map(|it| it.start);
         (activity.state_change, activity.wait) = (now(), None);
         self.reported["application_name"].clone_into(&mut activity.application);
-    }
-
-    /// Lists the statement in `pg_stat_activity`.
-    fn show_active(&self, query: Arc<str>) {
-        let (mut activity, now) = (self.seat.occupant.activity.lock(), now());
-        (activity.state, activity.query) = ("active", query);
-        (activity.state_change, activity.query_start) = (now, Some(now));
-        activity.transaction_start.get_or_insert(now);
     }
 
     fn notify(&mut self, message: String) {

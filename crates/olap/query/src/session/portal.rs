@@ -7,6 +7,7 @@ use tokio::time::Instant;
 use types::{PgType, Value};
 
 use super::fetch::{Claim, Fetch};
+use super::record::Request;
 use super::rows::Rows;
 use crate::protocol::frontend::Formats;
 
@@ -18,6 +19,8 @@ pub struct Portal {
     pub life: Life,
     pub opened_at: Instant,
     pub claim: Option<Claim>,
+    /// If a `Bind` has made it.
+    pub request: Option<Arc<Request>>,
 }
 
 pub enum Work {
@@ -44,6 +47,7 @@ impl Portal {
             life: Life::Transaction,
             opened_at: Instant::now(),
             claim: None,
+            request: None,
         }
     }
 

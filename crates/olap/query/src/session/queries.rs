@@ -17,16 +17,16 @@ use types::{Error, PgType, Result, SqlState, Value};
 
 use super::rows::{Rows, text_column};
 use super::transaction::Progress;
-use super::{SEARCH_PATH, Session, Stored};
+use super::{Oversight, SEARCH_PATH, Session, Stored};
 use crate::choice::Choice;
 use crate::engine::Queue;
 use crate::engine::work::apart;
 use crate::metrics::METRICS;
+use crate::neighbours::Neighbours;
 use crate::reading::Reading;
 use crate::scan::Tally;
 use crate::scatter::Asking;
 use crate::server::Server;
-use crate::sessions::Neighbours;
 use crate::tables::{Identity, Tables};
 
 /// All that a query's answer depends on.
@@ -236,7 +236,7 @@ impl Session {
         on_turn: impl FnOnce(Duration) + Send + 'static,
     ) -> Rows {
         let (occupant, role) = (self.seat.occupant.clone(), self.seat.occupant.identity.role);
-        occupant.activity.lock().wait = Some("Queue");
+        occupant.activity.lock().wait = Some("Queue".into());
         let batches = self.server.engine.run(
             plan,
             rows,
@@ -267,7 +267,9 @@ impl Session {
         if !is_fixed && choice == Choice::Latest {
             METRICS.wait_seconds.observe(wait.as_secs_f64());
         }
+        self.output.cost.wait += wait;
         let (context, planned) = outcome?;
+        self.output.cost.position = Some(context.tables.reading.position());
         if planned.is_ok() {
             self.note_seen(&context);
         }
@@ -347,7 +349,7 @@ impl Session {
 
     async fn waiting<T>(&mut self, position: impl Future<Output = T>, wait: &mut Duration) -> T {
         let (activity, since) = (&self.seat.occupant.activity, Instant::now());
-        activity.lock().wait = Some("Position");
+        activity.lock().wait = Some("Position".into());
         let outcome = position.await;
         activity.lock().wait = None;
         *wait += since.elapsed();
@@ -396,7 +398,7 @@ impl Session {
                 _ => positions.latest(deadline).await.map(drop),
             }
         };
-        occupant.activity.lock().wait = Some("Position");
+        occupant.activity.lock().wait = Some("Position".into());
         // A position of the past may take long to open, which is in vain if the roles are not known.
         let both = tokio::try_join!(biased; reading, roles);
         occupant.activity.lock().wait = None;
@@ -414,6 +416,7 @@ impl Session {
             && let Ok(stored) =
                 Stored::new(&self.server.cluster, &view.catalog, who.role, who.database)
         {
+            self.oversight = Oversight::of(&stored).unwrap_or(self.oversight);
             self.settings.follow_server(stored.server);
         }
     }
@@ -447,8 +450,7 @@ impl Session {
         self.settings.require_honoured()?;
         let (server, who) = (&self.server, &self.seat.occupant.identity);
         let catalog = server.positions.available()?.catalog.clone();
-        let neighbours =
-            Neighbours::new(server.sessions.clone(), who, self.settings.role(), catalog)?;
+        let neighbours = Neighbours::new(Some(server.clone()), who, self.settings.role(), catalog)?;
         let mut tables =
             Tables::new(server.files.clone(), reading, neighbours.clone(), &self.settings)?;
         let (login, database) = who.names(&neighbours.catalog);

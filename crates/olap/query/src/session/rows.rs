@@ -303,6 +303,7 @@ impl Rows {
             };
             let notice = format!("the row store answers this query, more slowly: {why}");
             output.notice(&request.session.settings[MESSAGE_LEVEL], notice);
+            output.cost.fallback = Some(why);
             output.flush().await?;
         }
         let formats = vec![Format::Text; self.columns.len()];

@@ -20,12 +20,12 @@ use types::definitions::Routine;
 use types::{Definitions, Error, Result, SqlState};
 
 use crate::choice::Choice;
+use crate::neighbours::{ACTIVITY, Neighbours, STATEMENTS};
 use crate::reading::Reading;
 use crate::rights::{Rights, denied};
 use crate::scan::totals::fresh_id;
 use crate::scan::{Files, Selection, TableScan, Tally};
 use crate::session::{SEARCH_PATH, Settings};
-use crate::sessions::{ACTIVITY, Neighbours};
 use crate::source::{Source, primary_key};
 use crate::temporary::Temporaries;
 pub use identity::Identity;
@@ -348,6 +348,21 @@ impl Tables {
     }
 }
 
+impl Tables {
+    /// Whether it is the extension's view, which here shows what analysts have run.
+    fn is_statistics(&self, table: &Table) -> bool {
+        let owner = self.neighbours.catalog.roles.get(table.access.owner);
+        table.name == STATEMENTS
+            && matches!(table.kind, TableKind::View(_))
+            && owner.is_some_and(|it| it.is_superuser)
+            && self
+                .database
+                .definitions
+                .routines("pg_stat_statements_info")
+                .any(|it| it.schema == table.schema && it.body.is_none())
+    }
+}
+
 fn declared(column: &Column) -> TableColumn {
     TableColumn {
         name: column.name.clone(),
@@ -365,7 +380,7 @@ impl sql::Catalog for Tables {
             }
             self.rights.check_builtin(ACTIVITY, None)?;
             self.check_call("pg_stat_get_activity", &[])?;
-            return self.neighbours.activity(self.rights.clone()).map(Some);
+            return Ok(Some(self.neighbours.activity(self.rights.clone())));
         }
         if schema == TEMPORARY_SCHEMA {
             let Some(table) = self.temporaries.get(name) else { return Ok(None) };
@@ -386,6 +401,13 @@ impl sql::Catalog for Tables {
         let rights = self.rights_on(table)?;
         rights.check(table, &[])?;
         self.check_loans(table, &rights)?;
+        if self.is_statistics(table) {
+            if self.reader != self.neighbours.role {
+                return Err(Error::unsupported(format!("{STATEMENTS} as a function's owner")));
+            }
+            rights.check(table, &Vec::from_iter(table.columns.iter().map(|it| it.number)))?;
+            return Ok(Some(self.neighbours.statements()));
+        }
         if let TableKind::View(view) = &table.kind {
             return self.view(table, view, &rights).map(Some);
         }

@@ -139,6 +139,10 @@ pub(super) const IDLE_PREFIXES: [&str; 15] = [
     "work_mem",
 ];
 
+pub fn is_on(value: &str) -> bool {
+    TRUTHS[0].contains(&&*value.to_lowercase())
+}
+
 /// By a user or an extension.
 pub fn is_made_up(name: &str) -> bool {
     name.contains('.') && !name.starts_with("tidemark.")

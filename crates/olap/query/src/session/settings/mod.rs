@@ -13,10 +13,11 @@ use types::definitions::Provider;
 use types::text::{Encoding, IntervalStyle, Style};
 use types::{Collation, Error, Result, SqlState, Zone};
 
-use super::Stored;
+use super::{Oversight, Stored};
 use crate::choice::Choice;
 use known::*;
-pub use known::{is_made_up, only_tunes};
+pub use known::{is_made_up, is_on, only_tunes};
+pub use syntax::parse_milliseconds;
 use syntax::*;
 
 pub const READ_AT: &str = "tidemark.read_at";
@@ -242,6 +243,12 @@ impl Settings {
         if is_absent(&key, self.zone.style.version) {
             return Err(unrecognized(name));
         }
+        if Oversight::governs(&key) {
+            return Err(SqlState::INSUFFICIENT_PRIVILEGE.error(format!(
+                "permission denied to set parameter \"{key}\": a superuser stores it on the transaction endpoint, \
+                 with ALTER SYSTEM, ALTER DATABASE or ALTER ROLE"
+            )));
+        }
         let is_never_reset = self.zone.style.version >= Version::V18
             && [ISOLATION, READ_ONLY, "transaction_deferrable"].contains(&&*key);
         if value.is_none() && is_never_reset {
@@ -254,8 +261,7 @@ impl Settings {
         }
         let returning = self.unhonoured_at_login.get(&key).filter(|_| value.is_none()).cloned();
         let is_defaulted = value.is_none() && !self.at_login.contains_key(&key);
-        let (is_set, is_on) =
-            (value.is_some(), value.is_some_and(|it| TRUTHS[0].contains(&&*it.to_lowercase())));
+        let (is_set, is_on) = (value.is_some(), value.is_some_and(is_on));
         let value = match value {
             Some(value) => checked(&key, value, self.values.get(&key), &self.zone)?,
             None => self.at_login.get(&key).cloned().unwrap_or_default(),

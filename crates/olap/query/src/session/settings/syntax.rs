@@ -6,7 +6,7 @@ use super::*;
 pub(super) const TIME_UNITS: [(&str, u64); 5] =
     [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 
-pub(super) fn parse_milliseconds(text: &str) -> Option<u64> {
+pub fn parse_milliseconds(text: &str) -> Option<u64> {
     let number = text.trim().trim_end_matches(char::is_alphabetic);
     let unit = match &text.trim()[number.len()..] {
         "" => 1,
