@@ -18,7 +18,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::protocol::configured_seats;
+use crate::contact::Contact;
+use crate::protocol::{configured_seats, timing};
 use crate::{Link, signpost};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -37,6 +38,7 @@ pub struct Directory {
 struct State {
     cluster: ClusterConfig,
     contacts: watch::Sender<Contacts>,
+    contact: Contact,
     reports: watch::Sender<BTreeMap<MemberId, (Instant, Report)>>,
 }
 
@@ -150,6 +152,7 @@ impl Directory {
         let state = Arc::new(State {
             cluster: cluster.clone(),
             contacts: watch::Sender::new(contacts),
+            contact: Contact::new(timing(cluster)),
             reports: watch::Sender::default(),
         });
         let (mut tasks, poller) = (JoinSet::new(), state.clone());
@@ -165,6 +168,10 @@ impl Directory {
 
     pub fn census(&self) -> Census {
         self.state.census()
+    }
+
+    pub(crate) fn contact(&self) -> &Contact {
+        &self.state.contact
     }
 
     /// Waits until a census meets `condition`.
@@ -272,12 +279,18 @@ impl State {
     }
 
     async fn keep_polling(self: Arc<Self>, mut link: Link) {
+        let member = link.seat().id;
+        self.contact.note_break(member);
         loop {
+            let asked = Instant::now();
             if let Ok(report) = link.poll(0, Gossip::default()).await {
+                self.contact.note_report(member, &report, Some(asked));
                 self.learn(&report.known.roster);
                 self.reports.send_modify(|reports| {
-                    reports.insert(link.seat().id, (Instant::now(), report));
+                    reports.insert(member, (Instant::now(), report));
                 });
+            } else {
+                self.contact.note_break(member);
             }
             sleep(POLL_INTERVAL).await;
         }

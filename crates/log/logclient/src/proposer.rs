@@ -106,6 +106,8 @@ impl Proposer {
                 BACKLOG_BYTES.set(leader.backlog_bytes() as i64);
                 directory.learn(&leader.known().roster);
                 self.publish(leader);
+            } else {
+                self.contact.learn_from(directory.contact());
             }
         }
     }
@@ -197,7 +199,7 @@ impl Proposer {
         match role {
             Role::Candidate(candidate) => {
                 if let Reply::Report(report) = &reply {
-                    self.contact.note_report(member, report);
+                    self.contact.note_report(member, report, None);
                 }
                 if let Some(leader) = candidate.reply(now(), member, reply) {
                     *role = Role::Leader(Box::new(leader));
