@@ -55,6 +55,30 @@ groups:
         labels: {severity: page}
         annotations: {summary: Writers are slowed for the pageservers' sake, runbook: A node lags}
 
+  # As `tidemark status`, which also names the session or the prepared transaction.
+  - name: tidemark-slow-commits
+    rules:
+      - record: tidemark:commits_are_steady
+        expr: tidemark_commits_per_second{when="now"} >= 1 and on (node) tidemark_commits_per_second{when="usual"} >= 20
+      - record: tidemark:commits_have_halved
+        expr: tidemark:commits_are_steady * 2 <= on (node) tidemark_commits_per_second{when="usual"}
+      - alert: TidemarkCommitsWait
+        expr: >
+          tidemark_wait_level >= 3
+            or tidemark_wait_level >= 2 and on () tidemark:commits_are_steady
+            or tidemark_wait_level >= 1 and on () tidemark:commits_have_halved
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.node }} waits longer than usual: {{ $labels.cause }}", runbook: Commits are slow}
+      - alert: TidemarkOldSnapshot
+        expr: >
+          tidemark_oldest_snapshot{unit="transactions"} >= 1e5 and on (node) tidemark_oldest_snapshot{unit="seconds"} >= 300
+            or tidemark_oldest_snapshot{unit="transactions"} >= 1000 and on (node) (
+              tidemark_oldest_snapshot{unit="prepared_seconds"} >= 10
+                or tidemark_oldest_snapshot{unit="seconds"} >= 10 and on () (tidemark:commits_have_halved or ALERTS{alertname="TidemarkCommitsWait"}))
+        labels: {severity: ticket}
+        annotations: {summary: An old snapshot or prepared transaction keeps dead rows, runbook: Commits are slow}
+
   - name: tidemark-backlog
     rules:
       - alert: TidemarkBacklog

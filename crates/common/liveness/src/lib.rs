@@ -40,6 +40,11 @@ pub async fn until_gone(socket: RawFd) {
     watch.until_silent_for(GONE_AFTER).await;
 }
 
+/// How many segments TCP has had to send again on this connection.
+pub fn resent_segments(socket: &impl AsRawFd) -> u32 {
+    info_of(socket.as_raw_fd()).map_or(0, |info| info.tcpi_total_retrans)
+}
+
 /// Probes a peer closely, from the first look until it is dropped. Before that look it makes no system call.
 ///
 /// The socket must have had `keep_alive`, and must outlive it. One that is not TCP's is never silent.

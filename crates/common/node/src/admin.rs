@@ -26,8 +26,8 @@ use wire::lobby::Visitor;
 use wire::{Secret, Tls};
 
 use crate::config::{self, ClusterConfig, Member, NodeConfig};
-use crate::http;
 use crate::vitals::{self, Disk, Timeline, Vitals};
+use crate::{http, waits};
 
 const MEMBERS_PATH: &str = "/members/1";
 
@@ -150,6 +150,17 @@ pub struct Status {
     /// From a pageserver: a random number that tells its process from another with its name.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub process: Option<u32>,
+    /// Those that have been longer than usual.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub waits: Vec<waits::Wait>,
+    /// From a primary that has led of late.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub commit_rate: Option<waits::CommitRate>,
+    /// From the leader: who has last kept others waiting for a lock.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lock_holder: Option<waits::Holder>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub oldest_snapshot: Option<waits::OldestSnapshot>,
     pub disk: Option<Disk>,
     /// A safekeeper's, by which a lag in bytes can be told in seconds.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -375,6 +386,7 @@ fn health(status: &Status) -> (StatusCode, &'static str) {
 
 fn metrics(status: &Status) -> String {
     vitals::export(status);
+    waits::export(status);
     prometheus::TextEncoder::new().encode_to_string(&prometheus::gather()).unwrap_or_default()
 }
 

@@ -1,4 +1,4 @@
-//! The limit that a container, or a service manager, has put on this process's memory.
+//! The limits that a container, or a service manager, has put on this process's memory and cores.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -14,6 +14,20 @@ pub fn memory() -> nix::Result<(u64, Option<MemoryGroup>)> {
     let machine_bytes = nix::sys::sysinfo::sysinfo()?.ram_total();
     let group = memory_group().filter(|it| it.limit_bytes < machine_bytes);
     Ok((group.as_ref().map_or(machine_bytes, |it| it.limit_bytes), group))
+}
+
+/// Unlike the standard library's count, it may be a part of one.
+pub fn cores() -> f64 {
+    let memberships = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let own = memberships.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+    let quota = |path: &Path| {
+        let text =
+            fs::read_to_string(Path::new("/sys/fs/cgroup").join(path).join("cpu.max")).ok()?;
+        let (time, period) = text.trim().split_once(' ')?;
+        Some(time.parse::<f64>().ok()? / period.parse::<f64>().ok()?)
+    };
+    let whole = std::thread::available_parallelism().map_or(1, usize::from) as f64;
+    Path::new(own).ancestors().filter_map(quota).fold(whole, f64::min)
 }
 
 /// The control group with the lowest limit, of this process's own and those above it.

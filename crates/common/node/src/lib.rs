@@ -22,6 +22,7 @@ pub mod slots;
 pub mod sql;
 pub mod testimony;
 pub mod vitals;
+pub mod waits;
 pub mod worker;
 
 pub use admin::{State, Status};

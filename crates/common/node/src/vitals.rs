@@ -67,6 +67,7 @@ pub(crate) struct Vitals {
 impl Vitals {
     pub fn start(config: &NodeConfig, status: impl Fn() -> Status + Send + 'static) -> Arc<Vitals> {
         let vitals = Arc::<Vitals>::default();
+        crate::waits::start();
         tokio::spawn(vitals.clone().watch_disk(config.dir.clone()));
         if config.me().is_ok_and(|me| me.role == Role::Safekeeper) {
             tokio::spawn(vitals.clone().watch_log(status));
@@ -77,7 +78,7 @@ impl Vitals {
     pub fn added_to(&self, status: Status) -> Status {
         let timeline = locked(&self.samples).timeline(Instant::now());
         let timeline = Some(timeline).filter(|timeline| !timeline.0.is_empty());
-        Status { disk: *locked(&self.disk), timeline, ..status }
+        Status { disk: *locked(&self.disk), timeline, ..crate::waits::added_to(status) }
     }
 
     async fn watch_log(self: Arc<Self>, status: impl Fn() -> Status) {

@@ -1,5 +1,7 @@
 //! Frames: a length and a CRC-32C, each 4 bytes in little-endian order, then the payload.
 
+use std::os::fd::{AsRawFd, RawFd};
+
 use bytes::{Buf, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -17,6 +19,8 @@ const TRUSTED_BYTES_MAX: usize = 4 << 20;
 
 pub struct Sender {
     stream: WriteHalf,
+    /// The stream keeps it open.
+    socket: RawFd,
     queued: Vec<u8>,
     written: usize,
     /// TLS may still hold some of what has been written.
@@ -25,8 +29,8 @@ pub struct Sender {
 }
 
 impl Sender {
-    pub(crate) fn new(stream: WriteHalf, protocol: Protocol) -> Sender {
-        Sender { stream, queued: Vec::new(), written: 0, is_unflushed: false, protocol }
+    pub(crate) fn new(stream: WriteHalf, socket: RawFd, protocol: Protocol) -> Sender {
+        Sender { stream, socket, queued: Vec::new(), written: 0, is_unflushed: false, protocol }
     }
 
     pub fn protocol(&self) -> Protocol {
@@ -74,6 +78,12 @@ impl Sender {
         self.queued.shrink_to(KEPT_BYTES_MAX);
         self.written = 0;
         Ok(())
+    }
+}
+
+impl AsRawFd for Sender {
+    fn as_raw_fd(&self) -> RawFd {
+        self.socket
     }
 }
 

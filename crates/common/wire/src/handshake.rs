@@ -33,6 +33,7 @@ pub async fn shake(
     unnamed: &[Protocol],
 ) -> Result<(Sender, Receiver), Error> {
     stream.socket().set_nodelay(true)?;
+    let socket = std::os::fd::AsRawFd::as_raw_fd(stream.socket());
     let (reader, writer) = stream.into_split()?;
     let mut receiver = Receiver::new(reader, HANDSHAKE_FRAME_BYTES_MAX);
 
@@ -46,7 +47,7 @@ pub async fn shake(
         |it: &&Protocol| heard.as_ref().is_some_and(|hello| hello.protocol == describe(it));
     let protocol = *protocols.iter().chain(unnamed).find(is_chosen).unwrap_or(&protocols[0]);
     let server = credentials.server.clone().filter(|_| !unnamed.contains(&protocol));
-    let mut sender = Sender::new(writer, protocol);
+    let mut sender = Sender::new(writer, socket, protocol);
 
     let ours = Hello {
         protocol: describe(&protocol),

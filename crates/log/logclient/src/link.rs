@@ -43,6 +43,11 @@ impl Link {
         &self.safekeeper
     }
 
+    /// On the present connection, if there is one.
+    pub fn resent_segments(&self) -> Option<u32> {
+        self.connection.as_ref().map(|(sender, _)| liveness::resent_segments(sender))
+    }
+
     /// Makes a call and gives its first answer. After cancelling this, do not use the link again.
     pub async fn call<T: DeserializeOwned>(&mut self, call: &Call, wait: Duration) -> Result<T> {
         self.tell(call).await?;

@@ -71,6 +71,7 @@ async fn serve_until_failure(config: NodeConfig) -> Result<()> {
     tasks.spawn(janitor::prepare_segments(store.clone()));
     tasks.spawn(janitor::measure_room(store.clone(), chores.clone()));
     let me = member_id(&config.name);
+    node::waits::follow_histogram(node::waits::Cause::Disk, METRICS.sync_seconds.clone());
     let holders = Holders::follow(&config);
     node::admin::serve_with(&config, move || status(me, &store, &chores), holders.routes()).await?;
     tasks.join_next().await.context("no task was started")??

@@ -14,6 +14,8 @@ pub static HELD_REPLIES: LazyLock<IntGauge> = LazyLock::new(|| {
 });
 pub static QUEUED: LazyLock<IntGauge> =
     LazyLock::new(|| gauge("queued_sessions", "Sessions that wait for a turn or a backend"));
+pub static JOINED_QUEUE: LazyLock<IntCounter> =
+    LazyLock::new(|| counter("queued_total", "Times that a session had to wait for those"));
 pub static BACKENDS: LazyLock<IntGauge> = LazyLock::new(|| gauge("backends", "Open backends"));
 pub static BACKENDS_OPENED: LazyLock<IntCounter> = LazyLock::new(|| {
     counter("backends_opened_total", "Backends opened, for logins and for the pool")
@@ -52,6 +54,7 @@ pub static CUT: LazyLock<IntCounter> = LazyLock::new(|| {
 
 /// A series that appears only with its first event cannot be told from one that is misspelt.
 pub fn register() {
+    node::waits::follow_queue(QUEUED.clone(), JOINED_QUEUE.clone());
     for gauge in [
         &SESSIONS,
         &SESSIONS_MAX,

@@ -319,6 +319,7 @@ impl<'a> Session<'a> {
         let gateway = self.gateway;
         let mut give_up = pin!(async {
             let _waiting = metrics::Counted::new(&metrics::QUEUED);
+            metrics::JOINED_QUEUE.inc();
             leader::long_missed(gateway.leaders.clone()).await
         });
         let mut client = self.client.watch();

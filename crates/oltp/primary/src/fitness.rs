@@ -11,9 +11,11 @@ use pageclient::PageClient;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::pace::Waits;
 use crate::throttle::Throttle;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const DISK_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Far longer than a busy machine takes.
 const STALL_MAX: Duration = Duration::from_secs(10);
@@ -39,6 +41,7 @@ pub struct Fitness {
 impl Fitness {
     pub fn watch(
         dir: PathBuf,
+        disk_waits: Arc<Mutex<Waits>>,
         safekeepers: Directory,
         pages: PageClient,
         throttle: Throttle,
@@ -46,7 +49,7 @@ impl Fitness {
         let fitness = Fitness::default();
         let disk = Arc::downgrade(&fitness.disk);
         // A thread of its own, which nothing waits for if it hangs.
-        std::thread::spawn(move || probe_disk(&disk, &dir));
+        std::thread::spawn(move || probe_disk(&disk, &disk_waits, &dir));
         tokio::spawn(probe_ingest(Arc::downgrade(&fitness.ingest), safekeepers, pages, throttle));
         fitness
     }
@@ -81,15 +84,18 @@ fn has_stalled(probe: &Probe) -> bool {
 
 /// It does not sync, since PostgreSQL does not. An error is no stall, and is met by whoever writes.
 /// A success counts from when it began, or two primaries with slow disks would depose each other.
-fn probe_disk(probe: &Weak<Probe>, dir: &Path) {
+fn probe_disk(probe: &Weak<Probe>, waits: &Mutex<Waits>, dir: &Path) {
     while let Some(probe) = probe.upgrade() {
         let began = Instant::now();
         probe.lock().began = Some(began);
+        waits.lock().begin();
         let written = tempfile::tempfile_in(dir).and_then(|mut file| file.write_all(b"\n"));
         // The first boot makes the directory.
         let has_failed = written.is_err_and(|error| error.kind() != ErrorKind::NotFound);
         *probe.lock() = Attempts { began: None, succeeded: (!has_failed).then_some(began) };
-        std::thread::sleep(PROBE_INTERVAL);
+        if !waits.lock().end() {
+            std::thread::sleep(DISK_PROBE_INTERVAL);
+        }
     }
 }
 

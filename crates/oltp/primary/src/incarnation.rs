@@ -20,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::directory::Directory;
 use crate::follower::Follower;
 use crate::herald::Herald;
+use crate::hindrances::Hindrances;
 use crate::leases::Leases;
 use crate::room::Rooms;
 use crate::rows_at::Standby;
@@ -54,6 +55,7 @@ pub struct Supervisor {
     pub throttle: Throttle,
     pub succession: Succession,
     herald: Herald,
+    hindrances: Hindrances,
     leases: Leases,
     holders: Holders,
     rooms: Rooms,
@@ -89,9 +91,11 @@ impl Supervisor {
         Directory::discard_leftovers(&config.dir);
         let pages = PageClient::new(&config.cluster);
         let throttle = Throttle::start(pages.clone());
+        let succession = Succession::new(&config, pages.clone(), throttle.clone())?;
         Ok(Supervisor {
             postgres,
-            succession: Succession::new(&config, pages.clone(), throttle.clone()),
+            hindrances: Hindrances::follow(&succession.slowness.pace),
+            succession,
             unlogged: Unlogged::new(status.subscribe()),
             findings: fork::watch(config.cluster.clone()),
             holders: Holders::follow(&config),
@@ -223,6 +227,7 @@ impl Supervisor {
         self.rooms.enforce(&channel);
         incarnation.channel = Some(channel.clone());
         self.unlogged.begin(&channel);
+        self.hindrances.begin(&channel);
         let (told, lines) = (channel.clone(), channel.clone());
         leader.before_announcing(move |commit| told.announce(commit));
         std::thread::Builder::new().name("held-lines".into()).spawn(move || {
@@ -351,9 +356,10 @@ impl Supervisor {
                     .or(lack_of_room)
                     .or_else(|| self.throttle.complaint(commit))
                     .or_else(|| self.succession.fitness.complaint())
+                    .or_else(|| self.succession.slowness.verdict())
                     .or_else(|| self.unlogged.complaint())
                     .or_else(|| problem.clone()),
-                ..Status::default()
+                ..self.hindrances.added_to(Status::default())
             });
             let cache = channel.cache_use();
             metrics::CACHE_BYTES.set(cache.bytes as i64);

@@ -1,13 +1,14 @@
-//! When a primary that could go on leading gives way: on request, or to one that reaches more.
+//! When a primary that could go on leading gives way: on request, or to one that reaches more or is far faster.
 //!
 //! Waiting primaries offer themselves through the safekeepers, the only nodes that a leader is sure
 //! to reach. With no offer it stays, so an outage of all pageservers or gateways moves nothing.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::anyhow;
+use anyhow::{Result, anyhow};
 use axum::Router;
 use axum::routing::post;
 use base::{Epoch, Lsn, Term};
@@ -24,6 +25,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::drain::{Drain, Pause};
 use crate::fitness::Fitness;
+use crate::pace::Pace;
+use crate::slowness::{Claim, Slowness};
 use crate::throttle::Throttle;
 use crate::unlogged::{Counted, Unlogged};
 use crate::upgrade::{self, Upgrade};
@@ -47,7 +50,8 @@ enum Message {
     HandOver(Term),
     /// The same, but older leaders take only this one so. Only for one that has bars.
     HandOverIfNothingIsLost(Term),
-    /// Only for a leader that speaks this version of the pageservers' protocol.
+    /// Only for a leader that speaks this version of the pageservers' protocol. A [`Claim`] may follow, which
+    /// an earlier release does not read.
     OfferToAlike(Reach, u64),
 }
 
@@ -70,23 +74,35 @@ pub struct Succession {
     pages: PageClient,
     throttle: Throttle,
     pub fitness: Fitness,
+    pub slowness: Slowness,
     drain: Drain,
     upgrade: Upgrade,
     gateway_called: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Succession {
-    pub fn new(config: &NodeConfig, pages: PageClient, throttle: Throttle) -> Succession {
+    pub fn new(config: &NodeConfig, pages: PageClient, throttle: Throttle) -> Result<Succession> {
         let safekeepers = Directory::of(&config.cluster);
+        let slowness = Slowness::new(Pace::watch(safekeepers.clone())?);
         let fitness = Fitness::watch(
             config.dir.clone(),
+            slowness.pace.disk.clone(),
             safekeepers.clone(),
             pages.clone(),
             throttle.clone(),
         );
         let (drain, gateway_called) = Default::default();
         let upgrade = Upgrade::new(&config.cluster);
-        Succession { safekeepers, pages, throttle, fitness, drain, upgrade, gateway_called }
+        Ok(Succession {
+            safekeepers,
+            pages,
+            throttle,
+            fitness,
+            slowness,
+            drain,
+            upgrade,
+            gateway_called,
+        })
     }
 
     pub fn routes(&self, epoch: Epoch) -> Router {
@@ -110,7 +126,7 @@ impl Succession {
         let messenger = Messenger::start(&self.safekeepers);
         let offer = |kind: fn(Reach) -> Message| {
             if self.safekeepers.census().is_confirmed() && self.fitness.is_proven() {
-                messenger.send(kind(self.reach()).note());
+                messenger.send(kind(self.reach()).note(self.slowness.claim()));
             }
         };
         let to_alike = async {
@@ -135,24 +151,35 @@ impl Succession {
         let mut notes = leader.notes();
         let (mut stand_in, mut outdone) = (Spell::default(), Spell::default());
         let (mut asked, mut caught_up) = (Spell::default(), Box::pin(Fuse::terminated()));
+        let mut judging = pin!(self.slowness.keep_judging());
         loop {
             let note = tokio::select! {
+                never = &mut judging => match never {},
                 note = notes.recv() => if let Ok(note) = note { note } else { continue },
                 prepared = &mut caught_up => {
-                    if let Some((bar, pause)) = prepared && asked.goes_on() && stand_in.goes_on() {
-                        Pause::keep(pause);
-                        unlogged.fence(&bar);
-                        return anyhow!("it was asked to hand over");
-                    }
-                    continue;
+                    let (Some((bar, pause)), true) = (prepared, stand_in.goes_on()) else { continue };
+                    let reason = if asked.goes_on() {
+                        "it was asked to hand over".to_owned()
+                    } else if let Some(verdict) = self.slowness.verdict() {
+                        self.slowness.note_giving_way();
+                        verdict
+                    } else {
+                        continue;
+                    };
+                    Pause::keep(pause);
+                    unlogged.fence(&bar);
+                    return anyhow!(reason);
                 }
             };
             let own = self.reach();
-            match postcard::from_bytes(&note) {
-                Ok(Message::Offer(rival) | Message::OfferToAlike(rival, PAGE_PROTOCOL))
+            match postcard::take_from_bytes(&note) {
+                Ok((Message::Offer(rival) | Message::OfferToAlike(rival, PAGE_PROTOCOL), rest))
                     if rival.can_replace(own) =>
                 {
                     stand_in.extend();
+                    if let Ok(Some(claim)) = postcard::from_bytes(rest) {
+                        self.slowness.hear(&claim);
+                    }
                     if self.fitness.disk_hangs() {
                         return anyhow!("its disk hangs, and another primary's does not");
                     }
@@ -167,23 +194,23 @@ impl Succession {
                         };
                     }
                 }
-                Ok(Message::HandOver(term) | Message::HandOverIfNothingIsLost(term))
+                Ok((Message::HandOver(term) | Message::HandOverIfNothingIsLost(term), _))
                     if term == leader.term() && stand_in.goes_on() =>
                 {
-                    let commit = leader.progress().borrow().commit;
                     asked.extend();
-                    // Pageservers that are close behind may have died, or be cut off from the log.
-                    if self.throttle.lag_bytes(commit) <= HANDOVER_LAG_BYTES_MAX
-                        && caught_up.is_terminated()
-                    {
-                        caught_up.set(self.prepare_handover(commit, unlogged).fuse());
-                    }
                 }
                 Ok(_) | Err(_) => {}
             }
-            // Nobody is kept waiting for a handover that will not happen.
-            if !asked.goes_on() || !stand_in.goes_on() {
+            let is_wanted = asked.goes_on() || self.slowness.verdict().is_some();
+            if !is_wanted || !stand_in.goes_on() {
+                // Nobody is kept waiting for a handover that will not happen.
                 caught_up.set(Fuse::terminated());
+            } else if caught_up.is_terminated() {
+                let commit = leader.progress().borrow().commit;
+                // Pageservers that are close behind may have died, or be cut off from the log.
+                if self.throttle.lag_bytes(commit) <= HANDOVER_LAG_BYTES_MAX {
+                    caught_up.set(self.prepare_handover(commit, unlogged).fuse());
+                }
             }
         }
     }
@@ -208,7 +235,7 @@ pub async fn ask_for_handover(cluster: &ClusterConfig, term: Term, has_bar: bool
         if has_bar { Message::HandOverIfNothingIsLost(term) } else { Message::HandOver(term) };
     let requests = async {
         loop {
-            messenger.send(request.note());
+            messenger.send(request.note(None));
             sleep(REPEAT_INTERVAL).await;
         }
     };
@@ -216,22 +243,26 @@ pub async fn ask_for_handover(cluster: &ClusterConfig, term: Term, has_bar: bool
 }
 
 impl Message {
-    fn note(&self) -> Note {
-        Note::ForPrimary(postcard::to_stdvec(self).expect("it is plain data").into())
+    fn note(&self, claim: Option<Claim>) -> Note {
+        Note::ForPrimary(postcard::to_stdvec(&(self, claim)).expect("it is plain data").into())
     }
 }
 
 /// An unbroken run of offers: when it began, and its latest.
 #[derive(Default)]
-struct Spell(Option<(Instant, Instant)>);
+pub struct Spell(Option<(Instant, Instant)>);
 
 impl Spell {
-    fn goes_on(&self) -> bool {
+    pub fn goes_on(&self) -> bool {
         self.0.is_some_and(|(_, latest)| latest.elapsed() < OFFER_AGE_MAX)
     }
 
+    pub fn length(&self) -> Duration {
+        self.0.map_or(Duration::ZERO, |(began, latest)| latest - began)
+    }
+
     /// Gives its length.
-    fn extend(&mut self) -> Duration {
+    pub fn extend(&mut self) -> Duration {
         let now = Instant::now();
         let began = self.0.filter(|_| self.goes_on()).map_or(now, |(began, _)| began);
         self.0 = Some((began, now));

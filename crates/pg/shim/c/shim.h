@@ -424,6 +424,9 @@ void stops_init(void);
 void stops_before_commit(void);
 void wait_while_unlogged_is_barred(bool may_fail);
 
+/* culprits.c */
+void culprits_watch(void);
+
 /* unpinner.c */
 void unpinner_init(void);
 

@@ -21,6 +21,7 @@ static void tick(void)
         rations_watch();
         reloads_watch();
         pacing_watch();
+        culprits_watch();
         slrus_watch();
         newest_watch();
         slotwatch_tick();

@@ -17,6 +17,12 @@ pub const DOORBELL_FOR_ROUND: u64 = 2;
 /// a boot skips that many, also after an earlier version.
 pub const UNLOGGED_XIDS_MAX: u16 = 256;
 
+/// The holder of a lock or snapshot is one of these kinds, below its process id or prepared transaction's id.
+pub const HOLDER_ACTIVE: u64 = 1;
+pub const HOLDER_IDLE: u64 = 2;
+pub const HOLDER_PREPARED: u64 = 3;
+pub const HOLDER_SHIFT: u64 = 2;
+
 pub const REQUEST_PAGES_MAX: usize = 32;
 pub const REQUESTS_IN_FLIGHT_MAX: usize = 32;
 
@@ -283,6 +289,12 @@ channel_words! {
     read_only,
     /// 1 while the bucket or a node is of another history, so that a commit might be given up.
     forked,
+    /// The longest wait for a lock that is under way, and who is at the end of its chain.
+    lock_wait_us,
+    lock_holder,
+    /// The oldest transaction id that is needed, below its age, and who needs it.
+    oldest_xid,
+    oldest_holder,
     /// How many backends are preparing a transaction. The supervisor does not use it.
     preparing,
     /// The log that has been written names the transaction id before this one, or a later one.
@@ -343,6 +355,10 @@ pub fn c_header() -> String {
         LEFT_OUT_FILE,
         PLACEHOLDER_MODE,
         OPERATOR_APPLICATION,
+        HOLDER_ACTIVE,
+        HOLDER_IDLE,
+        HOLDER_PREPARED,
+        HOLDER_SHIFT,
         PINNED_VARIABLE
     ) + &defines!(
         POOLING_VERSION,

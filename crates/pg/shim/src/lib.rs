@@ -5,6 +5,7 @@
 #![allow(unsafe_code)]
 
 mod channel;
+mod culprits;
 mod imports;
 mod launch;
 mod layout;
@@ -14,6 +15,7 @@ mod sums;
 mod warmth;
 
 pub use channel::{CacheUse, Channel, Doorbell};
+pub use culprits::Culprits;
 pub use imports::check_imports;
 pub use launch::ShimDirectory;
 pub use layout::pooling;

@@ -46,3 +46,20 @@ tests:
         eval_time: 19m
         exp_samples:
           - {labels: '{alertname="TidemarkWraparoundNear"}', value: 1}
+  # Waits for locks have doubled. Later commits halve, beside an old snapshot.
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_wait_level{node="primary-1", cause="locks"}', values: 1x10}
+      - {series: 'tidemark_commits_per_second{node="primary-1", when="usual"}', values: 600x10}
+      - {series: 'tidemark_commits_per_second{node="primary-1", when="now"}', values: 500x5 250x4}
+      - {series: 'tidemark_oldest_snapshot{node="primary-1", unit="transactions"}', values: 5000x10}
+      - {series: 'tidemark_oldest_snapshot{node="primary-1", unit="seconds"}', values: 20x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="TidemarkNoPrimary"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="TidemarkNoPrimary"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="TidemarkCommitsWait"}', value: 1}
+          - {labels: '{alertname="TidemarkOldSnapshot"}', value: 1}

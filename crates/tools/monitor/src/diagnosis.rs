@@ -81,6 +81,10 @@ pub fn diagnose(survey: &Survey) -> Vec<Problem> {
             runbook: duty(Role::Primary).runbook,
         });
     }
+    // During an outage everything waits.
+    if problems.iter().all(|it| it.severity != Severity::Outage) {
+        problems.extend(crate::causes::causes(survey));
+    }
     for node in &survey.nodes {
         problems.extend(
             [complaint(node), lagging(node), full_disk(node), small_disk(node)]
@@ -368,6 +372,34 @@ mod tests {
         assert_eq!(at(1_000_000_000, 0), [(Severity::Warning, early.to_owned())]);
         assert_eq!(at(2_145_000_000, 0)[0].0, Severity::Outage);
         assert!(at(0, 600_000_000)[0].1.contains("600.0 MB of multixacts"));
+    }
+
+    #[test]
+    fn a_wait_is_a_cause_only_beside_a_load_that_it_could_explain() {
+        use node::waits::{Cause, CommitRate, Holder, Level, OldestSnapshot, Wait};
+        let said = |level, per_second, holder| {
+            let found = problems(|name, it| {
+                if name == "primary-1" {
+                    it.waits = vec![Wait { cause: Cause::Locks, level, seconds: 0.25 }];
+                    it.commit_rate = Some(CommitRate { per_second, usual_per_second: 600.0 });
+                    it.lock_holder = Some(holder);
+                    it.oldest_snapshot =
+                        Some(OldestSnapshot { holder, transactions: 5000, seconds: 12.0 });
+                }
+            });
+            Vec::from_iter(found.into_iter().map(|(_, what)| what))
+        };
+        let session = Holder::Session { pid: 7, is_idle: true };
+        assert!(said(Level::Doubled, 500.0, session).is_empty());
+        assert!(said(Level::Fivefold, 0.0, session).is_empty());
+        assert_eq!(said(Level::Fivefold, 500.0, session).len(), 2);
+        assert_eq!(said(Level::Long, 0.0, session).len(), 2);
+        assert_eq!(
+            said(Level::Doubled, 250.0, session)[0],
+            "Sessions wait 250 ms for a lock, behind the idle session with pid 7. Commits have fallen from 600 to 250 a second."
+        );
+        let prepared = said(Level::Doubled, 500.0, Holder::Prepared { transaction: 9 });
+        assert!(prepared.len() == 1 && prepared[0].ends_with("that of prepared transaction 9."));
     }
 
     #[test]
