@@ -23,12 +23,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No pageserver serves shard {{ $labels.shard }}", runbook: A pageserver is down}
       - alert: TidemarkRedundancyLost
-        expr: up{job="tidemark"} unless on (node) tidemark_state{state="serving"} == 1
+        expr: up{job="tidemark"} unless on (node) (tidemark_state{state="serving"} == 1 or up{role="spare"} == 1)
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} is down or catching up", runbook: First steps}
       - alert: TidemarkNodeTroubled
-        expr: tidemark_state{state="troubled"} == 1
+        expr: tidemark_state{state="troubled", role!="spare"} == 1
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} reports a problem", runbook: A node reports a problem}
@@ -38,7 +38,7 @@ groups:
       # Against where the log was a while ago, since nodes are not scraped at the same instant.
       - alert: TidemarkNodeLags
         expr: >
-          tidemark_position_bytes{position="own"}
+          tidemark_position_bytes{position="own", role!="spare"}
             < on () group_left max(tidemark_position_bytes{position="commit"} offset 1m)
         for: 2m
         labels: {severity: ticket}

@@ -242,6 +242,7 @@ impl UpOptions {
             store,
             tls: Tls::default(),
             founders: Vec::new(),
+            spares: Default::default(),
             members,
         };
         for (member, port) in cluster.members.iter_mut().zip((u32::from(PORT_BASE)..).step_by(2)) {

@@ -9,7 +9,7 @@ use node::bucket::retry::persist;
 use node::{NodeConfig, Role};
 use pageserver::restore::Receipts;
 
-use crate::deploy::founding;
+use crate::deploy::{founding, standing_by};
 use crate::restore::{check_bucket, clean_stop, epoch};
 
 #[derive(Args)]
@@ -62,6 +62,7 @@ async fn serve(role: Role, config: NodeConfig, takes_over: bool) -> Result<()> {
             safekeeper::run(config).await
         }
         Role::Pageserver => {
+            let config = standing_by::await_shard(config).await?;
             founding::await_database(&config).await?;
             let cluster = config.cluster.clone();
             tokio::spawn(async move {

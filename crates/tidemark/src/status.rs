@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use base::Lsn;
 use logclient::Directory;
-use monitor::{Lag, Problem, Severity, Sighting, Survey};
+use monitor::{Lag, Problem, Severity, Sighting, Spare, Survey};
 use node::processes::Processes;
 use node::{ClusterConfig, Member, Role, State, Status};
 use serde::Serialize;
@@ -184,6 +184,9 @@ impl fmt::Display for Report {
         }
         for slot in &survey.slots {
             writeln!(f, "{:<14}{slot}", "Slot")?;
+        }
+        for Spare { name, state } in &survey.spares {
+            writeln!(f, "{:<14}{name}, {}", "Spare", format!("{state:?}").to_lowercase())?;
         }
         writeln!(f)?;
         self.write_nodes(f)?;

@@ -409,6 +409,17 @@ pub async fn status_of(
     member: &Member,
     timeout: Duration,
 ) -> Result<Status> {
+    let (shard, status) = shard_and_status_of(cluster, member, timeout).await?;
+    anyhow::ensure!(shard == member.shard, "{} is not of shard {}", member.name, member.shard);
+    Ok(status)
+}
+
+/// For a spare, which may have taken any shard.
+pub async fn shard_and_status_of(
+    cluster: &ClusterConfig,
+    member: &Member,
+    timeout: Duration,
+) -> Result<(u32, Status)> {
     let request = request_at(cluster, member, Method::GET, "/status").timeout(timeout);
     let answer: Answer = async { request.send().await?.error_for_status()?.json().await }
         .await
@@ -421,15 +432,9 @@ pub async fn status_of(
         answer.cluster,
         member.name
     );
-    anyhow::ensure!(
-        answer.shard.is_none_or(|shard| shard == member.shard),
-        "{} is not of shard {}",
-        member.name,
-        member.shard
-    );
     // The store outlasts a restore.
     if member.role != config::Role::Store {
         cluster.epoch.require("the node that answers", answer.epoch)?;
     }
-    Ok(answer.status)
+    Ok((answer.shard.unwrap_or(member.shard), answer.status))
 }

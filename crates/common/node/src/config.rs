@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use wire::{Credentials, Secret, Tls};
 
+use crate::spares::Spares;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
@@ -63,6 +65,8 @@ pub struct ClusterConfig {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub founders: Vec<String>,
     pub members: Vec<Member>,
+    #[serde(default, skip_serializing_if = "Spares::is_empty")]
+    pub spares: Spares,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -19,6 +19,7 @@ pub mod roles_lease;
 pub mod roster;
 pub mod shards;
 pub mod slots;
+pub mod spares;
 pub mod sql;
 pub mod testimony;
 pub mod vitals;

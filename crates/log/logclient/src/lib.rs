@@ -12,6 +12,7 @@ mod messenger;
 mod proposer;
 pub mod protocol;
 mod reader;
+mod replacing;
 pub mod signpost;
 mod witnesses;
 
@@ -23,4 +24,5 @@ pub use link::Link;
 pub use messenger::Messenger;
 pub use quorum::{Note, Time};
 pub use reader::{ArchiveReporter, Chunk, LogReader, Trimmed};
+pub use replacing::replace_absent;
 pub use witnesses::{Witnesses, rollback_found, waiting_for};

@@ -101,8 +101,9 @@ impl<'a> Hearing<'a> {
         let cluster = &*self.cluster.in_service();
         // The file may have pageservers that are not in service yet, and they follow the log too.
         let heard_of = || cluster.members.iter().filter(|it| !self.cluster.members.contains(it));
-        let witnesses =
-            || self.cluster.members.iter().chain(heard_of()).filter(|it| it.role.is_witness());
+        let spares = cluster.possible_replicas();
+        let nodes = || self.cluster.members.iter().chain(heard_of()).chain(&spares);
+        let witnesses = || nodes().filter(|it| it.role.is_witness());
         let ask = |witness| self.ask(witness);
         timeout(INTERVAL, join_all(witnesses().map(ask))).await.ok();
 
@@ -298,7 +299,8 @@ impl<'a> Hearing<'a> {
     /// Returns once a pageserver of each shard has, since each may have come further than the others.
     async fn read_bucket(&self, cluster: &ClusterConfig) {
         let Witnesses::Awaited(_) = self.witnesses else { return };
-        let pageservers = || cluster.with_role(node::Role::Pageserver);
+        let with_spares = cluster.pageservers_and_spares();
+        let pageservers = || with_spares.iter();
         let insist = async |pageserver| {
             let ask = || Testimony::with_bucket(self.cluster, pageserver, BUCKET_WAIT_MAX);
             while self.hear(ask().await).is_err() {
@@ -311,6 +313,7 @@ impl<'a> Hearing<'a> {
             select_ok(replicas.map(|it| Box::pin(insist(it))))
         };
         // Only pageservers add to the bucket, so while the store is away, they know between them all.
+        // That does not hold beside a spare, which cannot say what it did before its disk was emptied.
         let recall = async |pageserver| {
             sleep(ANSWER_WAIT_MAX).await;
             let ask = || Testimony::of(self.cluster, pageserver, ANSWER_WAIT_MAX);
@@ -320,7 +323,7 @@ impl<'a> Hearing<'a> {
         };
         tokio::select! {
             _ = join_all((0..cluster.shards).map(of_shard)) => {}
-            _ = join_all(pageservers().map(recall)) => {}
+            _ = join_all(pageservers().map(recall)), if cluster.possible_replicas().is_empty() => {}
         }
     }
 

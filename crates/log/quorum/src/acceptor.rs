@@ -348,7 +348,7 @@ impl Acceptor {
         self.standing() != Standing::Starting && now >= self.no_vote_until
     }
 
-    fn report(&self, now: Time, token: u64) -> Report {
+    pub(crate) fn report(&self, now: Time, token: u64) -> Report {
         Report {
             token,
             standing: self.standing(),

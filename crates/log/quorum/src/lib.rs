@@ -3,6 +3,7 @@
 //! Everything here is a state machine that is given messages and the time, and gives back what to
 //! write and what to send. It does not know what a record is, only where one ends.
 
+mod absence;
 mod acceptor;
 mod backlog;
 mod candidate;
@@ -21,6 +22,7 @@ mod rules;
 mod simulation;
 mod timing;
 
+pub use absence::Absences;
 pub use acceptor::Acceptor;
 pub use candidate::{Candidate, Inquiry, Obstacle};
 pub use doubt::{Attendance, Imprint, Recall};

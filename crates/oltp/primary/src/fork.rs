@@ -68,13 +68,14 @@ pub fn watch(cluster: ClusterConfig) -> watch::Receiver<Findings> {
         let mut found_at = None;
         while !sender.is_closed() {
             let cluster = cluster.in_service();
+            let pageservers = cluster.pageservers_and_spares();
             let ask = async |it| Testimony::of(&cluster, it, ANSWER_WAIT_MAX).await.ok();
             let ask_gateway = async |it: &Member| {
                 let commits = testimony::commits_of(&cluster, it, ANSWER_WAIT_MAX).await.ok()?;
                 Some((it.name.clone(), commits))
             };
             let (answers, passed_on) = tokio::join!(
-                join_all(cluster.with_role(Role::Pageserver).map(ask)),
+                join_all(pageservers.iter().map(ask)),
                 join_all(cluster.with_role(Role::Gateway).map(ask_gateway))
             );
             let passed_on = passed_on.into_iter().flatten().collect();
@@ -84,7 +85,7 @@ pub fn watch(cluster: ClusterConfig) -> watch::Receiver<Findings> {
                 found_at = None;
             }
             let is_forked = found_at.is_some_and(|at| at.elapsed() < FINDING_AGE_MAX);
-            let named = cluster.with_role(Role::Pageserver).zip(answers);
+            let named = pageservers.iter().zip(answers);
             let testimonies =
                 named.filter_map(|(it, answer)| Some((it.name.clone(), answer?))).collect();
             sender.send_replace(Findings { is_forked, testimonies, passed_on });

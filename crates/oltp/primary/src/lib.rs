@@ -64,6 +64,10 @@ pub async fn run<F: Future<Output = Result<()>> + Send + 'static>(
     let mut supervisor = Supervisor::new(config.clone(), commit_thread()?, status, archive)?;
     // So that the alerts' metrics are there without the stream.
     stream::export_slots(&[], base::Lsn::ZERO);
+    let own = current.clone();
+    tokio::spawn(logclient::replace_absent(config.cluster.clone(), move || {
+        own.borrow().state == State::Leading
+    }));
     let page_protocol = Some(pageclient::protocol::PROTOCOL.version.into());
     let throttle = supervisor.throttle.clone();
     let status = move || {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use base::Lsn;
 use futures::future::join_all;
-use node::{ClusterConfig, Role};
+use node::ClusterConfig;
 use pageclient::PageClient;
 use shim::Channel;
 use tokio::sync::watch;
@@ -145,7 +145,8 @@ impl Throttle {
 
 /// One replica with room is enough, so one that is stuck slows nobody.
 async fn has_backlog(cluster: &ClusterConfig, shard: u32) -> bool {
-    let replicas = cluster.with_role(Role::Pageserver).filter(|member| member.shard == shard);
+    let pageservers = cluster.pageservers_and_spares();
+    let replicas = pageservers.iter().filter(|member| member.shard == shard);
     let ask = |member| node::admin::status_of(cluster, member, ANSWER_WAIT_MAX);
     let statuses = join_all(replicas.map(ask)).await;
     let serving = statuses.iter().flatten().filter(|status| status.is_serving());

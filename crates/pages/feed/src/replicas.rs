@@ -25,6 +25,8 @@ const IDLE_LINKS_MAX: usize = 8;
 pub struct Replicas {
     shard: u32,
     replicas: Vec<Replica>,
+    /// So many are no spares. One that has not taken this shard never answers, so it is not waited for after an error.
+    sure: usize,
     preferred: AtomicUsize,
 }
 
@@ -44,14 +46,19 @@ pub struct Link {
 
 impl Replicas {
     pub fn new(cluster: &ClusterConfig, shard: u32) -> Replicas {
-        let members = cluster.with_role(Role::Pageserver).filter(|member| member.shard == shard);
+        let (pageservers, is_ours) =
+            (cluster.pageservers_and_spares(), |it: &&Member| it.shard == shard);
+        let (members, sure) = (
+            pageservers.iter().filter(is_ours),
+            cluster.with_role(Role::Pageserver).filter(is_ours).count(),
+        );
         let replicas = members.enumerate().map(|(index, member)| Replica {
             index,
             member: member.clone(),
             cluster: cluster.clone(),
             idle: Mutex::default(),
         });
-        Replicas { shard, replicas: replicas.collect(), preferred: AtomicUsize::new(0) }
+        Replicas { shard, replicas: replicas.collect(), sure, preferred: AtomicUsize::new(0) }
     }
 
     /// The first reply to `question`, which is also the next one on `current`.
@@ -75,6 +82,7 @@ impl Replicas {
         });
         let mut attempts: FuturesUnordered<_> = attempts.collect();
 
+        let mut failures = 0;
         let mut failure = Error::Failed(format!("shard {} has no pageserver", self.shard));
         while let Some((replica, outcome)) = attempts.next().await {
             match outcome {
@@ -83,7 +91,11 @@ impl Replicas {
                     return Ok(reply);
                 }
                 Err(Error::Failed(why)) => {
-                    failure = Error::Failed(format!("{}: {why}", replica.member.name))
+                    failure = Error::Failed(format!("{}: {why}", replica.member.name));
+                    failures += 1;
+                    if failures == self.sure {
+                        break;
+                    }
                 }
                 Err(error) => return Err(error),
             }

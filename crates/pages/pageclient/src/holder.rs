@@ -11,7 +11,7 @@ use base::Lsn;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use node::{ClusterConfig, Member, Role};
+use node::{ClusterConfig, Member};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -51,8 +51,8 @@ struct Shared {
     cluster: ClusterConfig,
     /// With none, all that are in service.
     shard: Option<u32>,
-    /// By name and address.
-    pageservers: Mutex<BTreeMap<(String, String), Arc<Pageserver>>>,
+    /// By name, address and shard.
+    pageservers: Mutex<BTreeMap<(String, String, u32), Arc<Pageserver>>>,
     claims: Mutex<Vec<Weak<Claim>>>,
     /// Holds that end at a time, and not when they are dropped.
     graces: Mutex<BTreeMap<Lsn, Instant>>,
@@ -137,11 +137,17 @@ impl Shared {
         let (in_service, mut known) = (self.cluster.in_service(), self.pageservers.lock());
         let cluster = if self.shard.is_some() { &self.cluster } else { &*in_service };
         let is_told = |member: &&Member| self.shard.is_none_or(|shard| member.shard == shard);
-        for member in cluster.with_role(Role::Pageserver).filter(is_told) {
-            known.entry((member.name.clone(), member.address.clone())).or_insert_with(|| {
-                let connection = Connection::new(member, cluster);
-                Arc::new(Pageserver { shard: member.shard, connection, oldest: Mutex::default() })
-            });
+        for member in cluster.pageservers_and_spares().iter().filter(is_told) {
+            known
+                .entry((member.name.clone(), member.address.clone(), member.shard))
+                .or_insert_with(|| {
+                    let connection = Connection::new(member, cluster);
+                    Arc::new(Pageserver {
+                        shard: member.shard,
+                        connection,
+                        oldest: Mutex::default(),
+                    })
+                });
         }
         known.values().cloned().collect()
     }

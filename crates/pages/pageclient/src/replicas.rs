@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use base::Lsn;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use node::{ClusterConfig, Role};
+use node::{ClusterConfig, Member, Role};
 use tokio::sync::Notify;
 
 use crate::connection::Connection;
@@ -26,6 +26,8 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 pub struct Replicas {
     shard: u32,
     replicas: Vec<Replica>,
+    /// So many are no spares. One that has not taken this shard never answers, so it is not waited for after an error.
+    sure: usize,
     preferred: AtomicUsize,
     /// How many pages in a row it has been slow for.
     slow_answers: AtomicU32,
@@ -43,14 +45,19 @@ struct Replica {
 
 impl Replicas {
     pub fn new(cluster: &ClusterConfig, shard: u32) -> Replicas {
-        let members = cluster.with_role(Role::Pageserver).filter(|member| member.shard == shard);
+        let (pageservers, is_ours) =
+            (cluster.pageservers_and_spares(), |it: &&Member| it.shard == shard);
+        let (members, sure) = (
+            pageservers.iter().filter(is_ours),
+            cluster.with_role(Role::Pageserver).filter(is_ours).count(),
+        );
         let replicas = members.map(|member| Replica {
             name: member.name.clone(),
             pages: std::array::from_fn(|_| Connection::new(member, cluster)),
             others: Connection::new(member, cluster),
         });
         let (preferred, slow_answers, slow_micros) = Default::default();
-        Replicas { shard, replicas: replicas.collect(), preferred, slow_answers, slow_micros }
+        Replicas { shard, replicas: replicas.collect(), sure, preferred, slow_answers, slow_micros }
     }
 
     pub async fn ask(&self, question: &Question, lane: usize) -> Result<Answer, Error> {
@@ -65,13 +72,15 @@ impl Replicas {
         });
         let mut attempts: FuturesUnordered<_> = attempts.collect();
 
+        let mut failures = 0;
         let mut failure = format!("the cluster has no pageserver for shard {}", self.shard);
         while let Some((index, outcome)) = attempts.next().await {
             match outcome {
                 Err(Error::Failed(why)) => {
                     failure = format!("{}: {why}", self.replicas[index].name);
+                    failures += 1;
                     // Only the uploader can answer it, so the others would refuse for ever.
-                    if question.is_for_the_uploader() {
+                    if question.is_for_the_uploader() || failures == self.sure {
                         break;
                     }
                 }

@@ -71,7 +71,8 @@ impl Peers {
             let is_warm = status.state == State::Up && status.layers_to_fetch.is_none();
             is_warm.then(|| (member.clone(), AtomicBool::new(false)))
         };
-        let members = shard.config.cluster.with_role(Role::Pageserver).filter(is_peer);
+        let pageservers = shard.config.cluster.pageservers_and_spares();
+        let members = pageservers.iter().filter(is_peer);
         let members = join_all(members.map(if_warm)).await.into_iter().flatten().collect();
         Peers { members, turns: Semaphore::new(COPIES_MAX) }
     }

@@ -60,6 +60,7 @@ impl Index {
             tls: Default::default(),
             founders: Vec::new(),
             members: Vec::new(),
+            spares: Default::default(),
             ..cluster.clone()
         };
         let (position, records, sizes, loose) = Default::default();

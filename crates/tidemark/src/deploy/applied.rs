@@ -46,15 +46,19 @@ pub fn read(dir: &ClusterDir) -> Result<Applied> {
 impl Applied {
     /// Notes the safekeepers that have left, and refuses another under such a name.
     pub fn retire(&mut self, before: &[Member], cluster: &ClusterConfig) -> Result<()> {
-        for Member { name, address, .. } in cluster.with_role(Role::Safekeeper) {
+        let safekeepers = || {
+            cluster.with_role(Role::Safekeeper).chain(cluster.spares.with_role(Role::Safekeeper))
+        };
+        for Member { name, address, .. } in safekeepers() {
             let Some(old) = self.retired.remove(name) else { continue };
             ensure!(
                 old == *address,
                 "this cluster has had a {name}, and running nodes would look for it at {old}; use a new name"
             );
         }
-        let has_left =
-            |it: &&Member| it.role == Role::Safekeeper && cluster.member(&it.name).is_err();
+        let has_left = |it: &&Member| {
+            it.role == Role::Safekeeper && safekeepers().all(|now| now.name != it.name)
+        };
         self.retired
             .extend(before.iter().filter(has_left).map(|it| (it.name.clone(), it.address.clone())));
         Ok(())

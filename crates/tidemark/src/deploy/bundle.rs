@@ -27,7 +27,9 @@ pub fn write(
     if let Some(local) = &mut cluster.store.local {
         local.dir = layout.data.join("bucket");
     }
-    for name in layout.nodes_of(host) {
+    for name in &layout.nodes_of(host) {
+        let mut cluster = cluster.clone();
+        cluster.members.extend(cluster.spares.members.iter().find(|it| it.name == *name).cloned());
         let role = cluster.member(name)?.role;
         let unit = UNIT
             .replace("@NAME@", name)
@@ -35,7 +37,7 @@ pub fn write(
             .replace("@DATA@", &data);
         write_private(&bundle.join(format!("tidemark-{name}.service")), unit.as_bytes())?;
         let dir = layout.data.join(name);
-        let config = NodeConfig { name: name.clone(), dir, cluster: cluster.clone() };
+        let config = NodeConfig { name: name.clone(), dir, cluster };
         write_private(&bundle.join(format!("{name}.toml")), toml::to_string(&config)?.as_bytes())?;
     }
     let script =
@@ -53,6 +55,9 @@ pub fn write_for_prometheus(dir: &ClusterDir, cluster: &ClusterConfig) -> Result
             json!({"node": member.name, "role": member.role, "shard": shard.unwrap_or_default()});
         json!({"targets": [member.admin_address], "labels": labels})
     });
-    let targets = serde_json::to_vec_pretty(&Vec::from_iter(targets))?;
+    let spares = cluster.spares.members.iter().map(|spare| {
+        json!({"targets": [spare.admin_address], "labels": {"node": spare.name, "role": "spare"}})
+    });
+    let targets = serde_json::to_vec_pretty(&Vec::from_iter(targets.chain(spares)))?;
     write_private(&dir.root().join("prometheus-targets.json"), &targets)
 }

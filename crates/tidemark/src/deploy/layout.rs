@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use base::Epoch;
+use node::spares::{NO_SHARD, Spares};
 use node::tls::TlsConfig;
 use node::{ClusterConfig, Member, Role};
 use serde::Deserialize;
@@ -14,6 +16,9 @@ use crate::options::{REPLICAS, UpOptions};
 /// In the order of their ports on a machine, so that a firewall can go by role.
 const ROLES: [Role; 6] =
     [Role::Gateway, Role::Query, Role::Primary, Role::Safekeeper, Role::Pageserver, Role::Store];
+
+/// A restart of a node must not use up a spare.
+const REPLACE_AFTER_MIN: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,6 +39,15 @@ pub struct Layout {
     shards: Option<u32>,
     /// Each host, with the names of its nodes.
     machines: BTreeMap<String, Vec<String>>,
+    /// Likewise, for the safekeepers and pageservers that wait to replace one.
+    #[serde(default)]
+    spares: BTreeMap<String, Vec<String>>,
+    /// How long that one must have been away.
+    #[serde(default, with = "humantime_serde")]
+    replace_after: Option<Duration>,
+    /// Each zone, with its hosts.
+    #[serde(default)]
+    zones: BTreeMap<String, Vec<String>>,
 }
 
 fn default_data() -> PathBuf {
@@ -54,6 +68,29 @@ impl Layout {
             let is_host = is_plain(host, "-._") && host.starts_with(char::is_alphanumeric);
             ensure!(is_host, "\"{host}\" is not a host's name or IPv4 address");
         }
+        let mut zoned = BTreeSet::new();
+        for (zone, hosts) in &layout.zones {
+            ensure!(
+                !zone.is_empty() && is_plain(zone, "-._"),
+                "{zone:?} is not a zone's name, such as eu-west-1a"
+            );
+            for host in hosts {
+                ensure!(
+                    layout.hosts().any(|it| it == host),
+                    "zone {zone} has {host:?}, which is not in [machines] or [spares]"
+                );
+                ensure!(zoned.insert(&**host), "{host} is in [zones] twice");
+            }
+        }
+        if let Some(host) =
+            layout.hosts().find(|it| !layout.zones.is_empty() && !zoned.contains(it))
+        {
+            anyhow::bail!("{host} is in no zone; add it to [zones]");
+        }
+        ensure!(
+            layout.replace_after.is_none_or(|it| it >= REPLACE_AFTER_MIN),
+            "replace_after must be at least {REPLACE_AFTER_MIN:?}"
+        );
         let data = layout.data.to_string_lossy();
         ensure!(
             data.starts_with('/') && is_plain(&data, "-._/"),
@@ -80,16 +117,35 @@ impl Layout {
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = &str> {
-        self.machines.keys().map(String::as_str)
+        BTreeSet::from_iter(self.machines.keys().chain(self.spares.keys()).map(String::as_str))
+            .into_iter()
     }
 
-    pub fn nodes_of(&self, host: &str) -> &[String] {
-        &self.machines[host]
+    pub fn nodes_of(&self, host: &str) -> Vec<String> {
+        [&self.machines, &self.spares]
+            .iter()
+            .filter_map(|it| it.get(host))
+            .flatten()
+            .cloned()
+            .collect()
+    }
+
+    fn is_spare(&self, name: &str) -> bool {
+        self.spares.values().flatten().any(|it| it == name)
     }
 
     /// `before` has the members that the cluster has had so far: none if it is new.
     pub fn apply(&self, cluster: &mut ClusterConfig, before: &[Member], base: u16) -> Result<()> {
-        cluster.members = self.members(before, base)?;
+        let (spares, members) =
+            self.members(before, base)?.into_iter().partition(|it| self.is_spare(&it.name));
+        let hosts =
+            self.zones.iter().flat_map(|(zone, hosts)| hosts.iter().map(move |it| (zone, it)));
+        let zones = hosts.flat_map(|(zone, host)| {
+            self.nodes_of(host).into_iter().map(|name| (name, zone.clone()))
+        });
+        let replace_after = self.replace_after.unwrap_or(Spares::default().replace_after);
+        cluster.spares = Spares { replace_after, members: spares, zones: zones.collect() };
+        cluster.members = members;
         let count = |role| cluster.with_role(role).count();
         for role in [Role::Gateway, Role::Primary, Role::Safekeeper] {
             ensure!(count(role) > 0, "no machine has a {role}");
@@ -129,19 +185,30 @@ impl Layout {
 
     /// A node that stays on its machine keeps its ports.
     fn members(&self, before: &[Member], base: u16) -> Result<Vec<Member>> {
-        let (mut members, mut unplaced) = (BTreeMap::new(), Vec::new());
+        let (mut members, mut unplaced, mut names) = (BTreeMap::new(), Vec::new(), BTreeSet::new());
         for (host, name) in
-            self.hosts().flat_map(|at| self.nodes_of(at).iter().map(move |it| (at, it)))
+            self.hosts().flat_map(|at| self.nodes_of(at).into_iter().map(move |it| (at, it)))
         {
+            let (role, number) = parse_name(&name)?;
+            ensure!(names.insert(name.clone()), "{name} is there twice");
+            let shard = match (role, self.is_spare(&name)) {
+                (Role::Pageserver, false) => (number - 1) / REPLICAS,
+                (Role::Pageserver, true) => NO_SHARD,
+                (Role::Safekeeper, _) | (_, false) => 0,
+                (_, true) => anyhow::bail!(
+                    "{name} cannot be a spare; only safekeepers and pageservers need one"
+                ),
+            };
             let stays =
-                |it: &&Member| it.name == *name && it.address.starts_with(&format!("{host}:"));
+                |it: &&Member| it.name == name && it.address.starts_with(&format!("{host}:"));
             match before.iter().find(stays) {
-                Some(member) => drop(members.insert(parse_name(name)?, member.clone())),
-                None => unplaced.push((host, name)),
+                Some(member) => {
+                    drop(members.insert((role, number), Member { shard, ..member.clone() }))
+                }
+                None => unplaced.push((host, name, role, number, shard)),
             }
         }
-        for (host, name) in unplaced {
-            let (role, number) = parse_name(name)?;
+        for (host, name, role, number, shard) in unplaced {
             let first =
                 u32::from(base) + 2 * ROLES.iter().take_while(|it| **it != role).count() as u32;
             let is_free =
@@ -149,13 +216,13 @@ impl Layout {
             let port = (first..u16::MAX.into()).step_by(2 * ROLES.len()).find(is_free);
             let port = port.with_context(|| format!("{host} has no port left"))?;
             let member = Member {
-                name: name.clone(),
+                name,
                 role,
                 address: format!("{host}:{port}"),
                 admin_address: format!("{host}:{}", port + 1),
-                shard: if role == Role::Pageserver { (number - 1) / REPLICAS } else { 0 },
+                shard,
             };
-            ensure!(members.insert((role, number), member).is_none(), "{name} is there twice");
+            members.insert((role, number), member);
         }
         Ok(members.into_values().collect())
     }

@@ -7,6 +7,8 @@ mod applied;
 mod bundle;
 pub mod founding;
 mod layout;
+pub mod standing_by;
+mod zones;
 
 use std::path::{Path, PathBuf};
 
@@ -59,7 +61,7 @@ fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
     let (mut cluster, before) = match existing {
         Some(mut cluster) => {
             ensure!(dir.is_deployed(), "{} holds a cluster that \"up\" made", dir.root().display());
-            let members = cluster.members.clone();
+            let members = [&cluster.members[..], &cluster.spares.members].concat();
             let applied = applied::parse(&applied.options)?;
             if applied.port_base() != options.port_base() {
                 progress(
@@ -82,6 +84,14 @@ fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
     let taken = std::mem::replace(&mut applied.restored, layout.restored());
     layout.pass_over(taken);
     layout.apply(&mut cluster, &before, options.port_base())?;
+    let weaknesses = zones::weaknesses(&cluster.members, &cluster.spares.zones);
+    // One that runs may have lost a zone, and must be mended step by step.
+    if let (true, Some(fatal)) = (dir.creating().is_dir(), weaknesses.fatal.first()) {
+        anyhow::bail!("{fatal}; spread the nodes over three zones, or leave [zones] out");
+    }
+    for weakness in weaknesses.fatal.iter().chain(&weaknesses.lesser) {
+        progress(format_args!("Warning: {weakness}."));
+    }
     if !has_certificates {
         layout.certify(&mut cluster)?;
     }

@@ -7,8 +7,10 @@ mod causes;
 pub mod dashboard;
 mod diagnosis;
 mod slots;
+mod spares;
 mod survey;
 
 pub use diagnosis::{Problem, Severity};
 pub use slots::Slot;
+pub use spares::{Spare, SpareState};
 pub use survey::{Lag, Sighting, Survey};

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::Slot;
 use crate::diagnosis::{Problem, diagnose};
+use crate::spares::{self, Spare};
 
 /// Scripts rely on these names, in `tidemark status --json`.
 #[derive(Clone, Serialize)]
@@ -29,6 +30,8 @@ pub struct Survey {
     pub splitting_into: Option<u32>,
     /// The leader's replication slots.
     pub slots: Vec<Slot>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub spares: Vec<Spare>,
     /// The most serious comes first.
     pub problems: Vec<Problem>,
     #[serde(skip)]
@@ -66,7 +69,10 @@ impl Survey {
             (member, node::admin::status_of(cluster, member, wait).await.unwrap_or_default())
         };
         let deadline = Instant::now() + wait;
-        let mut answers = join_all(cluster.members.iter().map(ask)).await;
+        let (mut answers, spares) =
+            tokio::join!(join_all(cluster.members.iter().map(ask)), spares::ask(cluster, wait));
+        let replicas = spares.iter().filter(|(spare, _)| spares::has_a_shard(spare));
+        answers.extend(replicas.map(|(spare, status)| (spare, status.clone().unwrap_or_default())));
         if answers.iter().all(|(_, status)| status.state == State::Down) {
             return Survey::of(answers);
         }
@@ -96,7 +102,14 @@ impl Survey {
         answers.extend(added.iter().map(|(member, status)| (member, status.clone())));
         // If no roster is known, every safekeeper is taken for a voter.
         let voters = Vec::from_iter(census.roster.voters());
-        Survey::with_voters(answers, |name| voters.is_empty() || voters.contains(&member_id(name)))
+        let mut survey = Survey::with_voters(answers, |name| {
+            voters.is_empty() || voters.contains(&member_id(name))
+        });
+        survey.spares =
+            spares.iter().map(|(it, status)| Spare::of(it, status.as_ref(), &census)).collect();
+        survey.problems.extend(survey.spares.iter().filter_map(Spare::problem));
+        survey.problems.extend(spares::crowded_zone(cluster, &census));
+        survey
     }
 
     pub(crate) fn of(answers: Vec<(&Member, Status)>) -> Survey {
@@ -145,6 +158,7 @@ impl Survey {
             shards,
             splitting_into: splitting_into.filter(|count| Some(*count) > shards),
             slots: Vec::new(),
+            spares: Vec::new(),
             problems: Vec::new(),
             nodes: answers.iter().map(sight).collect(),
         };

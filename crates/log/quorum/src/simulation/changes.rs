@@ -1,9 +1,11 @@
 //! Changes of members, and the failures in the middle of them, scripted by hand.
 
+use std::time::Duration;
+
 use super::LEASE;
 use super::scenarios::*;
 use super::world::{Message, Node, World};
-use crate::{Duty, MemberId, Reply, Standing};
+use crate::{Absences, Duty, MemberId, Reply, Standing};
 
 const D: Node = Node::Safekeeper(MemberId(3));
 const E: Node = Node::Safekeeper(MemberId(4));
@@ -241,4 +243,57 @@ pub fn two_leaders_leave_different_steps() {
     world.heal();
     world.settle();
     assert!(world.has(E, acknowledged));
+}
+
+/// Looks as a primary does, with a patience of five leases, until `length` has passed.
+fn watch_for_absences(world: &mut World, length: Duration, is_seen: impl Fn(Node) -> bool) {
+    let (mut absences, end) = (Absences::new(LEASE * 5), world.now + length);
+    while world.now < end {
+        world.run_for(LEASE / 4);
+        world.replace_absent(&mut absences, &is_seen);
+    }
+}
+
+#[test]
+fn spare_replaces_a_member_that_stays_away_and_then_outlasts_a_reboot() {
+    let mut world = World::with_founders(3);
+    world.crash(C);
+    let acknowledged = world.commit(P1);
+    watch_for_absences(&mut world, LEASE * 4, |_| true);
+    assert!(world.voters() == [A, B, C] && world.roster().is_settled());
+    world.crash(D);
+    watch_for_absences(&mut world, LEASE * 20, |_| true);
+    assert_eq!(world.voters(), [A, B, E]);
+    world.cut_power(A);
+    world.start(A);
+    world.commit(P1);
+    assert!(world.has(E, acknowledged));
+}
+
+#[test]
+fn watcher_that_is_cut_off_itself_replaces_nobody() {
+    let mut world = World::with_founders(3);
+    watch_for_absences(&mut world, LEASE * 20, |node| ![B, C].contains(&node));
+    assert!(world.voters() == [A, B, C] && world.roster().is_settled());
+}
+
+/// A and C acknowledge a commit that B lacks. C is lost for good, and A's disk goes back.
+#[test]
+fn spare_does_not_vouch_for_a_disk_that_has_gone_back() {
+    let mut world = World::with_founders(3);
+    let backup = world.safekeeper(A).disk.clone();
+    world.cut(B, &world.nodes());
+    let acknowledged = world.commit(P1);
+    [C, P1].into_iter().for_each(|node| world.crash(node));
+    world.cut_power(A);
+    world.swap_disk(A, backup);
+    world.heal();
+    world.start(P2);
+    watch_for_absences(&mut world, LEASE * 20, |_| true);
+    assert!(!world.has_won(P2) && world.duty(D).is_none());
+    world.start(C);
+    world.elect(P2);
+    world.commit(P2);
+    world.settle();
+    assert!(world.has(B, acknowledged));
 }

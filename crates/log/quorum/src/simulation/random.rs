@@ -14,13 +14,14 @@ use super::primary::Primary;
 use super::safekeeper::Disk;
 use super::world::{Message, Node, Packet, Weather, World};
 use super::{offset, whole_records};
-use crate::{MemberId, Poll, Request};
+use crate::{Absences, MemberId, Poll, Request};
 
 pub const SEEDS: u64 = 10_000;
 pub const CHANGING_SEEDS: u64 = 3_000;
 pub const READING_SEEDS: u64 = 2_000;
 const FORGETTING_SEEDS: u64 = 2_000;
 pub const ROLLBACK_SEEDS: u64 = 3_000;
+const REPLACING_SEEDS: u64 = 1_000;
 const SPARES: usize = 3;
 const STORM_STEPS: usize = 400;
 const STEP: Duration = Duration::from_millis(30);
@@ -69,6 +70,8 @@ struct Storm {
     world: World,
     backups: Vec<Option<Disk>>,
     changes_members: bool,
+    /// If spares take the places of those who are away.
+    absences: Option<Absences>,
     has_readers: bool,
     rolls_back_blindly: bool,
     /// The member may learn of it at any time, so no other disk is lost after that.
@@ -103,6 +106,13 @@ pub fn run_rollback_seed(seed: u64, trace: bool) -> World {
         .run()
 }
 
+/// In place of an operator, spares replace members at the shortest absence, also beside disks that go back.
+fn run_replacing_seed(seed: u64, trace: bool) -> World {
+    let (absences, rolls_back_blindly) = (Some(Absences::new(STEP * 5)), seed % 4 < 2);
+    let storm = Storm::new(seed, SPARES, false, trace);
+    Storm { absences, rolls_back_blindly, changes_members: false, ..storm }.run()
+}
+
 impl Storm {
     /// Even seeds begin with three members, and odd ones with five.
     fn new(seed: u64, spares: usize, has_readers: bool, trace: bool) -> Storm {
@@ -113,6 +123,7 @@ impl Storm {
             world,
             backups,
             changes_members,
+            absences: None,
             has_readers,
             rolls_back_blindly: false,
             has_written_off: false,
@@ -158,6 +169,9 @@ impl Storm {
                 members.shuffle(&mut self.world.dice);
                 members.truncate(self.world.dice.random_range(3..=5));
                 self.world.wish_for(&members);
+            }
+            if let Some(absences) = &mut self.absences {
+                self.world.replace_absent(absences, |_| true);
             }
             if self.has_readers {
                 self.read_beside_bad_clocks();
@@ -441,6 +455,12 @@ fn every_seed_keeps_one_history_while_old_terms_are_forgotten() {
 #[test]
 fn every_seed_keeps_one_history_while_disks_go_back_and_machines_reboot() {
     run_seeds(ROLLBACK_SEEDS, run_rollback_seed);
+}
+
+#[test]
+fn every_seed_keeps_one_history_while_spares_replace_members() {
+    let changes = run_seeds(REPLACING_SEEDS, run_replacing_seed);
+    assert!(changes > 1, "the storms leave nothing to check");
 }
 
 /// Gives the mean number of rosters in a storm.

@@ -12,8 +12,8 @@ use super::primary::{Primary, Role};
 use super::safekeeper::{Disk, Safekeeper};
 use super::{LEASE, LIMITS, Record, TIMING, offset, seat};
 use crate::{
-    Address, Candidate, Fetch, Fetched, Gossip, LatestPosition, Limits, MemberId, Note, Poll,
-    Recall, Reply, Request, Roster, Standing, Time, Tip, Wish,
+    Absences, Address, Candidate, Fetch, Fetched, Gossip, LatestPosition, Limits, MemberId, Note,
+    Poll, Recall, Reply, Request, Roster, Standing, Time, Tip, Wish,
 };
 
 const PRIMARIES: usize = 3;
@@ -356,10 +356,26 @@ impl World {
     /// An operator asks for these members, and each safekeeper passes it on.
     pub fn wish_for(&mut self, members: &[Node]) {
         let seats = members.iter().map(|member| seat(self.safekeeper(*member).id)).collect();
-        let wish = Message::Request(Request::Note(Note::Wish(Wish {
-            edition: self.roster().edition(),
-            seats,
-        })));
+        self.pass_on(Wish { edition: self.roster().edition(), seats });
+    }
+
+    /// One look of a primary that has spares: every machine that is no member. It hears those that run and that `is_seen`.
+    pub fn replace_absent(&mut self, absences: &mut Absences, is_seen: impl Fn(Node) -> bool) {
+        let report = |member: MemberId| {
+            let acceptor = self.safekeepers[member.0].acceptor.as_ref()?;
+            Some((member, acceptor.report(self.time_of(member.into()), 0)))
+        };
+        let reports =
+            self.machines().filter(|it| is_seen((*it).into())).filter_map(report).collect();
+        let (roster, spares) = (self.roster(), Vec::from_iter(self.machines().map(seat)));
+        absences.look(self.now, roster, &reports);
+        if let Some(wish) = absences.wish(roster, &reports, &spares, |_, _| false) {
+            self.pass_on(wish);
+        }
+    }
+
+    fn pass_on(&mut self, wish: Wish) {
+        let wish = Message::Request(Request::Note(Note::Wish(wish)));
         let wishes = self.machines().map(|member| (member.into(), wish.clone())).collect();
         self.send(Node::Analyst, wishes);
     }

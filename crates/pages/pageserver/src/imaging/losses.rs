@@ -25,7 +25,8 @@ pub async fn spoiled_tables(shard: &Shard) -> Vec<SpoiledTable> {
 
 async fn statuses(shard: &Shard) -> impl Iterator<Item = Status> {
     let cluster = &*shard.config.cluster.in_service();
-    let readers = cluster.with_role(Role::Pageserver).chain(cluster.with_role(Role::Query));
+    let pageservers = cluster.pageservers_and_spares();
+    let readers = pageservers.iter().chain(cluster.with_role(Role::Query));
     let statuses = join_all(readers.map(|it| node::admin::status_of(cluster, it, STATUS_TIMEOUT)));
     statuses.await.into_iter().flatten()
 }

@@ -26,7 +26,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use base::{Epoch, Lsn, OtherHistory};
 use futures::FutureExt;
-use node::{ClusterConfig, Member, Role, State, Status};
+use node::{ClusterConfig, Member, State, Status};
 use pageclient::protocol::Refusal;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -225,9 +225,9 @@ impl Remote {
             shard.health.update(|status| status.bucket = status.bucket.map(|it| it.max(position)));
 
             let uploader = self.uploader(&latest.manifest);
-            let is_ours = uploader.is_none_or(|member| member.name == shard.config.name);
+            let is_ours = uploader.as_ref().is_none_or(|member| member.name == shard.config.name);
             if let Some(member) = uploader.filter(|_| !is_ours)
-                && let Some(status) = status_of(shard, member).await
+                && let Some(status) = status_of(shard, &member).await
                 && status.state == State::Up
             {
                 isolation.see(&status, shard.applied());
@@ -308,13 +308,13 @@ impl Remote {
             let Err(error) = &read else { return read };
             let Some(vacancy) = Unreadable::vacancy_of(error) else { return read };
             let known = shard.layers().catalog.manifest.clone();
-            let uploader = self.uploader(&known).map(|member| &member.name);
+            let uploader = self.uploader(&known).map(|member| member.name);
             for member in replicas(shard).filter(|member| member.name != shard.config.name) {
-                let status = status_of(shard, member).await.filter(|it| it.consumed.is_some());
+                let status = status_of(shard, &member).await.filter(|it| it.consumed.is_some());
                 let Some(Status { archived, state, .. }) = status else {
                     continue;
                 };
-                let is_uploader = uploader == Some(&member.name) && state == State::Up;
+                let is_uploader = uploader == Some(member.name) && state == State::Up;
                 if archived > Some(known.position)
                     || archived == Some(known.position) && is_uploader
                 {
@@ -335,7 +335,7 @@ impl Remote {
     }
 
     /// Before anyone has claimed a shard, it is its first replica's.
-    fn uploader(&self, manifest: &Manifest) -> Option<&Member> {
+    fn uploader(&self, manifest: &Manifest) -> Option<Member> {
         replicas(&self.shard)
             .find(|member| manifest.revision == 0 || member.name == manifest.uploader)
     }
@@ -545,12 +545,18 @@ pub async fn archived(shard: &Shard) -> Result<Lsn> {
 
 pub async fn is_another_replica_up(shard: &Shard) -> bool {
     let others = replicas(shard).filter(|member| member.name != shard.config.name);
-    let statuses = futures::future::join_all(others.map(|member| status_of(shard, member))).await;
+    let statuses =
+        futures::future::join_all(others.map(async |it| status_of(shard, &it).await)).await;
     statuses.into_iter().flatten().any(|status| status.state == State::Up)
 }
 
-fn replicas(shard: &Shard) -> impl Iterator<Item = &Member> {
-    shard.config.cluster.with_role(Role::Pageserver).filter(|member| member.shard == shard.number)
+fn replicas(shard: &Shard) -> impl Iterator<Item = Member> {
+    shard
+        .config
+        .cluster
+        .pageservers_and_spares()
+        .into_iter()
+        .filter(|member| member.shard == shard.number)
 }
 
 pub async fn status_of(shard: &Shard, member: &Member) -> Option<Status> {

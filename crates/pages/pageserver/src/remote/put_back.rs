@@ -13,7 +13,7 @@ use logclient::LogReader;
 use object_store::path::Path;
 use tokio::time::timeout;
 
-use super::{Stored, Swept, replicas, status_of};
+use super::{STATUS_TIMEOUT, Stored, Swept, replicas};
 use crate::manifest::{Generation, Manifest};
 use crate::restore::{Restores, expiries};
 use crate::shard::Shard;
@@ -59,10 +59,10 @@ pub async fn run(shard: &Arc<Shard>, vacancy: Stored) -> Result<()> {
     // Otherwise nothing but another replica can say that it has taken over since.
     if !has_log && !would_show_later {
         for member in replicas(shard).filter(|member| member.name != shard.config.name) {
+            // A spare may be of another shard, or of none.
+            let answer = node::admin::shard_and_status_of(cluster, &member, STATUS_TIMEOUT).await;
             ensure!(
-                status_of(shard, member)
-                    .await
-                    .is_some_and(|it| it.archived <= Some(known.position)),
+                answer.is_ok_and(|(of, it)| of != shard.number || it.archived <= Some(known.position)),
                 "{} may have a later one; start it, with an empty directory if that is lost",
                 member.name
             );

@@ -46,8 +46,8 @@ pub async fn run(shard: &Arc<Shard>) -> Result<Infallible> {
             Some(split) => shard.config.cluster.with_shards(&split.into),
             None => shard.config.cluster.in_service().into_owned(),
         };
-        let pageservers = cluster.with_role(Role::Pageserver);
-        let statuses = join_all(pageservers.map(|member| status_of(shard, member))).await;
+        let pageservers = cluster.pageservers_and_spares();
+        let statuses = join_all(pageservers.iter().map(|member| status_of(shard, member))).await;
         let consumed = statuses.into_iter().flatten().map(|it| it.consumed.unwrap_or(Lsn::ZERO));
         let floor = Lsn(published.0.saturating_sub(HELD_BACK_BYTES_MAX));
         let free = shard.log_holds.free_before(Place::Safekeepers, published, cluster.epoch);
