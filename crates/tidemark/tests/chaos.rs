@@ -80,6 +80,11 @@ async fn a_client_whose_login_is_refused_records_that() {
 mod with_probes {
     use super::replay;
 
+    #[tokio::test(flavor = "multi_thread")]
+    async fn faults_that_last() {
+        replay(372).await;
+    }
+
     /// The hidden rollback at its worst: each pageserver as the only witness, with query nodes that
     /// were cut off, paused or killed.
     #[tokio::test(flavor = "multi_thread")]

@@ -347,11 +347,14 @@ impl Clients {
 }
 
 /// Tries until it works, or gives the last error once patience is at an end.
-pub async fn persist(mut attempt: impl AsyncFnMut() -> Result<()>) -> Result<()> {
+pub async fn persist<T>(mut attempt: impl AsyncFnMut() -> Result<T>) -> Result<T> {
     let mut last_error = anyhow::anyhow!("no answer");
     let keep_trying = async {
-        while let Err(error) = attempt().await {
-            last_error = error;
+        loop {
+            match attempt().await {
+                Ok(found) => return found,
+                Err(error) => last_error = error,
+            }
             sleep(Duration::from_millis(50)).await;
         }
     };

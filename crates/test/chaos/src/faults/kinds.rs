@@ -94,6 +94,12 @@ pub enum Kind {
     CommonRollback,
     /// A majority of safekeepers can write but not sync.
     MajorityCannotSync,
+    /// The victim's processes run for a few hundredths of the time. A leader must give way.
+    SlowNode,
+    /// A client that has locked rows which all writers want answers nothing any more.
+    VanishedClient,
+    /// The leader, a safekeeper and a replica of each shard are lost with their disks. Then PostgreSQL crashes.
+    LostZone,
     /// From here on, trouble that must stay where it began: see [`JOBS`].
     KillPublisher,
     /// Every worker process of one pageserver, again and again.
@@ -180,6 +186,9 @@ pub(super) const KINDS: &[(Kind, u32, &[Victim])] = &[
     (HiddenRollback, 1, &[Safekeeper]),
     (LoneWitness, 1, &[Pageserver]),
     (MajorityCannotSync, 1, &[Safekeeper]),
+    (SlowNode, 3, ANY_NODE),
+    (VanishedClient, 2, &[Gateway, Leader]),
+    (LostZone, 2, &[Leader]),
 ];
 
 /// As [`KINDS`]. While no other fault is in force, these must not keep a bystander waiting.
@@ -266,7 +275,8 @@ impl Fault {
         match self.kind {
             // These claim that commits resume, or that a pageserver is heard.
             QuietDeposal | StrandedLeader | MajorityCrash | HiddenRollback | LoneWitness
-            | MajorityCannotSync | OvertakenCommit | CommonRollback => false,
+            | MajorityCannotSync | OvertakenCommit | CommonRollback | SlowNode | VanishedClient
+            | LostZone => false,
             _ if other.is_job() => true,
             // An operator makes one change at a time, and each of these may restart a newcomer.
             Resize => !matches!(other.kind, Resize | Replacement | KillEverything),

@@ -4,6 +4,7 @@ mod hardware;
 mod hostile;
 mod jobs;
 pub mod kinds;
+mod lasting;
 mod machines;
 mod membership;
 mod network;
@@ -203,6 +204,9 @@ impl Strike<'_> {
             Kind::CommonRollback => self.common_rollback().await?,
             Kind::LoneWitness => self.lone_witness().await?,
             Kind::MajorityCannotSync => self.majority_cannot_sync().await?,
+            Kind::SlowNode => self.slow_node().await?,
+            Kind::VanishedClient => self.vanished_client().await?,
+            Kind::LostZone => self.lost_zone().await?,
             Kind::KillPublisher
             | Kind::KillWorkers
             | Kind::BulkLoad
