@@ -22,11 +22,12 @@ for name in PRIMARIES if fault != "cpu" else ():
 
 @contextlib.contextmanager
 def lossy(*names):
+    mark = len(names)  # A connection keeps that of the control.
     groups = ", ".join(str(group(name)) for name in names)
     ports = ", ".join(nodes()[name]["address"].split(":")[1] for name in names)
     sh("nft", "-f", "-", input=f"""table inet loss {{
-      chain leaving {{ type filter hook output priority 0; meta skgid {{ {groups} }} ct mark set 1; tcp dport {{ {ports} }} ct mark set 1; }}
-      chain arriving {{ type filter hook input priority 0; ct mark 1 numgen random mod 100 < 5 drop; }}
+      chain leaving {{ type filter hook output priority 0; meta skgid {{ {groups} }} ct mark set {mark}; tcp dport {{ {ports} }} ct mark set {mark}; }}
+      chain arriving {{ type filter hook input priority 0; ct mark {mark} numgen random mod 100 < 5 drop; }}
     }}""")
     yield
     sh("nft", "delete table inet loss")

@@ -58,8 +58,11 @@ impl Layout {
     pub fn read(file: &Path) -> Result<Layout> {
         let text = std::fs::read_to_string(file);
         let text = text.with_context(|| format!("cannot read {}", file.display()))?;
-        let layout: Layout = toml::from_str(&text)
-            .map_err(|error| anyhow!("{} is not a layout: {}", file.display(), error.message()))?;
+        let layout: Layout = toml::from_str(&text).map_err(|error| {
+            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+            let line = before.matches('\n').count() + 1;
+            anyhow!("{} is not a layout: {}, at line {line}", file.display(), error.message())
+        })?;
         // They go into file names, a shell script and systemd's units.
         let is_plain = |text: &str, more: &str| {
             text.chars().all(|it| it.is_ascii_alphanumeric() || more.contains(it))

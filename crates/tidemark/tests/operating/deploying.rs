@@ -97,6 +97,36 @@ async fn a_deployment_is_founded_once() {
 }
 
 #[tokio::test]
+async fn a_new_layout_that_the_loss_of_a_zone_would_stop_is_refused() {
+    let cluster = Cluster::prepare().await;
+    let file = cluster.dir().join("layout.toml");
+    let machines = "[machines]
+        '127.0.0.2' = ['gateway-1', 'primary-1', 'safekeeper-1', 'pageserver-1']
+        '127.0.0.3' = ['gateway-2', 'primary-2', 'safekeeper-2', 'store-1']
+        '127.0.0.4' = ['safekeeper-3']
+        '127.0.0.5' = ['pageserver-2']";
+    let prepare = async |rest: &str| {
+        fs::write(&file, format!("{machines}\n{}", rest.replace('@', "127.0.0."))).unwrap();
+        cluster.try_tidemark(&["deploy", "prepare", file.to_str().unwrap()]).await
+    };
+    for (rest, refusal) in [
+        (
+            "[zones]\na = ['@2', '@4']\nb = ['@3', '@5']",
+            "zone a would stop the cluster, since it has 2 of the 3",
+        ),
+        ("[zones]\na = ['@2', '@5']\nb = ['@3']\nc = ['@4']", "it has every pageserver of shard 0"),
+        ("[zones]\na = ['@2']\nb = ['@3']\nc = ['@4']", "127.0.0.5 is in no zone"),
+        ("[zones]\na = ['@2', '@9']", "which is not in [machines]"),
+        ("[spares]\n'@6' = ['primary-3']", "primary-3 cannot be a spare"),
+        ("[spares]\n'@6' = ['safekeeper-3']", "safekeeper-3 is there twice"),
+    ] {
+        let said = prepare(rest).await.unwrap_err();
+        assert!(said.contains(refusal), "{said}");
+    }
+    prepare("[zones]\na = ['@2']\nb = ['@3']\nc = ['@4', '@5']").await.unwrap();
+}
+
+#[tokio::test]
 async fn an_option_that_is_deleted_from_the_layout_takes_its_default() {
     let cluster = Cluster::prepare().await;
     let file = cluster.dir().join("layout.toml");
