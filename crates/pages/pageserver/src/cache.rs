@@ -3,13 +3,15 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
+use base::Lsn;
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
+use itertools::Itertools;
 use pageclient::Error;
 use pageclient::protocol::Refusal;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
 use crate::eviction;
 use crate::layer::{Layer, LayerId, LayerKind, LayerReader, Scan, TablePart};
@@ -23,8 +25,9 @@ use crate::read_ahead::ReadAhead;
 use crate::repair::{self, Fault};
 use crate::shard::Shard;
 
-/// A layer is held in memory while it is fetched, and a table's pages while they are rebuilt.
-const FETCH_BYTES_MIN: u32 = 16 << 20;
+/// An object is held in memory while it is fetched. From a slow store come only as many at a time as fit.
+const FETCH_BYTES_MIN: u32 = 2 << 20;
+const FETCHES_AHEAD_MAX: usize = 42;
 
 /// Warming up, and fetching ahead, leave some fetches to reads. The first leaves some disk to new layers.
 const WARM_PERCENT_OF_FETCHES: u32 = 66;
@@ -38,10 +41,14 @@ const REDUCED_AT_ONCE: usize = 2;
 
 pub struct Fetches {
     room: Semaphore,
+    /// A read holds a receiver while it waits for room. Warming up begins nothing meanwhile.
+    reads_in_line: watch::Sender<()>,
     ahead: Semaphore,
     checks: Semaphore,
     /// Rebuilding leaves most cores to other work.
     cores: Semaphore,
+    /// Warming up takes one of these first, so that few of its rebuilds are ahead of a read's.
+    warming_cores: Semaphore,
     read_ahead: ReadAhead,
     /// One lost layer at a time has its log in memory.
     pub replays: tokio::sync::Mutex<()>,
@@ -56,7 +63,19 @@ impl Fetches {
         let checks = Semaphore::new(checking_bytes(shares) as usize);
         let (ahead, cores) =
             (Semaphore::new(warming_bytes(shares) as usize), Semaphore::new(shares.large_tasks));
-        Fetches { room, ahead, checks, cores, read_ahead, replays, turns }
+        let (reads_in_line, warming_cores) =
+            (watch::Sender::new(()), Semaphore::new(shares.large_tasks));
+        Fetches {
+            room,
+            reads_in_line,
+            ahead,
+            checks,
+            cores,
+            warming_cores,
+            read_ahead,
+            replays,
+            turns,
+        }
     }
 
     fn turn(&self, id: LayerId) -> Arc<tokio::sync::Mutex<()>> {
@@ -96,8 +115,7 @@ pub async fn fetch_ahead(shard: &Arc<Shard>, layers: &[Arc<Layer>]) -> Vec<Arc<L
     };
     let published = Vec::from_iter(layers.iter().filter_map(|layer| map.published(layer)));
     // Only so many queue up, or one task would keep all others waiting.
-    let fetches_max = (warming_bytes(&shard.shares) / FETCH_BYTES_MIN).max(1) as usize;
-    let fetches = futures::stream::iter(published).map(in_turn).buffer_unordered(fetches_max);
+    let fetches = futures::stream::iter(published).map(in_turn).buffer_unordered(FETCHES_AHEAD_MAX);
     fetches.filter_map(std::future::ready).collect().await
 }
 
@@ -126,6 +144,28 @@ pub fn cold_layers(shard: &Shard, map: &LayerMap) -> Vec<Published> {
         bytes <= budget
     });
     absent.into_iter().filter_map(|layer| map.published(layer)).collect()
+}
+
+/// For an empty replica that is alone: the layers of the stripes that the manifest's last changes are to,
+/// which are likely to be in use, as far as they come in one go. It need not wait for the ledger.
+pub fn likely_in_use(shard: &Shard) -> Vec<Published> {
+    let map = shard.layers();
+    let stripes = map.changes.iter().rev().flat_map(|layer| &layer.stripes).map(|it| it.stripe);
+    let stripes = stripes.chain(map.stripes().map(|(stripe, _)| stripe));
+    let needed =
+        stripes.filter_map(|it| map.stripe(it)).flat_map(|it| it.needed(Lsn::ZERO, Lsn::MAX));
+    let (mut room, mut disk) =
+        (warming_bytes(&shard.shares), shard.config.cluster.pageserver.published_layer_bytes() / 2);
+    let fits = |layer: &&Arc<Layer>| {
+        let left = room.checked_sub(weight(shard, layer)).zip(disk.checked_sub(layer.bytes));
+        left.inspect(|left| (room, disk) = *left).is_some()
+    };
+    let absent = needed.unique_by(|layer| layer.id).filter(|layer| !shard.disk.has(layer));
+    absent
+        .take_while(fits)
+        .take(FETCHES_AHEAD_MAX)
+        .filter_map(|layer| map.published(layer))
+        .collect()
 }
 
 /// What to fetch before `map` is adopted: its cold layers and, from a slow store, its new changes and small
@@ -186,16 +226,17 @@ pub async fn warm_up(
     let room = &Semaphore::new(warming_bytes(&shard.shares) as usize);
     let warm = |(published, counted): (Published, Counted)| async move {
         let _counted = counted;
-        let _room = room.acquire_many(weight(shard, &published.layer)).await;
-        if let Some(peers) = peers {
+        if let Some(peers) = peers.filter(|it| !it.is_empty()) {
+            let _room = room.acquire_many(weight_of(shard, object_bytes(&published.layer))).await;
             copy_from_peer(shard, &published.layer, peers).await;
         }
-        if let Err(refusal) = fetch(shard, published).await {
+        let _room = room.acquire_many(weight(shard, &published.layer)).await;
+        shard.fetches.reads_in_line.closed().await;
+        if let Err(refusal) = fetch_for(shard, published, Purpose::Warmth).await {
             tracing::warn!("cannot warm up: {refusal}");
         }
     };
-    let fetches_max = (warming_bytes(&shard.shares) / FETCH_BYTES_MIN) as usize;
-    let mut fetches = futures::stream::iter(wanted).map(warm).buffer_unordered(fetches_max.max(1));
+    let mut fetches = futures::stream::iter(wanted).map(warm).buffer_unordered(FETCHES_AHEAD_MAX);
     while fetches.next().await.is_some() {
         left -= 1;
         show(left);
@@ -235,19 +276,35 @@ pub async fn keep_peers_file(shard: &Arc<Shard>, layer: Arc<Layer>, file: Bytes)
     shard.blocking(keep).await
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Read,
+    Warmth,
+}
+
 async fn fetch(
     shard: &Arc<Shard>,
     published: Published,
+) -> Result<Option<Arc<LayerReader>>, Refusal> {
+    fetch_for(shard, published, Purpose::Read).await
+}
+
+async fn fetch_for(
+    shard: &Arc<Shard>,
+    published: Published,
+    purpose: Purpose,
 ) -> Result<Option<Arc<LayerReader>>, Refusal> {
     let turn = shard.fetches.turn(published.layer.id);
     let _turn = turn.lock().await;
     let layer = published.layer.clone();
     if !shard.disk.has(&layer) {
         eviction::until_room(shard).await;
+        let in_line = (purpose == Purpose::Read).then(|| shard.fetches.reads_in_line.subscribe());
         let room = shard.fetches.room.acquire_many(weight(shard, &layer)).await;
+        drop(in_line);
         let counted = Counted::new(&METRICS.fetches_in_flight);
         let fetched = match layer.table_part() {
-            Some(part) => rebuild(shard, &layer, part).await,
+            Some(part) => rebuild(shard, &layer, part, purpose).await,
             None => download(shard, &published).await,
         };
         drop((room, counted));
@@ -277,8 +334,14 @@ fn warming_bytes(shares: &Shares) -> u32 {
     shares.transfers / 100 * WARM_PERCENT_OF_FETCHES
 }
 
+/// A table's pages are in memory only while they have a core.
 fn weight(shard: &Shard, layer: &Layer) -> u32 {
-    object_bytes(layer).clamp(FETCH_BYTES_MIN.into(), warming_bytes(&shard.shares).into()) as u32
+    let of_part = |part: &TablePart| part.extents.iter().map(|it| it.bytes).sum();
+    weight_of(shard, layer.table_part().map_or(layer.bytes, of_part))
+}
+
+fn weight_of(shard: &Shard, bytes: u64) -> u32 {
+    bytes.clamp(FETCH_BYTES_MIN.into(), warming_bytes(&shard.shares).into()) as u32
 }
 
 pub fn object_bytes(layer: &Layer) -> u64 {
@@ -289,9 +352,18 @@ pub fn object_bytes(layer: &Layer) -> u64 {
 /// The outer error is the bucket's, and the inner one this replica's.
 type Fetched = Result<anyhow::Result<()>, Fault>;
 
-async fn rebuild(shard: &Arc<Shard>, layer: &Arc<Layer>, part: &TablePart) -> Fetched {
+async fn rebuild(
+    shard: &Arc<Shard>,
+    layer: &Arc<Layer>,
+    part: &TablePart,
+    purpose: Purpose,
+) -> Fetched {
     let fetches = part.extents.iter().map(|extent| shard.lake.fetch_uncached(extent));
     let bytes = try_join_all(fetches).await?;
+    let _turn = OptionFuture::from(
+        (purpose == Purpose::Warmth).then(|| shard.fetches.warming_cores.acquire()),
+    )
+    .await;
     let (_core, layer, part) = (shard.fetches.cores.acquire().await, layer.clone(), part.clone());
     let keep = move |shard: &Shard| {
         let pages = part.rebuild(&bytes)?;

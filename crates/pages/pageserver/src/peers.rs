@@ -77,6 +77,10 @@ impl Peers {
         Peers { members, turns: Semaphore::new(COPIES_MAX) }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.members.is_empty()
+    }
+
     /// Each by itself, since one may have a damaged file.
     pub fn of_other_shards(shard: &Shard) -> Vec<Peers> {
         let cluster = shard.config.cluster.in_service();

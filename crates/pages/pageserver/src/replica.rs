@@ -262,6 +262,14 @@ async fn work(
     source: Source,
     lost: Vec<Published>,
 ) -> Result<Source> {
+    if source != Source::Disk {
+        let this = shard.clone();
+        shard.work.spawn(shard.closing.clone().run_until_cancelled_owned(async move {
+            if Peers::of(&this).await.is_empty() {
+                cache::warm_up(&this, cache::likely_in_use(&this), None, |_| {}).await;
+            }
+        }));
+    }
     let ledger = match shard.read(|_, reader| reader.ledger(reader.view.applied)).await {
         Ok(ledger) => ledger,
         Err(why) => {

@@ -93,6 +93,7 @@ pub fn diagnose(survey: &Survey) -> Vec<Problem> {
         );
     }
     problems.extend(survey.nodes.iter().filter_map(|it| unknown_primary(it, survey)));
+    problems.extend(teams.values().filter_map(|team| cold_shard(team)));
     problems.extend(unfinished_split(survey));
     problems.extend(survey.slots.iter().filter_map(crate::Slot::problem));
     // One that is catching up knows only of the past.
@@ -136,6 +137,17 @@ fn missing_nodes(team: &[&Sighting]) -> Option<Problem> {
         Some(name) => format!("Start it: \"tidemark node start {name}\"."),
     };
     Some(Problem { severity, what, remedy, runbook })
+}
+
+/// Such a replica serves, but most of its answers wait for the store.
+fn cold_shard(team: &[&Sighting]) -> Option<Problem> {
+    let running = team.iter().filter(|it| it.status.state != State::Down);
+    let (shard, left) = (team[0].shard?, running.map(|it| it.status.layers_to_fetch).min()??);
+    let what = format!(
+        "No pageserver of shard {shard} has its pages yet, so reads and fresh queries wait for the object store."
+    );
+    let remedy = format!("Wait: those in use come first, and {left} files are left.");
+    Some(warning(what, &remedy, duty(Role::Pageserver).runbook))
 }
 
 pub(crate) fn warning(what: String, remedy: &str, runbook: &'static str) -> Problem {
