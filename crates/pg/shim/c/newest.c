@@ -14,6 +14,7 @@
 #include "catalog/pg_opfamily.h"
 #include "executor/executor.h"
 #include "nodes/nodeFuncs.h"
+#include "storage/proc.h"
 #include "storage/procarray.h"
 #include "utils/snapmgr.h"
 
@@ -22,6 +23,7 @@
 
 static _Atomic bool *is_pruning_held_up;
 static ExecutorStart_hook_type next_start_hook;
+static LocalTransactionId last_with_a_rule;
 static ExecProcNodeMtd plain_scan, plain_index_only_scan;
 
 void newest_watch(void)
@@ -44,14 +46,21 @@ static bool has_found(IndexScanDesc scan)
     return scan != NULL && BTScanPosIsValid(((BTScanOpaque) scan->opaque)->currPos);
 }
 
+/* As a scan ends by itself. WHERE CURRENT OF takes any scan that still has a row for the cursor's current one. */
+static TupleTableSlot *end_scan(PlanState *state)
+{
+    ExecClearTuple(((ScanState *) state)->ss_ScanTupleSlot);
+    return state->ps_ProjInfo != NULL ? ExecClearTuple(state->ps_ResultTupleSlot) : ((ScanState *) state)->ss_ScanTupleSlot;
+}
+
 static TupleTableSlot *scan_once(PlanState *state)
 {
-    return has_found(((IndexScanState *) state)->iss_ScanDesc) ? NULL : plain_scan(state);
+    return has_found(((IndexScanState *) state)->iss_ScanDesc) ? end_scan(state) : plain_scan(state);
 }
 
 static TupleTableSlot *index_only_scan_once(PlanState *state)
 {
-    return has_found(((IndexOnlyScanState *) state)->ioss_ScanDesc) ? NULL : plain_index_only_scan(state);
+    return has_found(((IndexOnlyScanState *) state)->ioss_ScanDesc) ? end_scan(state) : plain_index_only_scan(state);
 }
 
 /* Of other types than integers, two values may equal the same one of another type, as local times do. */
@@ -109,19 +118,23 @@ static bool turn_scans(PlanState *state, void *snapshot)
 }
 
 /*
- * A transaction that keeps its snapshot sees a key twice if it inserts one that another has deleted since. A serializable one
- * must also meet the versions that it does not see.
+ * A transaction that keeps its snapshot sees a key twice if it inserts one that another has deleted since. So do the statements
+ * that a rule makes of one, which share a snapshot. A serializable one must also meet the versions that it does not see.
  */
 static bool sees_each_key_once(Snapshot snapshot)
 {
     if (snapshot == NULL || snapshot->snapshot_type != SNAPSHOT_MVCC || IsolationIsSerializable())
         return false;
-    return !IsolationUsesXactSnapshot() || snapshot->curcid == FirstCommandId;
+    return snapshot->curcid == FirstCommandId ||
+           (!IsolationUsesXactSnapshot() && last_with_a_rule != local_transaction_of(MyProc));
 }
 
 static void on_executor_start(QueryDesc *query, int flags)
 {
     (next_start_hook ? next_start_hook : standard_ExecutorStart)(query, flags);
+    /* Of a rule's statements, at most one sets the tag. So each after the first is noted here, or follows one that was. */
+    if (!query->plannedstmt->canSetTag)
+        last_with_a_rule = local_transaction_of(MyProc);
     if (*is_pruning_held_up && !(flags & (EXEC_FLAG_EXPLAIN_ONLY | EXEC_FLAG_BACKWARD | EXEC_FLAG_MARK)) &&
         sees_each_key_once(query->estate->es_snapshot))
         turn_scans(query->planstate, query->estate->es_snapshot);
