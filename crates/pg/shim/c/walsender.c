@@ -55,9 +55,12 @@ static int put_message(char type, const char *body, size_t length)
 
 static void put_without_blocking(char type, const char *body, size_t length)
 {
-    has_new_change = type == 'd' && body[0] == 'w' && (gathered_bytes > 0 || !socket_methods->is_send_pending());
-    gathered_bytes = has_new_change ? gathered_bytes + length : 0;
+    const size_t before = gathered_bytes;
+
+    has_new_change = type == 'd' && body[0] == 'w' && (before > 0 || !socket_methods->is_send_pending());
+    /* This calls put_message. */
     socket_methods->putmessage_noblock(type, body, length);
+    gathered_bytes = has_new_change ? before + length : 0;
 }
 
 /* It asks after each change and each record, and once more before it sleeps. Only then has it got no further since the last time. */
