@@ -15,6 +15,8 @@ use crate::snapshot::{BEGIN, Snapshot, Table};
 
 /// Each piece is a transaction. A large one would pin the primary's cache, and hold up `latest`.
 const PIECE_BYTES: u64 = 128 << 20;
+/// Smaller tables are left to autovacuum.
+const FROZEN_BYTES_MIN: u64 = 1 << 20;
 const BUFFER_BYTES: usize = 256 << 10;
 const ALL_ROWS: &str = "true";
 const BAR: &str = "{wide_bar} {percent:>3}%  {bytes} of {total_bytes}, {eta} left";
@@ -73,7 +75,8 @@ pub async fn copy(
         let freeze = table.is_view && replacing.is_some();
         let write =
             format!("COPY {destination} FROM STDIN (ENCODING '{encoding}', FREEZE {freeze})");
-        let statements = around(write, table, replacing);
+        let mut statements = around(write, table, replacing);
+        statements.extend(freezing(table, "SKIP_LOCKED").filter(|_| replacing.is_none()));
         let mut writer = target.psql(&Vec::from_iter(statements.iter().map(String::as_str)))?;
         let input = writer.stdin.take().expect("it is a pipe");
         let passed = tokio::spawn(pass(reader, input, key, bar.clone(), bytes)).await?;
@@ -89,7 +92,20 @@ pub async fn copy(
         anyhow::Ok((index, digest))
     };
     let digests = totals(pieces.map(copy_piece), tables.len(), jobs).await?;
+    if replacing.is_none() {
+        // No row can be frozen while a piece that began before it is still being copied.
+        let rest = stream::iter(tables.iter().filter_map(|it| freezing(it, "SKIP_LOCKED off")));
+        let freeze = async |statement: String| target.execute(&statement).await.map(drop);
+        rest.map(Ok).try_for_each_concurrent(jobs, freeze).await?;
+    }
     Ok(Copy { key, encoding, tables, digests })
+}
+
+/// For rows that are still cached, and not imaged yet. Otherwise one process would soon have to fetch and
+/// log the whole table, which at terabytes takes longer than the transaction ids last.
+fn freezing(table: &Table, option: &str) -> Option<String> {
+    let options = format!("FREEZE, INDEX_CLEANUP off, TRUNCATE off, {option}");
+    (table.bytes >= FROZEN_BYTES_MIN).then(|| format!("VACUUM ({options}) {}", table.name))
 }
 
 /// The transaction in which `write` fills the table. Checks and indexes go by the database's own settings.
