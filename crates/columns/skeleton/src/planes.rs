@@ -16,6 +16,8 @@ use crate::stream::{self, BonesReader, BonesWriter, IMPOSSIBLE, Result, Stream};
 /// Longer entries are mostly text, which has more to gain from staying whole.
 const WIDTH_MAX: usize = 64;
 const ADDRESS_BYTES: usize = 6;
+/// So many entries stay in the nearest cache while each plane takes its turn.
+const RUN_ENTRIES: usize = 256;
 
 /// Lossless, free space included. There must be no more than [`SECTION_PAGES_MAX`] pages.
 pub fn pack_pages(pages: &[PageBytes]) -> anyhow::Result<Vec<u8>> {
@@ -51,10 +53,7 @@ pub fn pack_pages(pages: &[PageBytes]) -> anyhow::Result<Vec<u8>> {
     let mut bones = BonesWriter::default();
     bones.add([shapes, heads, ranks, lengths, whole]);
     for (width, entries) in by_width.iter().enumerate() {
-        bones.add((0..width).map(|offset| {
-            let (bytes, mut last) = (entries.iter().skip(offset).step_by(width), 0);
-            bytes.map(|&byte| byte.wrapping_sub(std::mem::replace(&mut last, byte))).collect()
-        }));
+        bones.add(split_planes(width, entries));
     }
     let packed = bones.pack()?;
     anyhow::ensure!(unpack_pages(&packed)? == pages, "the pages would not come back as they are");
@@ -110,15 +109,34 @@ pub fn unpack_pages(packed: &[u8]) -> Result<Vec<PageBytes>> {
     Ok(pages)
 }
 
+fn split_planes(width: usize, entries: &[u8]) -> Vec<Vec<u8>> {
+    let mut planes = Vec::from_iter((0..width).map(|_| Vec::with_capacity(entries.len() / width)));
+    let mut lasts = [0; WIDTH_MAX];
+    for run in entries.chunks(RUN_ENTRIES * width.max(1)) {
+        for (offset, (plane, last)) in planes.iter_mut().zip(&mut lasts).enumerate() {
+            let step = |it: &[u8]| it[offset].wrapping_sub(std::mem::replace(last, it[offset]));
+            plane.extend(run.chunks_exact(width).map(step));
+        }
+    }
+    planes
+}
+
 fn join_planes(width: usize, bones: &mut BonesReader) -> Result<Vec<u8>> {
     let planes = (0..width).map(|_| bones.take().map(|[plane]| plane.rest()));
     let planes = planes.collect::<Result<Vec<_>>>()?;
-    let mut entries = vec![0; planes.iter().map(|plane| plane.len()).sum()];
-    for (offset, plane) in planes.into_iter().enumerate() {
-        let mut last = 0u8;
-        for (byte, step) in entries.iter_mut().skip(offset).step_by(width).zip(plane) {
-            last = last.wrapping_add(*step);
-            *byte = last;
+    let count = planes.first().map_or(0, |plane| plane.len());
+    if planes.iter().any(|plane| plane.len() != count) {
+        return Err(IMPOSSIBLE);
+    }
+    let (mut entries, mut lasts) = (vec![0; count * width], [0u8; WIDTH_MAX]);
+    for (number, run) in entries.chunks_mut(RUN_ENTRIES * width.max(1)).enumerate() {
+        for (offset, (plane, last)) in planes.iter().zip(&mut lasts).enumerate() {
+            let mut sum = *last;
+            for (entry, step) in run.chunks_exact_mut(width).zip(&plane[number * RUN_ENTRIES..]) {
+                sum = sum.wrapping_add(*step);
+                entry[offset] = sum;
+            }
+            *last = sum;
         }
     }
     Ok(entries)

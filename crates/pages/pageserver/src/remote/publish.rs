@@ -37,6 +37,11 @@ const ROUND_CHANGE_BYTES_MAX: u64 = 2 << 30;
 const ROUND_CHECK_TIME_MAX: Duration = Duration::from_secs(20);
 const ROUND_CHECK_BYTES_MAX: u64 = 2 << 30;
 
+/// One thread merges more slowly than a bulk load writes.
+const MERGES_MAX: usize = 4;
+/// Of the size that merging aims at.
+const LARGE_LAYER_PART: u64 = 8;
+
 const LAYER_UPLOADS_MAX: usize = 64;
 
 /// A snapshot is due once the change layers since the last are this many times its size...
@@ -164,16 +169,25 @@ async fn merge_backlog(shard: &Arc<Shard>) -> Result<Span> {
             break;
         }
     }
-    for group in groups.into_iter().filter(|group| group.len() > 1) {
+    // After a load that would take minutes, in which nothing is published or trimmed, only to make large files larger.
+    let is_behind = round_bytes > MERGES_MAX as u64 * shard.shares.layer;
+    let is_large =
+        |group: &[_]| bytes_of(group) * LARGE_LAYER_PART > group.len() as u64 * shard.shares.layer;
+    groups.retain(|group| group.len() > 1 && !(is_behind && is_large(group)));
+    let at_once = groups.len().clamp(1, MERGES_MAX);
+    let merge = |group: Vec<Arc<Layer>>| async move {
         // For a moment it takes the room twice, and publishing is what makes room.
-        if !eviction::is_full(shard, bytes_of(&group)) {
+        if !eviction::is_full(shard, at_once as u64 * bytes_of(&group)) {
             match shard.read(move |shard, _| merge(shard, &group)).await {
                 Err(Refusal::Unavailable(why)) => tracing::warn!("cannot merge layers: {why}"),
                 outcome => outcome?,
             }
         }
-    }
-    Ok(tip)
+        anyhow::Ok(())
+    };
+    // None is given up halfway, or it would change the layers under the next round.
+    let outcomes = futures::stream::iter(groups).map(merge).buffer_unordered(at_once);
+    outcomes.collect::<Vec<_>>().await.into_iter().collect::<Result<()>>().map(|()| tip)
 }
 
 fn merge(shard: &Shard, group: &[Arc<Layer>]) -> Result<(), read::ReadError> {
