@@ -69,7 +69,7 @@ pub struct UpOptions {
     #[arg(long, value_name = "SIZE")]
     primary_cache: Option<ByteSize>,
     /// The bound on what each pageserver keeps on disk [default: its share of two thirds of the free
-    /// space, and at least 16GiB]
+    /// space, or nine tenths of a volume of its own, and at least 16GiB]
     #[arg(long, value_name = "SIZE")]
     pageserver_disk: Option<ByteSize>,
     /// The limit on each pageserver's memory, with all its processes; at least 2GB [default: 16GiB]

@@ -126,9 +126,9 @@ impl PageserverConfig {
         self.directory_bytes() - self.lake_cache_bytes() - self.publisher_cache_bytes()
     }
 
-    /// How much of that is for layers that the bucket has too.
+    /// How much of that is for layers that the bucket has too. The rest is for new ones while the store is away.
     pub fn published_layer_bytes(&self) -> u64 {
-        self.layer_bytes() - self.directory_bytes() / 16 * 3
+        self.layer_bytes() - (self.directory_bytes() / 16 * 3).min(128 << 30)
     }
 }
 

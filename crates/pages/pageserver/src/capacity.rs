@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use node::vitals::Disk;
 use node::{Member, NodeConfig, Role};
 
 use crate::eviction;
@@ -12,13 +13,21 @@ use crate::shard::Shard;
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(5);
 
+/// What stays free of a volume that a pageserver has to itself.
+const FREE_PART: u64 = 10;
+const FREE_BYTES_MIN: u64 = 4 << 30;
+
 /// Unless the configuration has a bound. The pageservers of one host are taken to share a file system.
 pub fn find_bound(config: &mut NodeConfig) -> anyhow::Result<()> {
     let host = |member: &Member| member.address.rsplit_once(':').map(|it| it.0.to_owned());
     let ours = host(config.me()?);
     let sharing = config.cluster.with_role(Role::Pageserver).filter(|it| host(it) == ours).count();
-    let free = node::vitals::disk_of(&config.dir).map_or(0, |disk| disk.free_bytes);
-    let found = share(free, bytes_in(&config.dir.join("layers")), sharing.max(1) as u64);
+    let disk = node::vitals::disk_of(&config.dir).unwrap_or(Disk { bytes: 0, free_bytes: 0 });
+    let taken = bytes_in(&config.dir.join("layers"));
+    let mut found = share(disk.free_bytes, taken, sharing.max(1) as u64);
+    if sharing == 1 {
+        found = found.max(on_offer(disk, taken));
+    }
     let least = config.cluster.pageserver.directory_bytes();
     config.cluster.pageserver.disk_bytes.get_or_insert(found.max(least));
     Ok(())
@@ -27,6 +36,14 @@ pub fn find_bound(config: &mut NodeConfig) -> anyhow::Result<()> {
 /// What it has taken counts as free, or each start would find a smaller bound.
 fn share(free: u64, taken: u64, sharing: u64) -> u64 {
     (free / sharing + taken) / 3 * 2
+}
+
+/// How much layers may take of a file system, with the `taken` bytes that they have. They leave as much
+/// free as others use, who may go on growing, but half of the room is enough. See journal 353.
+pub fn on_offer(disk: Disk, taken: u64) -> u64 {
+    let room = disk.free_bytes.saturating_add(taken);
+    let of_others = disk.bytes.saturating_sub(room);
+    room - of_others.max(disk.bytes / FREE_PART).max(FREE_BYTES_MIN).min(room.div_ceil(2))
 }
 
 fn bytes_in(dir: &Path) -> u64 {
@@ -56,7 +73,20 @@ pub async fn watch(shard: &Arc<Shard>) {
 
 #[cfg(test)]
 mod tests {
-    use super::share;
+    use super::*;
+
+    #[test]
+    fn layers_fill_a_volume_of_their_own_and_leave_room_on_one_that_is_shared() {
+        let offer = |all: u64, free: u64, taken: u64| {
+            on_offer(Disk { bytes: all << 30, free_bytes: free << 30 }, taken << 30) >> 30
+        };
+        assert_eq!(
+            [offer(2000, 2000, 0), offer(2000, 200, 1800), offer(32, 30, 0)],
+            [1800, 1800, 26]
+        );
+        // Two that cannot tell that they share one stop at a third each.
+        assert_eq!([offer(900, 300, 300), offer(900, 100, 0), offer(4, 4, 0)], [300, 50, 2]);
+    }
 
     #[test]
     fn pageservers_that_have_filled_their_shares_find_the_same_bound_again() {

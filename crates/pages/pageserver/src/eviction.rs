@@ -24,7 +24,7 @@ use crate::metrics::METRICS;
 use crate::read::View;
 use crate::repair::{self, CHECKS_MAX};
 use crate::shard::Shard;
-use crate::{excerpt, superseded};
+use crate::{capacity, excerpt, superseded};
 
 const TICK: Duration = Duration::from_millis(200);
 
@@ -85,9 +85,8 @@ struct Room {
 
 impl Room {
     fn of(shard: &Shard) -> Room {
-        let free =
-            node::vitals::disk_of(&shard.config.dir).map_or(u64::MAX, |disk| disk.free_bytes);
-        let on_offer = free.saturating_add(shard.disk.bytes()) / 2;
+        let disk = node::vitals::disk_of(&shard.config.dir);
+        let on_offer = disk.map_or(u64::MAX / 2, |it| capacity::on_offer(it, shard.disk.bytes()));
         Room::new(&shard.config.cluster.pageserver, on_offer, shard.health.is_store_slow())
     }
 
