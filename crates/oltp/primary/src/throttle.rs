@@ -6,6 +6,8 @@
 //! Long before that, the shim slows just the transactions that write in bulk, by what it is told here.
 //! So it does while they outrun the bucket, since a pageserver whose disk is full stops for all tables.
 
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,6 +38,25 @@ const BYTES_PER_SECOND_SLOWEST: f64 = 8e6;
 
 /// Timers cannot keep a shorter delay, so small debts are let run up to this.
 const DEBT_UNCOLLECTED: Duration = Duration::from_millis(2);
+
+/// Bulk writers may be ahead by what the pageservers apply in this time, which is what `latest` then waits. See journal 352.
+const WINDOW_TIME: Duration = Duration::from_millis(60);
+const WINDOW_BYTES: RangeInclusive<u64> = 4 << 20..=32 << 20;
+const RATE_TIME: Duration = Duration::from_millis(480);
+
+/// Where the pageservers have been within [`RATE_TIME`].
+#[derive(Default)]
+struct Window(VecDeque<(Instant, Lsn)>);
+
+impl Window {
+    fn end(&mut self, now: Instant, applied: Lsn) -> Lsn {
+        self.0.retain(|(at, _)| now - *at <= RATE_TIME);
+        self.0.push_back((now, applied));
+        let bytes =
+            applied.bytes_since(self.0[0].1) as f64 * WINDOW_TIME.div_duration_f64(RATE_TIME);
+        applied + (bytes as u64).clamp(*WINDOW_BYTES.start(), *WINDOW_BYTES.end())
+    }
+}
 
 #[derive(Clone)]
 pub struct Throttle {
@@ -71,8 +92,10 @@ impl Throttle {
     /// Keeps the shim informed, for as long as this is polled.
     pub async fn pace_bulk_writers(mut self, channel: Arc<Channel>, cluster: ClusterConfig) {
         let follow_lag = async {
+            let mut window = Window::default();
             while self.applied.changed().await.is_ok() {
-                channel.set_applied(*self.applied.borrow_and_update());
+                let applied = *self.applied.borrow_and_update();
+                channel.set_bulk_limit(applied.map(|it| window.end(Instant::now(), it)));
                 metrics::PACED_SECONDS.inc_by(channel.take_paced().as_secs_f64());
             }
         };
@@ -163,6 +186,19 @@ fn delay(bytes: usize, lag_bytes: u64) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_window_follows_the_rate_up_and_down() {
+        let (mut window, mut now, mut applied) = (Window::default(), Instant::now(), Lsn(0));
+        let mut after_a_second_at = |megabytes: u64| {
+            let poll = |_| {
+                (now, applied) = (now + BUSY_POLL_INTERVAL, applied + megabytes * 10_000);
+                window.end(now, applied).bytes_since(applied)
+            };
+            Vec::from_iter((0..100).map(poll))[99] / 1_000_000
+        };
+        assert_eq!([10, 200, 5000, 100, 0].map(&mut after_a_second_at), [4, 12, 33, 6, 4]);
+    }
 
     #[test]
     fn the_delay_grows_with_the_lag_and_has_a_limit() {

@@ -61,6 +61,8 @@ typedef struct {
     uint32 inherited;
     Pin pin;
     uint8 queue;
+    /* Then the slot's room on the disk has something else. */
+    bool is_zeros;
     _Atomic bool recently_read;
 } Slot;
 
@@ -223,7 +225,7 @@ static uint64 first_unmade(uint32 bucket)
 }
 
 /* A slot in the SPARE queue, or 0 if there can be no more. */
-static SlotNumber find_spare(uint32 bucket)
+static SlotNumber find_spare(uint32 bucket, bool *is_hole)
 {
     Partition *partition = partition_of(bucket);
     uint64 unmade = first_unmade(bucket);
@@ -233,7 +235,7 @@ static SlotNumber find_spare(uint32 bucket)
     /* An inherited page leaves no room on the disk. */
     while (must_not_grow(partition))
         evict_one(partition);
-    if (partition->queues[SPARE].length == 0) {
+    if ((*is_hole = partition->queues[SPARE].length == 0)) {
         if (partition->queues[HOLE].length > 0) {
             move_to(partition->queues[HOLE].oldest, SPARE);
         } else if (unmade < slot_count) {
@@ -257,16 +259,22 @@ static void add_to_bucket(uint32 bucket, PageKey key, SlotNumber slot)
 static SlotNumber store(uint32 bucket, PageKey key, const char *page)
 {
     SlotNumber slot = *link_to(bucket, key);
-    bool is_new = slot == 0 || slots[slot].inherited;
+    bool is_new = slot == 0 || slots[slot].inherited, is_hole = false;
 
     if (is_new && slot != 0)
         release(slot);
     errno = ENOSPC;
     if (is_new)
-        slot = find_spare(bucket);
-    if (slot == 0 || REAL(pwrite)(cache_fd, page, BLCKSZ, offset_of(slot)) != BLCKSZ)
+        slot = find_spare(bucket, &is_hole);
+    if (slot == 0)
         return 0;
-    slots[slot].checksum = checksum_of(page);
+    /* A relation grows by pages of zeros, under a lock. They are written only to take room for what will follow. */
+    slots[slot].is_zeros = !is_hole && page[0] == 0 && memcmp(page, page + 1, BLCKSZ - 1) == 0;
+    if (!slots[slot].is_zeros) {
+        if (REAL(pwrite)(cache_fd, page, BLCKSZ, offset_of(slot)) != BLCKSZ)
+            return 0;
+        slots[slot].checksum = checksum_of(page);
+    }
     if (is_new)
         add_to_bucket(bucket, key, slot);
     return slot;
@@ -292,6 +300,8 @@ static bool read_slot(SlotNumber slot, char *page)
 {
     if (slots[slot].inherited)
         return REAL(pread)(HELD_PAGES_FD, page, BLCKSZ, inherited_offset_of(slot)) == BLCKSZ;
+    if (slots[slot].is_zeros)
+        return memset(page, 0, BLCKSZ) != NULL;
     return REAL(pread)(cache_fd, page, BLCKSZ, offset_of(slot)) == BLCKSZ && checksum_of(page) == slots[slot].checksum;
 }
 
@@ -517,11 +527,13 @@ void cache_unpin(uint64 epoch, XLogRecPtr logged_through)
     }
 }
 
+/* While a load pins most of the cache, its needs go up and down. Each hole would stop all writes to the file, and soon be filled again. */
 static bool takes_too_much_disk(const Partition *partition)
 {
     uint32 spare = partition->queues[SPARE].length;
+    bool is_loading = partition->queues[WRITTEN].length + partition->queues[HELD].length > partition_pages_max / 2;
 
-    return spare > 0 && cached_pages(partition) + spare > partition_pages_max;
+    return spare > (is_loading ? partition_pages_max / 2 : 0) && cached_pages(partition) + spare > partition_pages_max;
 }
 
 /* Takes one step back to the bound, and reports the cache's size. Returns whether more are needed. */

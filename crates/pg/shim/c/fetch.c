@@ -12,8 +12,10 @@
 /* A scan skips the blocks that are in shared buffers or that parallel workers take, and is still a scan. */
 #define SCAN_GAP_BLOCKS_MAX 32
 
-/* How many windows a scan keeps on their way. */
+/* How many windows a scan keeps on their way. A long one keeps this part of what it has read, so that it wastes little when it ends. */
 #define WINDOWS_AHEAD 3
+#define WINDOWS_AHEAD_MAX 12
+#define RUN_PART_AHEAD 8
 
 /* Even the smallest cache reads ahead, or a scan would wait for each page in turn. */
 #define SMALL_CACHE_WINDOW 4
@@ -220,10 +222,12 @@ void read_ahead_note(ReadAhead *ahead, PageKey key)
 {
     uint32 window_max = Min(Max(channel->cache_pages_max / 64, SMALL_CACHE_WINDOW), REQUEST_PAGES_MAX);
 
-    if (key.block - ahead->last_block - 1 < SCAN_GAP_BLOCKS_MAX)
+    if (key.block - ahead->last_block - 1 < SCAN_GAP_BLOCKS_MAX) {
         ahead->window = Min(ahead->window + 1, window_max);
-    else
+    } else {
         ahead->window = ahead->requested_to = 0;
+        ahead->first_block = key.block;
+    }
     if (key.block < ahead->last_block)
         ahead->foreseen_to = 0;
     ahead->previous_block = ahead->last_block;
@@ -232,7 +236,9 @@ void read_ahead_note(ReadAhead *ahead, PageKey key)
 
 static void read_ahead(ReadAhead *ahead, PageKey key, uint32 end_block)
 {
-    uint32 horizon = Min((uint64) key.block + WINDOWS_AHEAD * ahead->window, end_block);
+    uint32 most = Min(WINDOWS_AHEAD_MAX * ahead->window, channel->cache_pages_max / 64);
+    uint32 earned = Min((key.block - ahead->first_block) / RUN_PART_AHEAD, most);
+    uint32 horizon = Min((uint64) key.block + Max(WINDOWS_AHEAD * ahead->window, earned), end_block);
 
     /* Two neighbours in a row are common by chance. */
     if (ahead->window < 2)

@@ -11,6 +11,7 @@
 #include "access/slru.h"
 
 #define DESCRIPTORS_MAX 65536
+#define LENGTH_STEP_BYTES (1 << 20)
 
 /*
  * After each invalidation of a relation, PostgreSQL opens and measures every segment up to the one that it needs. So all
@@ -251,14 +252,16 @@ static ssize_t read_pages(int fd, char *pages, size_t length, off_t offset)
     return done;
 }
 
+/* Nothing relies on the length on the disk. It is for whoever lists the directory, and follows a large file's growth in steps. */
 static int resize_placeholder(int fd, off_t size)
 {
     const FileId file = file_of(fd)->id;
+    const off_t before = inventory_size(file);
+    const bool can_wait = before >= LENGTH_STEP_BYTES && size > before && size / LENGTH_STEP_BYTES == before / LENGTH_STEP_BYTES;
 
-    if (is_unopened(fd))
+    if (!can_wait && is_unopened(fd))
         return insist(PLACEHOLDER, inventory_resize_placeholder(file, size));
-    /* Nothing relies on this length. It is for whoever lists the directory. */
-    if (REAL(ftruncate)(fd, size) < 0)
+    if (!can_wait && REAL(ftruncate)(fd, size) < 0)
         return insist(PLACEHOLDER, -1);
     if (inventory_lock(file)) {
         inventory_set_size(file, size);
@@ -285,6 +288,8 @@ static ssize_t write_pages(int fd, const char *pages, size_t length, off_t offse
         if (!cache_write(key, pages + done, pin_of(key, pages + done, is_copy)))
             return insist(PLACEHOLDER, -1);
     }
+    if (end > size)
+        pacing_note_extension();
     /* Only the holder of the relation's extension lock writes past the end, so this never shrinks. */
     if (end > size && resize_placeholder(fd, end) < 0)
         return -1;

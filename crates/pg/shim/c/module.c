@@ -91,6 +91,7 @@ void _PG_init(void)
     portals_init();
     rations_init();
     definitions_init();
+    courtesy_init();
     pacing_init();
     withdrawals_init();
     stops_init();

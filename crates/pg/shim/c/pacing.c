@@ -29,9 +29,6 @@
 #include "utils/memutils.h"
 #include "utils/wait_event.h"
 
-/* A pageserver applies this in a few hundredths of a second. */
-#define LAG_BYTES_MAX (4 * 1024 * 1024)
-
 /* A transaction waits only after it has written so much since it began, or last waited. */
 #define BULK_BYTES (256 * 1024)
 
@@ -48,10 +45,9 @@ static ExecutorStart_hook_type next_start_hook;
 
 static bool is_lagging(void)
 {
-    uint64 applied = channel->applied;
+    uint64 limit = channel->bulk_limit;
 
-    return channel->backlog || channel->room_wait_us || channel->no_room ||
-           (applied != 0 && channel->written > applied + LAG_BYTES_MAX);
+    return channel->backlog || channel->room_wait_us || channel->no_room || (limit != 0 && channel->written > limit);
 }
 
 static bool has_written(void)
@@ -134,6 +130,16 @@ static void on_host_reset(void *unused pg_attribute_unused())
 {
     add_child();
     wait_if_bulk();
+    pgstat_report_wait_start(PG_WAIT_EXTENSION);
+    courtesy_give_way();
+    pgstat_report_wait_end();
+}
+
+/* A load would log megabytes between two of the unpinner's interrupts, so it interrupts itself. */
+void pacing_note_extension(void)
+{
+    if (host != NULL && courtesy_is_due())
+        InterruptPending = ParallelMessagePending = true;
 }
 
 static void on_child_deleted(void *unused pg_attribute_unused())
@@ -164,6 +170,9 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
 {
     static bool is_installed;
 
+    /* A load in batches may end each before it is interrupted. */
+    if (event == XACT_EVENT_PRE_COMMIT && MyBackendType == B_BACKEND && !channel->no_room)
+        wait_if_bulk();
     wal_bytes_at_mark = pgWalUsage.wal_bytes;
     /* A session that ends drops its temporary tables. */
     if ((event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) && channel->no_room && has_written() && !proc_exit_inprogress)
@@ -179,7 +188,7 @@ void pacing_watch(void)
 {
     static LocalTransactionId *last_seen;
 
-    if (!is_lagging())
+    if (!is_lagging() && !is_crowded())
         return;
     if (last_seen == NULL)
         last_seen = MemoryContextAllocZero(TopMemoryContext, MaxBackends * sizeof(*last_seen));

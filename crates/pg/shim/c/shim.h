@@ -184,7 +184,7 @@ bool is_new_file(PageKey key);
 
 /* fetch.c */
 typedef struct {
-    uint32 last_block;
+    uint32 first_block, last_block;
     uint32 window;
     uint32 requested_to;
     /* For vacuum.c */
@@ -223,7 +223,15 @@ void note_removal(const char *path);
 void drop_orphans(void);
 void drop_orphans_if_autovacuum(void);
 
+/* courtesy.c */
+void courtesy_init(void);
+void courtesy_watch(void);
+bool is_crowded(void);
+bool courtesy_is_due(void);
+void courtesy_give_way(void);
+
 /* pacing.c */
+void pacing_note_extension(void);
 void pacing_init(void);
 void pacing_watch(void);
 struct Node;

@@ -20,6 +20,7 @@ static void tick(void)
         ring_publish();
         rations_watch();
         reloads_watch();
+        courtesy_watch();
         pacing_watch();
         culprits_watch();
         slrus_watch();

@@ -179,9 +179,9 @@ impl Channel {
         self.words().announced.0.fetch_max(position.0, SeqCst);
     }
 
-    /// Bulk writers wait while the pageservers are far behind what has been written.
-    pub fn set_applied(&self, applied: Option<Lsn>) {
-        self.words().applied.set(applied.map_or(0, |applied| applied.0));
+    /// Bulk writers wait while the log is beyond this.
+    pub fn set_bulk_limit(&self, limit: Option<Lsn>) {
+        self.words().bulk_limit.set(limit.map_or(0, |limit| limit.0));
     }
 
     /// They also wait while this holds.

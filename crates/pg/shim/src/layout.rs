@@ -249,8 +249,8 @@ channel_words! {
     written,
     /// The supervisor has copied the ring out up to here. A futex.
     consumed,
-    /// How far the pageservers have applied the log. Zero while they do not say.
-    applied,
+    /// Bulk writers wait while the log is beyond this. Zero while the pageservers do not say how far they are.
+    bulk_limit,
     /// 1 while their layers pile up before the bucket.
     backlog,
     /// How long a transaction waits before its first write. Zero unless the safekeepers' disks are nearly full.

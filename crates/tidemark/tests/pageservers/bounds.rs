@@ -357,6 +357,31 @@ async fn a_bulk_writer_waits_for_lag_also_without_a_backlog() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_index_build_gives_way_only_to_a_crowd_of_small_commits() {
+    let cluster = Cluster::start_with(&["--replicas", "1"]).await;
+    let (bulk, crowd) = (cluster.connect().await, cluster.connect().await);
+    let leader = cluster.leader().await.name;
+    let paced = async || cluster.metric(&leader, "tidemark_primary_paced_seconds_total").await;
+    // It logs next to nothing, so no lag can slow it.
+    let create = "CREATE TEMP TABLE t AS SELECT md5(n::text) FROM generate_series(1, 300000) n";
+    let build = "CREATE INDEX i ON t (md5); DROP INDEX i";
+    for statement in [create, build] {
+        bulk.batch_execute(statement).await.unwrap();
+    }
+    assert_eq!(paced().await, 0.0);
+
+    let commits = "DO 'BEGIN LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END'";
+    let is_paced = async || {
+        bulk.batch_execute(build).await.unwrap();
+        paced().await > 0.0
+    };
+    tokio::select! {
+        ended = crowd.batch_execute(commits) => panic!("{ended:?}"),
+        () = wait_until("the build to give way", is_paced) => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_bulk_writer_waits_for_the_bucket_before_ingest_must() {
     let options = ["--replicas", "1", "--pageserver-disk", "64MB", "--memory-table", "1MB"];
     let (cluster, name) = (Cluster::start_with(&options).await, REPLICAS[0]);
