@@ -20,6 +20,7 @@ use types::PgType;
 use crate::cut_object::Parts;
 use crate::data_file::{DecimalType, FileIndex, Forms};
 use crate::extent::{Blob, Extent};
+use crate::file_list::FileList;
 use crate::iceberg::{Currency, Manifest, Schema, Snapshot, puffin};
 use crate::scales::{Digits, SCALE_MIN, Scales};
 use crate::statistics::Statistics;
@@ -315,7 +316,7 @@ impl Table {
 pub struct Group {
     /// Loaded from the listing.
     #[serde(skip)]
-    pub files: Arc<[DataFile]>,
+    pub files: FileList,
     pub listing: Listing,
     /// A manifest is dropped when it is outdated, and written by the next export.
     #[serde(deserialize_with = "types::added::optional_since::<8, _, _>")]

@@ -378,7 +378,10 @@ impl Lake {
         let start = async {
             match known {
                 Some(known) => Ok(known.files.clone()),
-                None => self.record::<Arc<[DataFile]>>(blobs[0]).await.map(Arc::unwrap_or_clone),
+                None => {
+                    let listed = self.record::<Arc<[DataFile]>>(blobs[0]).await;
+                    listed.map(|it| Arc::unwrap_or_clone(it).into())
+                }
             }
         };
         let edits = &blobs[1 + known.map_or(0, |it| it.edits.len())..];

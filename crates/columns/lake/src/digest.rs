@@ -139,7 +139,8 @@ impl Lake {
             if rows.is_empty() {
                 return Ok(None);
             }
-            let chunks = file.chunks(row_group, &Vec::from_iter(0..file.columns().len())).await?;
+            let chunks =
+                file.chunks(row_group.into(), &Vec::from_iter(0..file.columns().len())).await?;
             Ok(Some(StoredRows { columns: file.columns().clone(), chunks, rows }))
         };
         let opened = stream::iter(files).map(open).buffer_unordered(OPENS_AT_ONCE);

@@ -12,6 +12,7 @@ mod cut_object;
 mod data_file;
 mod digest;
 mod extent;
+mod file_list;
 mod first_format;
 mod follower;
 #[doc(hidden)]
@@ -37,7 +38,8 @@ pub use addresses::AddressMap;
 pub use bucket::{Lost, Request, Unavailable, Uploads, stuck_request, unreadable_object};
 pub use cut::{Cut, DataFile, Shown, Stamp, StoredFile, Table, Unfinished};
 pub use data_file::{
-    ColumnChunk, DecimalType, FileReader, FileWriter, Forms, LiveRows, ROW_GROUP_ROWS, Values,
+    ColumnChunk, DecimalType, FileIndex, FileReader, FileWriter, Forms, LiveRows, ROW_GROUP_ROWS,
+    Section, Values,
 };
 pub use digest::{Digest, StoredRows};
 pub use extent::Extent;

@@ -14,7 +14,8 @@ use serde::de::DeserializeOwned;
 /// It also has more [forms](crate::data_file::Form) of columns.
 /// In the catalog of format 11, a row that is built of a type with a dropped field can have its values shifted.
 /// Format 13 does not say which tables are [unproven](crate::proof).
-const FORMAT: u16 = 15;
+/// Format 15 has no [strays](crate::Section).
+const FORMAT: u16 = 16;
 const OLDEST_FORMAT: u16 = crate::first_format::FORMAT;
 
 /// Of the head and of a cut's root. In format 2 they have no [`Origin`], and in format 3 its

@@ -3,7 +3,9 @@
 //! Bounds are taken from the columns as queries see them, before any value has overflowed. So an
 //! infinity or a NaN is within them like any other value. Where a value is withheld there are none.
 
-use std::cmp::Ordering;
+use std::cmp::{Ordering, Reverse};
+use std::collections::BTreeSet;
+use std::slice;
 
 use arrow_arith::aggregate;
 use arrow_array::cast::AsArray;
@@ -17,6 +19,8 @@ use types::disk::Withheld;
 use crate::scales::Digits;
 
 const TEXT_BOUND_BYTES: usize = 32;
+/// For each column. A cut lists them with the file.
+const CLUSTERS_MAX: usize = 8;
 
 /// Orders as the Arrow value that it stands for. A decimal is its number of units.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,6 +84,17 @@ pub struct Statistics {
     pub rows: u64,
     /// In the order of their numbers.
     pub columns: Vec<ColumnStatistics>,
+    /// For a column that has [strays](crate::Section), a few ranges that have all its values. In the order of the columns.
+    #[serde(deserialize_with = "types::added::since::<16, _, _>")]
+    pub(crate) clusters: Vec<Span>,
+}
+
+/// A range of one column's integers, with both its ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub column: i16,
+    pub low: i64,
+    pub high: i64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -122,14 +137,49 @@ impl ColumnStatistics {
 }
 
 impl Statistics {
+    pub fn new(rows: u64, columns: Vec<ColumnStatistics>) -> Statistics {
+        Statistics { rows, columns, clusters: vec![] }
+    }
+
     pub fn column(&self, number: i16) -> Option<&ColumnStatistics> {
         self.columns.binary_search_by_key(&number, |it| it.number).ok().map(|at| &self.columns[at])
+    }
+
+    /// A column's bounds, if they are integers.
+    pub fn ends(&self, column: i16) -> Option<(i128, i128)> {
+        match self.column(column).map(|it| (&it.lower, &it.upper))? {
+            (Some(Bound::Integer(low)), Some(Bound::Integer(high))) => Some((*low, *high)),
+            _ => None,
+        }
+    }
+
+    /// Ranges that have all of a column's values, each [`clamped`]. There is none if all are null.
+    pub(crate) fn ranges(&self, column: i16) -> impl Iterator<Item = (i64, i64)> {
+        let own = self.clusters.iter().filter(move |it| it.column == column);
+        let is_null = self.column(column).is_some_and(|it| it.nulls == self.rows);
+        let whole = (!is_null && own.clone().next().is_none()).then(|| {
+            let (low, high) = self.ends(column).unwrap_or((i128::MIN, i128::MAX));
+            (clamped(low), clamped(high))
+        });
+        own.map(|it| (it.low, it.high)).chain(whole)
+    }
+
+    /// `ranges` have all the column's values.
+    pub(crate) fn set_clusters(&mut self, column: i16, ranges: Vec<(i64, i64)>) {
+        self.clusters.retain(|it| it.column != column);
+        let own = covering(ranges, CLUSTERS_MAX).into_iter();
+        self.clusters.extend(own.map(|(low, high)| Span { column, low, high }));
+        self.clusters.sort_by_key(|it| it.column);
     }
 
     /// Adds more rows with the same columns.
     pub(crate) fn merge(&mut self, more: &Statistics) {
         if self.rows == 0 {
             return *self = more.clone();
+        }
+        let clustered = self.clusters.iter().chain(&more.clusters).map(|it| it.column);
+        for column in BTreeSet::from_iter(clustered) {
+            self.set_clusters(column, self.ranges(column).chain(more.ranges(column)).collect());
         }
         for (ours, theirs) in self.columns.iter_mut().zip(&more.columns) {
             if ours.nulls == self.rows {
@@ -147,14 +197,53 @@ impl Statistics {
 
     /// False only if none of the rows meets the condition.
     pub fn may_meet(&self, condition: &Condition) -> bool {
+        let may_meet = |span| self.may_meet_within(condition, slice::from_ref(span));
+        self.may_meet_within(condition, &[])
+            && self
+                .clusters
+                .chunk_by(|a, b| a.column == b.column)
+                .all(|own| own.iter().any(may_meet))
+    }
+
+    /// The same for those of the rows whose values are null or lie within the spans.
+    pub(crate) fn may_meet_within(&self, condition: &Condition, spans: &[Span]) -> bool {
         match condition {
-            Condition::All(parts) => parts.iter().all(|part| self.may_meet(part)),
-            Condition::Any(parts) => parts.iter().any(|part| self.may_meet(part)),
-            Condition::Column(number, test) => {
-                self.column(*number).is_none_or(|column| test.may_pass(column, self.rows))
-            }
+            Condition::All(parts) => parts.iter().all(|part| self.may_meet_within(part, spans)),
+            Condition::Any(parts) => parts.iter().any(|part| self.may_meet_within(part, spans)),
+            Condition::Column(number, test) => self.column(*number).is_none_or(|column| {
+                let own = spans.iter().find(|it| it.column == *number);
+                let own = own.map(|it| [it.low, it.high].map(|end| Bound::Integer(end.into())));
+                let ends = match &own {
+                    Some([low, high]) => (Some(low), Some(high)),
+                    None => (column.lower.as_ref(), column.upper.as_ref()),
+                };
+                test.may_pass(ends, column.nulls, self.rows)
+            }),
         }
     }
+}
+
+/// The nearest that fits. That keeps the order, but makes some numbers equal.
+fn clamped(number: i128) -> i64 {
+    number.clamp(i64::MIN.into(), i64::MAX.into()) as i64
+}
+
+/// At most so many ranges, apart and in order, that have all these. They leave out the widest gaps.
+fn covering(mut ranges: Vec<(i64, i64)>, count_max: usize) -> Vec<(i64, i64)> {
+    ranges.sort_unstable();
+    let Some(&(low, mut high)) = ranges.first() else { return ranges };
+    let mut gaps = vec![];
+    for (next_low, next_high) in ranges {
+        gaps.extend((next_low > high).then_some([high, next_low]));
+        high = high.max(next_high);
+    }
+    if gaps.len() >= count_max {
+        gaps.select_nth_unstable_by_key(count_max - 1, |[low, high]| Reverse(low.abs_diff(*high)));
+        gaps.truncate(count_max - 1);
+        gaps.sort_unstable();
+    }
+    let ends = [&[low], gaps.as_flattened(), &[high]].concat();
+    ends.as_chunks().0.iter().map(|[low, high]| (*low, *high)).collect()
 }
 
 /// Something that every wanted row meets.
@@ -168,6 +257,38 @@ pub enum Condition {
 
 impl Condition {
     pub const ALWAYS: Condition = Condition::All(Vec::new());
+
+    /// Those that it tests.
+    pub(crate) fn columns(&self) -> BTreeSet<i16> {
+        match self {
+            Condition::All(parts) | Condition::Any(parts) => {
+                parts.iter().flat_map(Condition::columns).collect()
+            }
+            Condition::Column(number, _) => [*number].into(),
+        }
+    }
+
+    /// A few ranges in which each row that meets it has its [`clamped`] value of the column. `None` if
+    /// that may be anything, or null.
+    pub(crate) fn ranges(&self, column: i16) -> Option<Vec<(i64, i64)>> {
+        let both = |ours: Vec<(i64, i64)>, theirs: Vec<(i64, i64)>| {
+            let pairs =
+                ours.iter().flat_map(|a| theirs.iter().map(|b| (a.0.max(b.0), a.1.min(b.1))));
+            covering(pairs.filter(|(low, high)| low <= high).collect(), CLUSTERS_MAX)
+        };
+        match self {
+            Condition::All(parts) => parts.iter().filter_map(|it| it.ranges(column)).reduce(both),
+            Condition::Any(parts) => {
+                let all = parts.iter().map(|it| it.ranges(column)).collect::<Option<Vec<_>>>()?;
+                Some(covering(all.concat(), CLUSTERS_MAX))
+            }
+            Condition::Column(number, Test::Is(order, Bound::Integer(it))) if *number == column => {
+                let low = if order.is_lt() { i64::MIN } else { clamped(*it) };
+                Some(vec![(low, if order.is_gt() { i64::MAX } else { clamped(*it) })])
+            }
+            Condition::Column(..) => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -179,11 +300,11 @@ pub enum Test {
 }
 
 impl Test {
-    fn may_pass(&self, column: &ColumnStatistics, rows: u64) -> bool {
-        let (lower, upper) = (column.lower.as_ref(), column.upper.as_ref());
+    fn may_pass(&self, ends: (Option<&Bound>, Option<&Bound>), nulls: u64, rows: u64) -> bool {
+        let (lower, upper) = ends;
         match self {
-            Test::IsNull => column.nulls > 0,
-            _ if column.nulls == rows => false,
+            Test::IsNull => nulls > 0,
+            _ if nulls == rows => false,
             Test::IsNotNull => true,
             Test::Is(Ordering::Less, value) => lower.is_none_or(|lower| lower < value),
             Test::Is(Ordering::Greater, value) => upper.is_none_or(|upper| upper > value),
@@ -203,7 +324,7 @@ mod tests {
 
     fn statistics(values: &dyn Array, ty: &PgType) -> Statistics {
         let columns = vec![ColumnStatistics::of(1, values, ty, 0)];
-        Statistics { rows: values.len() as u64, columns }
+        Statistics::new(values.len() as u64, columns)
     }
 
     #[test]

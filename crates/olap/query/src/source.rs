@@ -63,11 +63,7 @@ impl Source {
 impl Storage for Source {
     fn rows(&self) -> usize {
         let Some(all) = self.loaded.get() else { return 0 };
-        let nodes = match &all.only {
-            Some(Selection::Stripes(own)) => own.share.present.len(),
-            _ => 1,
-        };
-        self.estimates.rows(|| all.rows()) / nodes
+        self.estimates.rows(|| all.rows()) / all.nodes()
     }
 
     fn range(&self, column: usize) -> Option<(i128, i128)> {

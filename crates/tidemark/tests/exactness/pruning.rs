@@ -79,6 +79,84 @@ async fn statistics_skip_much_and_lose_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn new_rows_in_old_pages_are_read_without_their_row_groups() {
+    let cluster = Cluster::start_engine_alone(&[]).await;
+    let rows = "SELECT n, '2026-01-01'::timestamptz + n * interval '40 seconds' AS at, n % 7 AS kind, repeat('x', 90) || n AS label";
+    // Vacuums make room in every page, and then come two waves of new rows, and old ones that have moved.
+    let setup = [
+        format!(
+            "CREATE TABLE t WITH (autovacuum_enabled = off) AS {rows} FROM generate_series(1, 400000) n"
+        ),
+        "DELETE FROM t WHERE n % 40 = 0".into(),
+        "VACUUM t".into(),
+        format!("INSERT INTO t {rows} FROM generate_series(900001, 909000) n"),
+        "DELETE FROM t WHERE n % 40 = 1 AND n < 900000".into(),
+        "VACUUM t".into(),
+        "UPDATE t SET label = upper(label) WHERE n BETWEEN 1000 AND 2000".into(),
+        format!(
+            "INSERT INTO t {rows} FROM generate_series(1900001, 1908000) n ORDER BY md5(n::text)"
+        ),
+    ];
+    for step in setup {
+        cluster.psql(&step).await;
+    }
+    cluster.compact().await;
+    cluster.hold_transcoder();
+    let read = async |query: &str| {
+        let plan =
+            cluster.olap(&format!("SET tidemark.keep_totals = off; EXPLAIN ANALYZE {query}")).await;
+        let (_, rest) = plan.split_once("row_groups_read=").unwrap_or_else(|| panic!("{plan}"));
+        rest[..rest.find(|it: char| !it.is_ascii_digit()).unwrap()].parse::<u32>().unwrap()
+    };
+    let newest = "SELECT count(*) FROM t WHERE at > '2028-01-01'";
+    testkit::wait_until("the query node to read the images", async || read(newest).await <= 1)
+        .await;
+    assert!(read("SELECT sum(n) FROM t").await >= 4);
+    for filter in ["at::date = '2026-04-01'", "at::date = '2027-02-23'", "n = 905000", "n = 300002"]
+    {
+        assert!(read(&format!("SELECT max(label) FROM t WHERE {filter}")).await <= 2, "{filter}");
+    }
+
+    let filters = [
+        "at > '2028-01-01'",
+        "at > '2028-05-31'",
+        "at BETWEEN '2027-02-22' AND '2028-05-31'",
+        "at > '2026-06-01'",
+        "at < '2026-01-02' OR at > '2028-06-01'",
+        "at >= '2027-02-23' AND at < '2027-02-24' AND kind <> 3",
+        "at > '2027-01-01' OR at IS NULL",
+        "n > 1904000 AND label LIKE '%7'",
+    ];
+    for change in [
+        "SELECT",
+        "DELETE FROM t WHERE n > 900000 AND n % 3 = 0; UPDATE t SET at = NULL WHERE n % 1000 = 7",
+        "ALTER TABLE t DROP kind, ADD kind int DEFAULT 4",
+    ] {
+        cluster.psql(change).await;
+        let mut queries = vec![
+            "SELECT max(at), min(at) FROM t".to_owned(),
+            "SELECT * FROM t WHERE at IS NOT NULL ORDER BY at DESC LIMIT 20".to_owned(),
+            "SELECT count(*) FROM t JOIN generate_series(903000, 904000) n USING (n)".to_owned(),
+        ];
+        for filter in filters {
+            queries.push(format!(
+                "SELECT kind, count(*), sum(n) FROM t WHERE {filter} GROUP BY 1 ORDER BY 1"
+            ));
+            queries.push(format!(
+                "SELECT sum(length(label) * n::int8), max(label), min(at) FROM t WHERE {filter}"
+            ));
+        }
+        for query in queries {
+            let expected = cluster.psql(&query).await;
+            // Totals are made at the second time, and moved from then on.
+            for _ in 0..2 {
+                assert_eq!(cluster.olap(&query).await, expected, "{query}, after {change}");
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_file_fails_the_queries_that_need_it_by_name() {
     let cluster = Cluster::start_engine_alone(&[]).await;
     cluster.stop_node("query-1").await;

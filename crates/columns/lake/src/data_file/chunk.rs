@@ -82,6 +82,11 @@ impl ChunkPlace {
         row_groups.iter().map(of_group).collect()
     }
 
+    /// For bytes that were written by themselves, and lie at this offset in the file.
+    pub(super) fn moved(&self, offset: u64) -> ChunkPlace {
+        ChunkPlace { range: self.range.start + offset..self.range.end + offset, ..self.clone() }
+    }
+
     pub(super) fn extent(&self, key: &Arc<str>) -> Extent {
         let Range { start, end } = self.range;
         let bytes = end.saturating_sub(start);

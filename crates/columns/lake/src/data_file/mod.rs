@@ -12,10 +12,12 @@ mod layout;
 mod overflow;
 mod reader;
 mod row_group;
+mod strays;
 #[cfg(test)]
 mod tests;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -31,6 +33,8 @@ pub use chunk::{ChunkBytes, ColumnChunk};
 use chunk::{ChunkPlace, Chunks};
 pub use form::{DECIMAL_DIGITS, DecimalType, Form, Forms, MONEY_DECIMAL};
 pub use reader::{FileReader, LiveRows, Values};
+pub use strays::Section;
+use strays::Strays;
 pub use writer::{FileWriter, ROW_GROUP_ROWS, value_bytes};
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +52,9 @@ pub struct FileIndex {
     /// For each row group, those of each column. A file of a format before 7 has none here.
     #[serde(deserialize_with = "types::added::since::<7, _, _>")]
     pub chunks: Chunks,
+    /// By the numbers of the row groups that have any.
+    #[serde(deserialize_with = "types::added::since::<16, _, _>")]
+    strays: BTreeMap<usize, Strays>,
     #[serde(skip, default = "crate::first_format::is_being_read")]
     pub is_of_first_format: bool,
 }
@@ -75,6 +82,7 @@ impl FileIndex {
     pub fn memory_bytes(&self) -> usize {
         let statistics = self.row_groups.len() * size_of::<(ColumnStatistics, ChunkPlace)>();
         self.addresses.memory_bytes()
+            + self.strays.values().map(Strays::memory_bytes).sum::<usize>()
             + size_of_val(&self.positions[..])
             + self.columns.len() * (size_of::<Column>() + statistics)
     }

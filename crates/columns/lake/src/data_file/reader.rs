@@ -13,7 +13,7 @@ use rows::{Column, HeapAddress};
 
 use super::chunk::{ChunkDecoder, ChunkPlace, Chunks};
 use super::layout::Layout;
-use super::{ChunkBytes, FileIndex};
+use super::{ChunkBytes, FileIndex, Section};
 use crate::cut::{DataFile, EndedRows};
 use crate::extent::{Blob, Extent};
 use crate::reader::Lake;
@@ -67,6 +67,10 @@ impl FileReader {
         &self.contents.key
     }
 
+    pub fn index(&self) -> &FileIndex {
+        &self.index
+    }
+
     /// As they were when the file was written.
     pub fn columns(&self) -> &Arc<[Column]> {
         &self.index.columns
@@ -89,13 +93,14 @@ impl FileReader {
         ended: &[impl AsRef<[HeapAddress]>],
         batch_rows: usize,
     ) -> Result<LiveRows> {
-        self.read_selected(row_group, wanted, self.live_rows(row_group, ended), batch_rows).await
+        let live = self.live_rows(row_group, ended);
+        self.read_selected(row_group.into(), wanted, live, batch_rows).await
     }
 
-    /// Those of a row group's rows that are set in `live`.
+    /// Those of a section's rows that are set in `live`.
     pub async fn read_selected(
         &self,
-        row_group: usize,
+        section: Section,
         wanted: &Arc<[Column]>,
         live: BooleanBuffer,
         batch_rows: usize,
@@ -104,7 +109,7 @@ impl FileReader {
         let place = |wanted: &Column| self.place_of(wanted.number).filter(|_| !is_empty);
         let places = Vec::from_iter(wanted.iter().map(place));
         let present = Vec::from_iter(places.iter().flatten().copied());
-        let mut chunks = self.chunks(row_group, &present).await?.into_iter();
+        let mut chunks = self.chunks(section, &present).await?.into_iter();
         let mut source = |own: usize| {
             let chunk = chunks.next().context("a column is not read")?;
             anyhow::Ok((own, chunk.decoder(&self.columns()[own], batch_rows)?))
@@ -128,9 +133,9 @@ impl FileReader {
 
     /// Brings these of its own columns to the cache, with few requests and side by side. A failure
     /// is left for whoever reads them.
-    pub async fn prefetch(&self, row_group: usize, columns: &[usize]) {
+    pub async fn prefetch(&self, section: Section, columns: &[usize]) {
         if self.has_checksums() {
-            self.lake.cache.fetch_parts(&self.contents, &self.extents(row_group, columns)).await;
+            self.lake.cache.fetch_parts(&self.contents, &self.extents(section, columns)).await;
         }
     }
 
@@ -139,8 +144,12 @@ impl FileReader {
         !self.index.chunks.is_empty()
     }
 
-    fn extents(&self, row_group: usize, columns: &[usize]) -> Vec<Extent> {
-        columns.iter().map(|own| self.chunks[row_group][*own].extent(self.key())).collect()
+    fn places(&self, section: Section) -> &[ChunkPlace] {
+        self.index.bundle(section).map_or(&self.chunks[section.row_group], |it| &it.chunks)
+    }
+
+    fn extents(&self, section: Section, columns: &[usize]) -> Vec<Extent> {
+        columns.iter().map(|own| self.places(section)[*own].extent(self.key())).collect()
     }
 
     /// Which rows [`FileReader::read`] gives.
@@ -175,7 +184,8 @@ impl FileReader {
         for (row_group, statistics) in self.row_groups().iter().enumerate() {
             let has_any = statistics.column(column).is_some_and(|it| it.overflowed > 0);
             let Some(own) = self.place_of(column).filter(|_| has_any) else { continue };
-            let (chunk, first) = (self.chunks(row_group, &[own]).await?, self.rows_of(row_group));
+            let (chunk, first) =
+                (self.chunks(row_group.into(), &[own]).await?, self.rows_of(row_group));
             let found = chunk[0].overflowed_rows(&self.columns()[own])?;
             rows.extend(found.into_iter().map(|row| first.start + row));
         }
@@ -185,17 +195,17 @@ impl FileReader {
     /// These of its own columns, not decoded.
     pub(crate) async fn chunks(
         &self,
-        row_group: usize,
+        section: Section,
         columns: &[usize],
     ) -> Result<Vec<ChunkBytes>> {
-        let (cache, extents) = (&self.lake.cache, self.extents(row_group, columns));
+        let (cache, extents) = (&self.lake.cache, self.extents(section, columns));
         let all = if self.has_checksums() || extents.is_empty() {
             cache.read_parts(&self.contents, &extents).await?
         } else {
             let ranges = Vec::from_iter(extents.iter().map(Extent::range));
             cache.read_ranges(&self.contents, &ranges).await?
         };
-        let shapes = columns.iter().map(|own| self.chunks[row_group][*own].shape);
+        let shapes = columns.iter().map(|own| self.places(section)[*own].shape);
         Ok(shapes.zip(all).map(|(shape, bytes)| ChunkBytes { shape, bytes }).collect())
     }
 

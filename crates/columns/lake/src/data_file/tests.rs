@@ -1,13 +1,17 @@
 //! Every value of every type comes back from a file as it went in.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, UInt64Array};
 use base::Lsn;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
-use proptest::prelude::*;
+use proptest::prelude::{BoxedStrategy, Just, ProptestConfig, Strategy, any, prop};
 use proptest::sample::select;
+use proptest::strategy::ValueTree;
+use proptest::{prop_assert_eq, prop_oneof, proptest};
+use rand::prelude::*;
 use rows::{Batch, Column, HeapAddress};
 use types::time::{JULIAN_EPOCH_DAYS, MICROS_PER_DAY, UNIX_EPOCH_MICROS};
 use types::{
@@ -15,7 +19,7 @@ use types::{
 };
 
 use super::{DecimalType, FileWriter, Forms};
-use crate::{CacheLimits, DataFile, Lake};
+use crate::{Bound, CacheLimits, Condition, DataFile, Lake, Test};
 
 fn decimal(precision: u16, scale: i16) -> PgType {
     PgType::Numeric(Some(NumericShape { precision, scale, declared: true }))
@@ -192,4 +196,89 @@ async fn ended_rows_are_left_out_of_every_row_group() {
 
     let added: Arc<[Column]> = [Column::new(2, "added", PgType::Text)].into();
     assert!(read(&lake, &added, &ended).await == vec!["Null"; expected.len()]);
+}
+
+#[tokio::test]
+async fn strays_stand_in_for_their_row_groups_with_every_wanted_row_and_value() {
+    const HOUR: i64 = MICROS_PER_DAY / 24;
+    let (mut runner, mut read_in_bundles) = (proptest::test_runner::TestRunner::deterministic(), 0);
+    for (seed, ty) in (0..).zip(scalar_types().into_iter().flat_map(|it| [it.array().unwrap(), it]))
+    {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let rows = if ty == PgType::Text { super::ROW_GROUP_ROWS + 9000 } else { 9000 };
+        let share = *[0.001, 0.05, 0.2].choose(random).unwrap();
+        let time = |row: usize| match random.random_bool(share).then(|| random.random_range(0..9)) {
+            None => (row % 50 != 7).then_some(row as i64 * 1000),
+            Some(0) => *[None, Some(i64::MAX), Some(i64::MIN)].choose(random).unwrap(),
+            Some(_) => Some(random.random_range(-50 * HOUR..50 * HOUR)),
+        };
+        let times = Vec::from_iter((0..rows).map(time));
+        // Its strays are other rows than the times'.
+        let serial = |row: usize| if row % 301 == 5 { 1 << 30 } else { row as i32 };
+        let some = prop::collection::vec(values(&ty), 31).new_tree(&mut runner).unwrap().current();
+        let others = Vec::from_iter(some.into_iter().cycle().take(rows));
+        let columns: Arc<[Column]> = [
+            Column::new(1, "n", PgType::Int4),
+            Column::new(2, "at", PgType::TIMESTAMP),
+            Column::new(3, "other", ty.clone()),
+        ]
+        .into();
+        let arrays: Vec<ArrayRef> = vec![
+            Arc::new(arrow_array::Int32Array::from_iter_values((0..rows).map(serial))),
+            Arc::new(arrow_array::Int64Array::from(times.clone())),
+            ColumnBuilder::collect(&ty, &others).unwrap(),
+        ];
+        let (lake, file) = lake_with(&columns, arrays.clone()).await;
+        let reader = lake.open_file(&file).await.unwrap();
+        let shown = |arrays: &[ArrayRef], row| {
+            let each =
+                arrays.iter().zip(&*columns).map(|(it, own)| Value::at(it, row, &own.pg_type));
+            format!("{:?}", Vec::from_iter(each))
+        };
+        let ended = Vec::from_iter((0..rows).step_by(3).map(address));
+        let is = |column, order, it: i64| {
+            Condition::Column(column, Test::Is(order, Bound::Integer(it.into())))
+        };
+        for round in 0..4 {
+            let low = random.random_range(-55 * HOUR..55 * HOUR);
+            let high = if round == 0 { i64::MAX } else { low + 9 * HOUR };
+            let within =
+                Condition::All(vec![is(2, Ordering::Greater, low), is(2, Ordering::Less, high)]);
+            let further = match round {
+                1 => is(1, Ordering::Equal, 1 << 30),
+                2 => Condition::Column(2, Test::IsNull),
+                _ => is(2, Ordering::Equal, i64::MAX),
+            };
+            let condition = Condition::Any(vec![within, further]);
+            let meets = |row: &usize| match round {
+                _ if times[*row].is_some_and(|it| low < it && it < high) => true,
+                1 => serial(*row) == 1 << 30,
+                2 => times[*row].is_none(),
+                _ => times[*row] == Some(i64::MAX),
+            };
+            let mut found = vec![];
+            for row_group in
+                (0..reader.row_groups().len()).filter(|_| file.statistics.may_meet(&condition))
+            {
+                for section in reader.index().sections(row_group.into(), &condition) {
+                    read_in_bundles += usize::from(section.bundle.is_some());
+                    let live =
+                        reader.index().own_bits(section, reader.live_rows(row_group, &[&ended]));
+                    for values in reader.read_selected(section, &columns, live, 700).await.unwrap()
+                    {
+                        let super::Values { rows, arrays } = values.unwrap();
+                        found.extend((0..rows).map(|row| shown(&arrays, row)));
+                    }
+                }
+            }
+            let mut live = std::collections::HashMap::<_, (usize, usize, usize)>::new();
+            for row in (0..rows).filter(|row| row % 3 != 0) {
+                let (all, wanted, _) = live.entry(shown(&arrays, row)).or_default();
+                (*all, *wanted) = (*all + 1, *wanted + usize::from(meets(&row)));
+            }
+            found.iter().for_each(|row| live.get_mut(row).expect("no such row lives").2 += 1);
+            assert!(live.values().all(|(all, wanted, read)| wanted <= read && read <= all), "{ty}");
+        }
+    }
+    assert!(read_in_bundles > 100, "{read_in_bundles}");
 }

@@ -9,9 +9,10 @@ use bytes::Bytes;
 use parquet::file::metadata::KeyValue;
 use rows::{Batch, Column, HeapAddress};
 
-use super::chunk::ChunkPlace;
+use super::chunk::{ChunkPlace, Chunks};
 use super::layout::Layout;
 use super::row_group::{File, RowGroupWriter};
+use super::strays::Strays;
 use super::{FileIndex, Forms, overflow};
 use crate::addresses::AddressMap;
 use crate::cut::{DataFile, StoredFile};
@@ -28,6 +29,9 @@ const ROW_GROUP_BYTES: usize = 16 << 20;
 /// has its own, so a batch is written in parts of at most this, or of one row.
 const PART_BYTES_MAX: usize = 32 << 20;
 
+/// A row group whose values take more in memory, as a very wide table's do, goes without copies of its strays.
+const HELD_BYTES_MAX: usize = 96 << 20;
+
 pub struct FileWriter {
     parquet: File,
     /// Of the row group, once that has a row.
@@ -37,6 +41,18 @@ pub struct FileWriter {
     row_group: Statistics,
     /// Of the row group's values before they are compressed, which is what a reader must hold.
     row_group_bytes: usize,
+    /// The row group's batches, while its strays may yet be copied.
+    held: Option<Held>,
+    copies_strays: bool,
+    /// A row group for each bundle so far. Its bytes follow the file's own row groups.
+    bundles: Option<File>,
+}
+
+#[derive(Default)]
+struct Held {
+    values: Vec<RecordBatch>,
+    fields: Vec<RecordBatch>,
+    bytes: usize,
 }
 
 impl FileWriter {
@@ -44,7 +60,7 @@ impl FileWriter {
         let layout = Layout::new(&columns, &forms);
         let (schema, properties) = layout.parquet()?;
         let parquet = File::new(Vec::new(), schema.root_schema_ptr(), properties.into())?;
-        let (addresses, row_groups, positions, chunks) = Default::default();
+        let (addresses, row_groups, positions, chunks, strays) = Default::default();
         let index = FileIndex {
             columns,
             addresses,
@@ -53,6 +69,7 @@ impl FileWriter {
             positions,
             forms,
             chunks,
+            strays,
             is_of_first_format: false,
         };
         Ok(FileWriter {
@@ -62,7 +79,15 @@ impl FileWriter {
             index,
             row_group: Statistics::default(),
             row_group_bytes: 0,
+            held: None,
+            copies_strays: true,
+            bundles: None,
         })
+    }
+
+    /// For new rows, which a cut waits for. Their file is soon merged, or replaced by images.
+    pub(crate) fn without_strays(self) -> FileWriter {
+        FileWriter { copies_strays: false, ..self }
     }
 
     pub fn addresses(&self) -> &AddressMap {
@@ -116,17 +141,28 @@ impl FileWriter {
             arrays.extend([parts.own].into_iter().chain(parts.details).chain(overflow));
             self.row_group_bytes += long_value_bytes(values);
         }
-        self.index.value_bytes += value_bytes(batch.values.columns()) as u64;
+        let batch_bytes = value_bytes(batch.values.columns());
+        self.index.value_bytes += batch_bytes as u64;
         let addresses: Int64Array = batch.addresses.unary(u64::cast_signed);
         arrays.push(Arc::new(addresses));
         let encoder = match self.encoder.take() {
             Some(encoder) => encoder,
-            None => RowGroupWriter::new(&self.parquet, self.layout.arrow.clone(), is_long)?,
+            None => {
+                self.held = self.copies_strays.then(Held::default);
+                RowGroupWriter::new(&self.parquet, self.layout.arrow.clone(), is_long)?
+            }
         };
         let encoder = self.encoder.insert(encoder);
-        encoder.write(RecordBatch::try_new(self.layout.arrow.clone(), arrays)?.columns())?;
+        let fields = RecordBatch::try_new(self.layout.arrow.clone(), arrays)?;
+        encoder.write(fields.columns())?;
+        self.held.take_if(|held| held.bytes + batch_bytes > HELD_BYTES_MAX);
+        if let Some(held) = &mut self.held {
+            held.values.push(batch.values.clone());
+            held.fields.push(fields);
+            held.bytes += batch_bytes;
+        }
 
-        self.row_group.merge(&Statistics { rows: batch.len() as u64, columns });
+        self.row_group.merge(&Statistics::new(batch.len() as u64, columns));
         let bytes = self.row_group_bytes.max(encoder.bytes());
         if self.row_group.rows >= ROW_GROUP_ROWS as u64 || bytes >= ROW_GROUP_BYTES {
             self.end_row_group()?;
@@ -142,9 +178,30 @@ impl FileWriter {
     pub fn end_row_group(&mut self) -> Result<()> {
         if let Some(encoder) = self.encoder.take() {
             encoder.finish(&mut self.parquet)?;
+            self.held.take().map_or(Ok(()), |held| self.copy_strays(&held))?;
             self.index.row_groups.push(std::mem::take(&mut self.row_group));
             self.row_group_bytes = 0;
         }
+        Ok(())
+    }
+
+    fn copy_strays(&mut self, held: &Held) -> Result<()> {
+        let Some(strays) = Strays::find(&self.index.columns, &held.values, &mut self.row_group)
+        else {
+            return Ok(());
+        };
+        let (schema, properties) = (self.parquet.schema_descr(), self.parquet.properties());
+        let file = match self.bundles.take() {
+            Some(file) => file,
+            None => File::new(Vec::new(), schema.root_schema_ptr(), properties.clone())?,
+        };
+        let file = self.bundles.insert(file);
+        for bundle in &strays.bundles {
+            let mut encoder = RowGroupWriter::new(file, self.layout.arrow.clone(), false)?;
+            encoder.write(&bundle.copies(&held.fields)?)?;
+            encoder.finish(file)?;
+        }
+        self.index.strays.insert(self.index.row_groups.len(), strays);
         Ok(())
     }
 
@@ -156,10 +213,16 @@ impl FileWriter {
     /// `position` is where the rows are visible.
     pub fn finish(mut self, key: String, position: Lsn) -> Result<(DataFile, Bytes)> {
         self.end_row_group()?;
-        self.parquet.flush()?;
-        let (groups, written) = (self.parquet.flushed_row_groups(), self.parquet.inner());
-        let checksum = |range| crc32c::crc32c(&written[range]);
-        self.index.chunks = ChunkPlace::all(groups, &self.layout.places, checksum);
+        self.index.chunks = chunks_of(&mut self.parquet, &self.layout)?;
+        if let Some(mut file) = self.bundles {
+            let (chunks, offset) =
+                (chunks_of(&mut file, &self.layout)?, self.parquet.bytes_written());
+            let bundles = self.index.strays.values_mut().flat_map(|it| &mut it.bundles);
+            for (bundle, own) in bundles.zip(&*chunks) {
+                bundle.chunks = own.iter().map(|it| it.moved(offset as u64)).collect();
+            }
+            self.parquet.write_all(file.inner())?;
+        }
         let sealed = seal(&self.index);
         let index = Extent::part(key, self.parquet.bytes_written() as u64, &sealed);
         self.parquet.write_all(&sealed)?;
@@ -171,6 +234,12 @@ impl FileWriter {
         let stored = StoredFile { contents: whole, index, rows: rows.into() };
         Ok((DataFile::new(stored, &self.index, position)?, contents))
     }
+}
+
+fn chunks_of(file: &mut File, layout: &Layout) -> Result<Chunks> {
+    file.flush()?;
+    let checksum = |range| crc32c::crc32c(&file.inner()[range]);
+    Ok(ChunkPlace::all(file.flushed_row_groups(), &layout.places, checksum))
 }
 
 /// What these columns take in memory once they are read from a file.

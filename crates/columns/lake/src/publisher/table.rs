@@ -178,7 +178,9 @@ impl TableDraft {
         let stripe = stripe.conform(&self.columns)?;
         let writer = match self.writer.take() {
             Some(writer) => writer,
-            None => FileWriter::new(self.columns.clone(), self.forms(Some(&stripe)))?,
+            None => {
+                FileWriter::new(self.columns.clone(), self.forms(Some(&stripe)))?.without_strays()
+            }
         };
         self.writer.insert(writer).write(&stripe)
     }

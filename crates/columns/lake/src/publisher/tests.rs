@@ -206,13 +206,15 @@ async fn a_vector_that_shares_its_file_is_written_again() {
     }
 
     let mut table = Arc::unwrap_or_clone(table.unwrap());
-    let file = &mut Arc::make_mut(&mut table.groups[0].files)[0];
+    let mut files = table.groups[0].files.to_vec();
+    let file = &mut files[0];
     let blob = &mut file.deleted.as_mut().unwrap().blob;
     let vector = output.lake.cache.read_blob(blob).await.unwrap();
     let shared = [b"PFA1", &vector[..], &vector[..]].concat();
     blob.range = blob.range.end..shared.len() as u64;
     blob.extent = output.upload_and_keep("lake/tables", "puffin", shared).await;
     output.uploads.finish().await.unwrap();
+    table.groups[0].files = files.into();
 
     let draft = TableDraft::new(id, columns, Some(table.into()), false, BTreeMap::new());
     let table = draft.finish(Currency::Dollars, &mut output).await.unwrap();

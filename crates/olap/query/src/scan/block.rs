@@ -1,6 +1,7 @@
-//! Reads a row group or a part of the tail: first the columns that filters need, and then, if any
+//! Reads a row group, some of its strays or a part of the tail: first the columns that filters need, and then, if any
 //! row is left, the others. Each value is copied at most once.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -10,14 +11,14 @@ use datafusion::arrow::array::{
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::{FilterBuilder, FilterPredicate};
 use itertools::Itertools;
-use lake::{FileReader, Values};
+use lake::{FileReader, Section, Values};
 use rows::{Batch, Column};
 use types::disk::Withheld;
 
 use super::filter::RowFilter;
 use super::packed::Packed;
 use super::withheld::Whole;
-use super::{BATCH_ROWS, TableScan};
+use super::{BATCH_ROWS, Selection, TableScan};
 use crate::tail::Part;
 
 /// With more, a whole row group of them is too much for each thread to hold.
@@ -27,7 +28,7 @@ const ROWS_TESTED_FOR_ONE_PICKED: usize = 32;
 
 #[derive(Clone)]
 pub enum Block {
-    RowGroup(Arc<FileReader>, usize),
+    Stored(Arc<FileReader>, Section),
     Tail(Part),
     /// Rows that were born or have ended, in no order.
     Changed(Batch),
@@ -45,19 +46,21 @@ struct Loaded {
 
 impl Block {
     pub fn live(&self, table: &TableScan) -> BooleanBuffer {
-        let live = match self {
-            Block::RowGroup(file, row_group) => file.live_rows(*row_group, &table.ended),
-            Block::Tail(part) => part.live(),
-            Block::Changed(rows) => BooleanBuffer::new_set(rows.len()),
+        let own = |live: BooleanBuffer, chosen: &dyn Fn(&Selection) -> BooleanBuffer| {
+            table.only.iter().fold(live, |live, own| &live & &chosen(own))
         };
-        match (&table.only, self) {
-            (None, _) => live,
-            (Some(own), Block::RowGroup(file, row_group)) => {
-                let rows = file.rows_of(*row_group);
-                &live & &own.among(file.addresses(), rows.start as usize..rows.end as usize)
+        match self {
+            Block::Stored(file, section) => {
+                let Range { start, end } = file.rows_of(section.row_group);
+                let live = file.live_rows(section.row_group, &table.ended);
+                let live =
+                    own(live, &|it| it.among(file.addresses(), start as usize..end as usize));
+                file.index().own_bits(*section, live)
             }
-            (Some(own), Block::Tail(part)) => &live & &own.at(part.addresses()),
-            (Some(own), Block::Changed(rows)) => own.at(rows.addresses.values()),
+            Block::Tail(part) => own(part.live(), &|it| it.at(part.addresses())),
+            Block::Changed(rows) => {
+                own(BooleanBuffer::new_set(rows.len()), &|it| it.at(rows.addresses.values()))
+            }
         }
     }
 
@@ -97,8 +100,8 @@ impl Block {
     ) -> Result<BooleanBuffer> {
         for filter in filters {
             let may_fail = match self {
-                Block::RowGroup(file, number) => {
-                    file.row_groups()[*number].may_meet(&filter.failing.files)
+                Block::Stored(file, section) => {
+                    file.index().may_meet(*section, &filter.failing.files)
                 }
                 Block::Tail(part) => part.statistics().may_meet(&filter.failing.tail),
                 Block::Changed(_) => true,
@@ -119,17 +122,10 @@ impl Block {
     ) -> Result<BlockValues> {
         let batches: BlockValues = match &self {
             _ if selected.count_set_bits() == 0 => Box::new(std::iter::empty()),
-            Block::RowGroup(file, row_group) if table.columns.len() > WHOLE_COLUMNS_MAX => {
-                Box::new(
-                    quota::shared(file.read_selected(
-                        *row_group,
-                        &table.columns,
-                        selected,
-                        BATCH_ROWS,
-                    ))
+            Block::Stored(file, section) if table.columns.len() > WHOLE_COLUMNS_MAX => Box::new(
+                quota::shared(file.read_selected(*section, &table.columns, selected, BATCH_ROWS))
                     .await?,
-                )
-            }
+            ),
             _ => {
                 let loaded = self.load(&table.columns, table).await?;
                 if is_sparse(&selected) {
@@ -149,7 +145,7 @@ impl Block {
 
     async fn load(&self, wanted: &Arc<[Column]>, table: &TableScan) -> Result<Loaded> {
         let own = match self {
-            Block::RowGroup(file, _) => file.columns().clone(),
+            Block::Stored(file, _) => file.columns().clone(),
             Block::Tail(part) => part.columns().clone(),
             Block::Changed(rows) => rows.columns.clone(),
         };
@@ -158,8 +154,8 @@ impl Block {
             let place = own.iter().position(|own| own.number == column.number);
             values.push(match (place, self) {
                 (None, _) => None,
-                (Some(place), Block::RowGroup(file, row_group)) => {
-                    Some((place, table.files_from.decoded.column(file, *row_group, place).await?))
+                (Some(place), Block::Stored(file, section)) => {
+                    Some((place, table.files_from.decoded.column(file, *section, place).await?))
                 }
                 (Some(place), Block::Tail(part)) => Some((place, plain(&part.array(place)?))),
                 (Some(place), Block::Changed(rows)) => {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use datafusion::arrow::buffer::BooleanBuffer;
 use futures::TryFutureExt;
-use lake::{FileReader, ROW_GROUP_ROWS};
+use lake::{FileReader, ROW_GROUP_ROWS, Section};
 use quick_cache::sync::Cache;
 use quota::Cached;
 
@@ -16,8 +16,8 @@ use super::BATCH_ROWS;
 use super::packed::Packed;
 use crate::metrics::METRICS;
 
-/// A file, a row group, and one of the file's columns.
-type Key = (Arc<str>, usize, usize);
+/// A file, a section of it, and one of the file's columns.
+type Key = (Arc<str>, Section, usize);
 
 pub struct Decoded(Cache<Key, Kept, ByMemory>);
 
@@ -41,21 +41,21 @@ impl Decoded {
         self.0.weight()
     }
 
-    pub fn has(&self, file: &FileReader, row_group: usize, own: usize) -> bool {
-        self.0.contains_key(&(file.key().clone(), row_group, own))
+    pub fn has(&self, file: &FileReader, section: Section, own: usize) -> bool {
+        self.0.contains_key(&(file.key().clone(), section, own))
     }
 
     pub async fn column(
         &self,
         file: &FileReader,
-        row_group: usize,
+        section: Section,
         own: usize,
     ) -> Result<Arc<Packed>> {
         let decode = async {
             METRICS.columns_decoded.inc();
-            let all = BooleanBuffer::new_set(file.row_groups()[row_group].rows as usize);
+            let all = BooleanBuffer::new_set(file.index().rows_in(section));
             let column = Arc::from([file.columns()[own].clone()]);
-            let batches = file.read_selected(row_group, &column, all, BATCH_ROWS).await?;
+            let batches = file.read_selected(section, &column, all, BATCH_ROWS).await?;
             batches.map(|values| Ok(values?.arrays.remove(0))).collect::<Result<Vec<_>>>()
         };
         let keep = decode.map_ok(|batches| {
@@ -63,7 +63,7 @@ impl Decoded {
             let cached = Cached::new(column.bytes());
             (Arc::new(column), Arc::new(cached))
         });
-        Ok(quota::shared(lake::get_or_load(&self.0, &(file.key().clone(), row_group, own), keep))
+        Ok(quota::shared(lake::get_or_load(&self.0, &(file.key().clone(), section, own), keep))
             .await?
             .0)
     }

@@ -2,6 +2,7 @@
 //!
 //! Planning needs only the cut, so it never waits for the store.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use lake::{AddressMap, Condition, DataFile, FileReader, ROW_GROUP_ROWS, Values};
+use lake::{Condition, DataFile, FileIndex, FileReader, ROW_GROUP_ROWS, Section, Values};
 
 use super::block::Block;
 use super::filter::RowFilter;
@@ -35,8 +36,8 @@ const ROW_BYTES_MAX: usize = 512 << 20;
 
 #[derive(Clone)]
 pub enum Piece {
-    /// The row groups that begin among these rows.
-    File(Arc<DataFile>, Range<usize>),
+    /// The row groups that begin among these rows, and how many rows must be read of them.
+    File(Arc<DataFile>, Range<usize>, usize),
     Tail(Part),
 }
 
@@ -44,18 +45,21 @@ impl Piece {
     /// Those that statistics do not rule out.
     pub fn all(table: &TableScan, conditions: &Conditions) -> (Vec<Piece>, Tally) {
         let (mut pieces, mut tally) = (Vec::new(), Tally::default());
-        let mut wanted = table.data_files().filter(|it| it.statistics.may_meet(&conditions.files));
-        let own = table.only.as_ref().filter(|_| wanted.nth(OPENED_BY_ALL_MAX).is_some());
-        for file in table.data_files().filter(|file| own.is_none_or(|own| own.may_be_in(file))) {
+        let wanted = Vec::from_iter(table.files_for(&conditions.files));
+        let own = table.only.as_ref().filter(|_| wanted.len() > OPENED_BY_ALL_MAX);
+        tally.files_pruned = table.file_count() - wanted.len();
+        for file in wanted.into_iter().filter(|file| own.is_none_or(|own| own.may_be_in(file))) {
             let ranges = rows_to_read(file, &conditions.files, table);
             if ranges.is_empty() {
                 tally.files_pruned += 1;
                 continue;
             }
             tally.files += 1;
-            tally.file_rows += ranges.iter().map(Range::len).sum::<usize>();
+            tally.file_rows += ranges.iter().map(|(_, read)| read).sum::<usize>();
             let file = Arc::new(file.clone());
-            pieces.extend(ranges.into_iter().map(|rows| Piece::File(file.clone(), rows)));
+            pieces.extend(
+                ranges.into_iter().map(|(rows, read)| Piece::File(file.clone(), rows, read)),
+            );
         }
         for part in &table.tail {
             if part.statistics().may_meet(&conditions.tail) {
@@ -70,7 +74,7 @@ impl Piece {
 
     pub fn rows(&self) -> usize {
         match self {
-            Piece::File(_, rows) => rows.len(),
+            Piece::File(.., read) => *read,
             Piece::Tail(part) => part.live_rows(),
         }
     }
@@ -88,9 +92,13 @@ impl Scanning {
         table: TableScan,
         conditions: Conditions,
         filters: Arc<[RowFilter]>,
+        wants_rows: bool,
         threads: usize,
     ) -> LeafExec<Scanning> {
-        let (mut pieces, tally) = Piece::all(&table, &conditions);
+        let (mut pieces, tally) = match wants_rows {
+            true => Piece::all(&table, &conditions),
+            false => (vec![], table.tally(&conditions)),
+        };
         if table.sieves.iter().any(|(_, sieve)| sieve.is_descending()) {
             // Numbers and times tend to grow with the table.
             pieces.reverse();
@@ -110,39 +118,38 @@ pub fn row_bytes_max(context: &TaskContext) -> usize {
     }
 }
 
-/// Exactly the row groups that may meet the condition, if the file's index is at hand.
+/// The rows of each row group that may meet the condition, if the file's index is at hand, and how many of them
+/// must be read.
 pub fn rows_to_read(
     file: &DataFile,
     condition: &Condition,
     table: &TableScan,
-) -> Vec<Range<usize>> {
-    if !file.statistics.may_meet(condition) {
-        return Vec::new();
-    }
-    match (table.files_from.lake.index_in_memory(file), file.rows() as usize) {
-        (Some(index), _) => {
-            let own = candidates(&index.row_groups, &index.addresses, condition, table);
-            own.map(|(_, rows)| rows).collect()
-        }
-        (None, rows) => {
-            (0..rows).step_by(ROW_GROUP_ROWS).map(|at| at..rows.min(at + ROW_GROUP_ROWS)).collect()
-        }
-    }
+) -> Vec<(Range<usize>, usize)> {
+    let Some(index) = table.files_from.lake.index_in_memory(file) else {
+        let rows = file.rows() as usize;
+        let all = (0..rows).step_by(ROW_GROUP_ROWS).map(|at| at..rows.min(at + ROW_GROUP_ROWS));
+        return all.map(|rows| (rows.clone(), rows.len())).collect();
+    };
+    let read = |sections: Vec<Section>| sections.into_iter().map(|it| index.rows_in(it)).sum();
+    candidates(&index, 0..usize::MAX, condition, table).map(|(rows, it)| (rows, read(it))).collect()
 }
 
-/// The number and the rows of each row group that may meet the condition, and has rows of the scan's share.
+/// Each row group that begins `among` these rows, may meet the condition, and has rows of the scan's share:
+/// its rows, and what to read of it.
 pub fn candidates(
-    row_groups: &[lake::Statistics],
-    addresses: &AddressMap,
+    index: &FileIndex,
+    among: Range<usize>,
     condition: &Condition,
     table: &TableScan,
-) -> impl Iterator<Item = (usize, Range<usize>)> {
+) -> impl Iterator<Item = (Range<usize>, Vec<Section>)> {
     let mut end = 0;
-    row_groups.iter().enumerate().filter_map(move |(number, statistics)| {
+    index.row_groups.iter().enumerate().filter_map(move |(number, statistics)| {
         let rows = end..end + statistics.rows as usize;
         end = rows.end;
-        let is_own = || table.only.iter().all(|own| own.may_be_among(addresses, &rows));
-        (statistics.may_meet(condition) && is_own()).then_some((number, rows))
+        let sections =
+            among.contains(&rows.start).then(|| index.sections(number.into(), condition))?;
+        let is_own = || table.only.iter().all(|own| own.may_be_among(&index.addresses, &rows));
+        (!sections.is_empty() && is_own()).then_some((rows, sections))
     })
 }
 
@@ -151,16 +158,16 @@ pub async fn prefetch(
     table: &TableScan,
     filters: &[RowFilter],
     file: &FileReader,
-    row_groups: &[usize],
+    sections: &[Section],
 ) {
-    let of_one = async |row_group: usize| {
+    let of_one = async |section: Section| {
         let filtered = filters.iter().flat_map(|filter| filter.columns.iter());
         let own = table.columns.iter().chain(filtered).filter_map(|it| file.place_of(it.number));
         let cold =
-            Vec::from_iter(own.filter(|own| !table.files_from.decoded.has(file, row_group, *own)));
-        file.prefetch(row_group, &cold).await;
+            Vec::from_iter(own.filter(|own| !table.files_from.decoded.has(file, section, *own)));
+        file.prefetch(section, &cold).await;
     };
-    quota::shared(join_all(row_groups.iter().copied().map(of_one))).await;
+    quota::shared(join_all(sections.iter().copied().map(of_one))).await;
 }
 
 /// What one partition reads its pieces with.
@@ -169,39 +176,57 @@ struct PieceReader {
     condition: Arc<Condition>,
     filters: Arc<[RowFilter]>,
     row_groups_read: Count,
+    strays_read: Count,
     row_bytes_max: usize,
 }
 
 impl PieceReader {
+    /// With what the sieves rule out by now.
+    fn wanted(&self) -> Cow<'_, Condition> {
+        match self.table.sieves.is_empty() {
+            true => Cow::Borrowed(&self.condition),
+            false => {
+                Cow::Owned(Condition::All(vec![self.table.sifting(), (*self.condition).clone()]))
+            }
+        }
+    }
+
     async fn open(self: Arc<Self>, piece: Piece) -> anyhow::Result<Vec<Block>> {
         Ok(match piece {
-            Piece::File(file, _) if !self.table.may_pass(&file.statistics) => vec![],
-            Piece::File(file, piece) => {
+            Piece::File(file, ..) if !file.statistics.may_meet(&self.table.sifting()) => vec![],
+            Piece::File(file, piece, _) => {
                 let file =
                     Arc::new(quota::shared(self.table.files_from.lake.open_file(&file)).await?);
-                let own =
-                    candidates(file.row_groups(), file.addresses(), &self.condition, &self.table);
-                let own = own.filter(|(_, rows)| piece.contains(&rows.start));
-                let own =
-                    own.filter(|(number, _)| self.table.may_pass(&file.row_groups()[*number]));
-                let own = Vec::from_iter(own.map(|(number, _)| number));
+                let own = Vec::from_iter(
+                    candidates(file.index(), piece, &self.wanted(), &self.table)
+                        .flat_map(|it| it.1),
+                );
                 prefetch(&self.table, &self.filters, &file, &own).await;
-                own.into_iter().map(|number| Block::RowGroup(file.clone(), number)).collect()
+                own.into_iter().map(|section| Block::Stored(file.clone(), section)).collect()
             }
             Piece::Tail(part) => vec![Block::Tail(part)],
         })
+    }
+
+    /// A sort's sieve may have become finer since the block was opened.
+    fn still_wanted(&self, block: Block) -> Vec<Block> {
+        match block {
+            Block::Stored(file, section) if !self.table.sieves.is_empty() => {
+                let own = file.index().sections(section, &self.wanted());
+                own.into_iter().map(|section| Block::Stored(file.clone(), section)).collect()
+            }
+            _ => vec![block],
+        }
     }
 
     async fn read(
         self: Arc<Self>,
         block: Block,
     ) -> anyhow::Result<BoxStream<'static, anyhow::Result<Values>>> {
-        if let Block::RowGroup(file, number) = &block {
-            // A sort's sieve may have become finer since it was opened.
-            if !self.table.may_pass(&file.row_groups()[*number]) {
-                return Ok(stream::empty().boxed());
-            }
-            self.row_groups_read.add(1);
+        match &block {
+            Block::Stored(_, Section { bundle: None, .. }) => self.row_groups_read.add(1),
+            Block::Stored(file, bundle) => self.strays_read.add(file.index().rows_in(*bundle)),
+            _ => {}
         }
         // A block that gives no rows must still let the query be stopped, and others run.
         tokio::task::yield_now().await;
@@ -229,11 +254,14 @@ impl Leaf for Scanning {
             condition: self.condition.clone(),
             filters: self.filters.clone(),
             row_groups_read: counter("row_groups_read"),
+            strays_read: counter("strays_read"),
             row_bytes_max: row_bytes_max(context),
         });
-        let opener = reader.clone();
+        let (opener, chooser) = (reader.clone(), reader.clone());
         let opened = pieces.opened(move |it| opener.clone().open(it));
-        let blocks = opened.map_ok(|blocks| stream::iter(blocks).map(anyhow::Ok)).try_flatten();
+        let each = |blocks: Vec<Block>| stream::iter(blocks).map(anyhow::Ok);
+        let blocks = opened.map_ok(each).try_flatten();
+        let blocks = blocks.map_ok(move |it| each(chooser.still_wanted(it))).try_flatten();
         let values = blocks.and_then(move |block| reader.clone().read(block)).try_flatten();
 
         let (schema, baseline) = (self.table.arrow(), BaselineMetrics::new(metrics, partition));

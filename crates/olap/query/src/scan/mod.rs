@@ -16,7 +16,6 @@ mod stripes;
 pub mod totals;
 mod withheld;
 
-use std::borrow::Borrow;
 use std::cmp::Ordering::{Equal, Greater, Less};
 use std::fmt;
 use std::sync::Arc;
@@ -45,6 +44,8 @@ pub use stripes::Stripes;
 use totals::{History, Kept, Standing};
 
 const BATCH_ROWS: usize = 8192;
+/// The rows of more files than this are only estimated, until a scan is to read them.
+const FILES_COUNTED_MAX: usize = 256;
 
 /// Where the node's scans get the lake's rows from.
 pub struct Files {
@@ -145,54 +146,83 @@ impl TableScan {
 
     /// About so many.
     pub fn rows(&self) -> usize {
-        let stored: u64 = self.data_files().map(DataFile::live_rows).sum();
+        let stored = self.stored_rows();
         let born: usize = self.tail.iter().map(Part::live_rows).sum();
         let ended: usize = self.ended.iter().map(|addresses| addresses.len()).sum();
         (stored as usize).saturating_sub(ended) + born
     }
 
+    /// The live rows of the cut's files.
+    fn stored_rows(&self) -> u64 {
+        self.files.as_ref().map_or(0, |it| it.live_rows())
+    }
+
     /// See [`sql::Storage::range`].
     pub fn range(&self, column: usize) -> Option<(i128, i128)> {
-        let all = self.data_files().map(|file| &file.statistics);
-        let all = all.map(Borrow::borrow).chain(self.tail.iter().map(Part::statistics));
-        let ends = all.filter_map(|statistics: &lake::Statistics| {
-            let own = statistics.column(self.columns[column].number)?;
-            let (Bound::Integer(low), Bound::Integer(high)) =
-                own.lower.as_ref().zip(own.upper.as_ref())?
-            else {
-                return None;
-            };
-            Some((*low, *high))
-        });
+        let number = self.columns[column].number;
+        let stored = self.files.iter().filter_map(|it| it.ends(number));
+        let ends = stored.chain(self.tail.iter().filter_map(|it| it.statistics().ends(number)));
         ends.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
     }
 
     pub fn rows_to_read(&self, filters: &[Expr]) -> usize {
-        Piece::all(self, &self.conditions(filters)).1.rows()
+        self.tally(&self.conditions(filters)).rows()
     }
 
-    /// False if a sieve's range rules out all the rows of a file or a row group.
-    fn may_pass(&self, statistics: &lake::Statistics) -> bool {
-        self.sieves.iter().all(|(column, sieve)| {
+    /// Without a pass over very many files.
+    fn tally(&self, conditions: &Conditions) -> Tally {
+        self.rough_tally(conditions).unwrap_or_else(|| Piece::all(self, conditions).1)
+    }
+
+    /// `None` if so few files may meet the conditions that they can be looked at.
+    fn rough_tally(&self, conditions: &Conditions) -> Option<Tally> {
+        let stored = self.files.as_ref().filter(|it| it.file_count() > FILES_COUNTED_MAX)?;
+        let (files, rows) = stored.estimate_for(&conditions.files);
+        let in_tail = Piece::all(&TableScan { files: None, ..self.clone() }, conditions).1;
+        let nodes = self.nodes();
+        let (files_pruned, file_rows) = (stored.file_count() - files, rows as usize / nodes);
+        (files > FILES_COUNTED_MAX).then_some(Tally { files, files_pruned, file_rows, ..in_tail })
+    }
+
+    /// Among how many its rows are shared.
+    pub fn nodes(&self) -> usize {
+        match &self.only {
+            Some(Selection::Stripes(own)) => own.share.present.len(),
+            _ => 1,
+        }
+    }
+
+    /// What the files' rows meet that pass the sieves as they are by now.
+    fn sifting(&self) -> Condition {
+        let of_sieve = |(column, sieve): &(Arc<[Column]>, Arc<Sieve>)| {
             let is_known = self.files.iter().any(|it| it.has_statistics_for(&column[0]));
-            let Some((range, passes_nulls)) = sieve.range().filter(|_| is_known) else {
-                return true;
-            };
-            let may_be = |test| statistics.may_meet(&Condition::Column(column[0].number, test));
+            let (range, passes_nulls) = sieve.range().filter(|_| is_known)?;
+            let is = |test| Condition::Column(column[0].number, test);
             let reaches = |order, end: &i128| {
-                [order, Equal].into_iter().any(|it| may_be(Test::Is(it, Bound::Integer(*end))))
+                Condition::Any(
+                    [order, Equal].map(|it| is(Test::Is(it, Bound::Integer(*end)))).into(),
+                )
             };
-            reaches(Greater, range.start()) && reaches(Less, range.end())
-                || passes_nulls && may_be(Test::IsNull)
-        })
+            let within =
+                Condition::All(vec![reaches(Greater, range.start()), reaches(Less, range.end())]);
+            Some(Condition::Any(
+                [within].into_iter().chain(passes_nulls.then(|| is(Test::IsNull))).collect(),
+            ))
+        };
+        Condition::All(self.sieves.iter().filter_map(of_sieve).collect())
     }
 
     fn arrow(&self) -> SchemaRef {
         arrow_schema(&self.columns)
     }
 
-    fn data_files(&self) -> impl Iterator<Item = &DataFile> {
-        self.files.iter().flat_map(|table| table.files())
+    fn file_count(&self) -> usize {
+        self.files.as_ref().map_or(0, |it| it.file_count())
+    }
+
+    /// Those that statistics do not rule out.
+    fn files_for<'a>(&'a self, condition: &'a Condition) -> impl Iterator<Item = &'a DataFile> {
+        self.files.iter().flat_map(|table| table.files_for(condition))
     }
 
     /// What statistics can tell of these filters. Bounds from before a column changed its type tell
@@ -236,7 +266,7 @@ impl TableProvider for TableScan {
         session: &dyn Session,
         projection: Option<&Vec<usize>>,
         filters: &[Expr],
-        _limit: Option<usize>,
+        limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let columns = match projection {
             Some(wanted) => wanted.iter().map(|at| self.columns[*at].clone()).collect(),
@@ -246,7 +276,8 @@ impl TableProvider for TableScan {
         let own = own.collect::<Result<_>>()?;
         let (table, threads) =
             (TableScan { columns, ..self.clone() }, session.config().target_partitions());
-        Ok(Arc::new(Scanning::plan(table, self.conditions(filters), own, threads)))
+        let (conditions, wants_rows) = (self.conditions(filters), limit != Some(0));
+        Ok(Arc::new(Scanning::plan(table, conditions, own, wants_rows, threads)))
     }
 }
 
@@ -257,6 +288,6 @@ fn batch_of(schema: &SchemaRef, Values { rows, arrays }: Values) -> Result<Recor
 
 impl fmt::Debug for TableScan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} files and {} tail batches", self.data_files().count(), self.tail.len())
+        write!(f, "{} files and {} tail batches", self.file_count(), self.tail.len())
     }
 }

@@ -65,7 +65,7 @@ impl Part {
         let rows = Rows {
             columns,
             values: space.keep(arrays)?,
-            statistics: Statistics { rows: live_rows as u64, columns: known },
+            statistics: Statistics::new(live_rows as u64, known),
             _addresses_charge: space.charge_addresses(size_of_val(&*addresses))?,
             addresses: addresses.into(),
             first_step: Lsn(first),

@@ -90,7 +90,8 @@ impl TableProvider for TotalsTable {
         _: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         // The source checks the reader's privileges here, whoever made the totals that are kept.
-        let rows = self.source.scan(session, Some(&self.projection), &self.filters, None).await?;
+        let rows =
+            self.source.scan(session, Some(&self.projection), &self.filters, Some(0)).await?;
         Ok(self.route.clone().plan(&*rows, session.config().target_partitions()))
     }
 }

@@ -19,7 +19,6 @@ use datafusion::physical_plan::metrics::{Count, MetricBuilder};
 use datafusion::physical_plan::stream::RecordBatchReceiverStreamBuilder;
 use datafusion::physical_plan::{ExecutionPlan, displayable};
 use itertools::{Either, Itertools};
-use lake::DataFile;
 use parking_lot::Mutex;
 use sql::{KeptTotals, Recipe, RouteToTotals, Totals};
 
@@ -56,7 +55,7 @@ pub struct TableTotals {
 struct Journey {
     question: Arc<Question>,
     goal: Arc<Side>,
-    scan: Route,
+    scan_rows: usize,
     /// With the route from there, if that is shorter than the scan.
     start: Option<(Arc<Total>, Route)>,
     /// `None` if the outcome is not to be kept.
@@ -66,7 +65,7 @@ struct Journey {
 impl TableTotals {
     /// See [`sql::Storage::kept_totals`].
     pub fn of(table: &TableScan, signature: String, statement: u64) -> Option<Arc<dyn KeptTotals>> {
-        let aggregate = match table.data_files().map(DataFile::live_rows).sum() {
+        let aggregate = match table.stored_rows() {
             ..TOTALLED_ROWS_MIN => None,
             _ => Some(table.files_from.kept.aggregate(table, signature, statement)?),
         };
@@ -96,8 +95,8 @@ impl KeptTotals for TableTotals {
         let question = Arc::new(Question { recipe, projection: projection.to_vec(), filters });
         let (goal, kept) =
             (Side::new(self.table.clone(), &question, span.into())?, &self.table.files_from.kept);
-        let (scan, mut start) = (Route::scan(&goal), None);
-        let mut shortest = scan.rows();
+        let (scan_rows, mut start) = (Route::rows_of_scan(&goal), None);
+        let mut shortest = scan_rows;
         for total in self.aggregate.iter().flat_map(|aggregate| kept.totals_of(aggregate)) {
             if let Some(route) =
                 Route::from(&total, &question, &goal)?.filter(|it| it.rows() < shortest)
@@ -108,7 +107,7 @@ impl KeptTotals for TableTotals {
         let keeping = self.aggregate.clone().zip(self.table.standing.as_ref());
         let keeping =
             keeping.map(|(aggregate, at)| (aggregate, kept.history.watch(at, &goal.columns())));
-        Ok(Arc::new(Journey { question, goal, scan, start, keeping }))
+        Ok(Arc::new(Journey { question, goal, scan_rows, start, keeping }))
     }
 }
 
@@ -116,11 +115,12 @@ impl RouteToTotals for Journey {
     fn rows_to_read(&self) -> usize {
         let from_start =
             |(total, route): &(Arc<Total>, Route)| total.sums.by_group.groups() + route.rows();
-        self.start.as_ref().map_or_else(|| self.scan.rows(), from_start)
+        self.start.as_ref().map_or(self.scan_rows, from_start)
     }
 
     fn plan(self: Arc<Self>, scan: &dyn ExecutionPlan, threads: usize) -> Arc<dyn ExecutionPlan> {
-        let Route(tasks) = self.start.as_ref().map_or(&self.scan, |(_, route)| route).clone();
+        let Route(tasks) =
+            self.start.as_ref().map_or_else(|| Route::scan(&self.goal), |(_, route)| route.clone());
         let shown = displayable(scan).one_line().to_string().trim_end().to_owned();
         let schema = self.question.recipe.schema.clone();
         Arc::new(LeafExec::new(TotalsLeaf { journey: self, shown }, schema, tasks, threads))
@@ -153,7 +153,7 @@ impl Journey {
             rows: self.goal.whole.clone(),
             at,
             sums: sums.clone(),
-            scan_rows: self.scan.rows(),
+            scan_rows: self.scan_rows,
             made: Instant::now(),
             line,
             _watch: watch,
@@ -199,11 +199,11 @@ struct Partition {
 
 impl Partition {
     fn totaller(&self, is_scan: bool) -> anyhow::Result<Totaller> {
-        let Journey { question, scan, keeping, .. } = &*self.journey;
+        let Journey { question, scan_rows, keeping, .. } = &*self.journey;
         let outlet = is_scan.then(|| Outlet {
             output: self.output.clone(),
             aggregate: keeping.as_ref().map(|it| it.0.clone()),
-            telling_rows: TELLING_ROWS.max(scan.rows() / TELLING_SHARE),
+            telling_rows: TELLING_ROWS.max(scan_rows / TELLING_SHARE),
             is_used: false,
         });
         let plain = Totaller::new(&question.recipe, self.bytes_max, self.row_bytes_max)?;
@@ -276,7 +276,7 @@ impl Partition {
             .and_then(|changes| moved(start, changes).inspect_err(upkeep::report_wrong).ok())
         else {
             journey.kept().disown(start);
-            let tasks = Pieces::of(journey.scan.0.iter().map(|(task, _)| task.clone()));
+            let tasks = Pieces::of(Route::scan(&journey.goal).0.into_iter().map(|(task, _)| task));
             return self.scan(tasks, &Mutex::default(), 1).await;
         };
         METRICS.totals.with_label_values(&["moved"]).inc();

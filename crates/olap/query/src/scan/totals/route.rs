@@ -4,7 +4,6 @@
 //! A scan is the route from no rows. Nothing here waits for the store.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::common::Result;
@@ -93,11 +92,11 @@ impl Side {
     }
 
     /// The files and parts that statistics do not rule out, each with the rows that must be read of it.
-    fn stored(&self, conditions: &Conditions) -> impl Iterator<Item = (Stored, usize)> {
+    fn stored<'a>(&'a self, conditions: &'a Conditions) -> impl Iterator<Item = (Stored, usize)> {
         let is_own = |file: &&DataFile| self.table.only.iter().all(|own| own.may_be_in(file));
-        let files = self.table.data_files().filter(is_own).filter_map(|file| {
+        let files = self.table.files_for(&conditions.files).filter(is_own).filter_map(|file| {
             let rows =
-                rows_to_read(file, &conditions.files, &self.table).iter().map(Range::len).sum();
+                rows_to_read(file, &conditions.files, &self.table).iter().map(|it| it.1).sum();
             (rows > 0).then(|| (Stored::File(file.clone().into()), rows))
         });
         let parts =
@@ -137,6 +136,13 @@ impl Route {
         let task =
             |(stored, rows)| (Task::Compare(EitherOrBoth::Right((side.clone(), stored))), rows);
         Route(side.stored(&side.wanted).map(task).collect())
+    }
+
+    /// About those of [`Route::scan`], without a pass over very many files.
+    pub fn rows_of_scan(side: &Arc<Side>) -> usize {
+        side.table
+            .rough_tally(&side.wanted)
+            .map_or_else(|| Route::scan(side).rows(), |it| it.rows())
     }
 
     /// It takes all the rows back.

@@ -49,8 +49,8 @@ pub struct Outlet {
     pub is_used: bool,
 }
 
-/// Each with its number in its file.
-type Blocks = Vec<(usize, Block)>;
+/// Each with its place in its file, in their order.
+type Blocks = Vec<(lake::Section, Block)>;
 
 /// A task whose files are open.
 enum Opened {
@@ -67,17 +67,17 @@ async fn blocks(
     fetches: bool,
 ) -> Result<Blocks> {
     let file = match stored {
-        Stored::Tail(part) => return Ok(vec![(0, Block::Tail(part.clone()))]),
+        Stored::Tail(part) => return Ok(vec![(0.into(), Block::Tail(part.clone()))]),
         Stored::File(file) => {
             Arc::new(quota::shared(side.table.files_from.lake.open_file(file)).await?)
         }
     };
-    let own = candidates(file.row_groups(), file.addresses(), &wanted.files, &side.table);
-    let own = Vec::from_iter(own.map(|(number, _)| number));
+    let own = candidates(file.index(), 0..usize::MAX, &wanted.files, &side.table);
+    let own = Vec::from_iter(own.flat_map(|(_, sections)| sections));
     if fetches {
         prefetch(&side.table, &[&*side.sliding, &*side.fixed].concat(), &file, &own).await;
     }
-    Ok(own.into_iter().map(|number| (number, Block::RowGroup(file.clone(), number))).collect())
+    Ok(own.into_iter().map(|section| (section, Block::Stored(file.clone(), section))).collect())
 }
 
 async fn open(task: Task) -> Result<Opened> {

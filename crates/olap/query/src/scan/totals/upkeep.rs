@@ -101,17 +101,17 @@ async fn advance(total: &Total, positions: &Positions) -> Result<()> {
     let goal = Side::new(rows, &total.question, total.span.clone())?;
     let keeping = Some((total.aggregate.clone(), positions.history.watch(&at, &goal.columns())));
     let route = Route::from(total, &total.question, &goal)?.context("the table was altered")?;
-    let (question, scan) = (total.question.clone(), Route::scan(&goal));
+    let (question, scan_rows) = (total.question.clone(), Route::rows_of_scan(&goal));
     if !route.0.is_empty() {
         let line = &mut *total.line.lock();
         line.upkeep_rows += route.rows() + total.sums.by_group.groups();
-        let allowed = scan.rows() * SCANS_OF_UPKEEP_MAX.min(line.uses + 1);
-        ensure!(route.rows() <= scan.rows(), "a scan is shorter");
+        let allowed = scan_rows * SCANS_OF_UPKEEP_MAX.min(line.uses + 1);
+        ensure!(route.rows() <= scan_rows, "a scan is shorter");
         ensure!(line.upkeep_rows <= allowed, Unused);
         METRICS.totals.with_label_values(&["advanced"]).inc();
     }
     let sums = moved(total, changes(total, route).await?).inspect_err(report_wrong)?;
-    Journey { question, goal, scan, start: None, keeping }.keep(
+    Journey { question, goal, scan_rows, start: None, keeping }.keep(
         &sums,
         total.line.clone(),
         Some(total),
