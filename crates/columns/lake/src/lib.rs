@@ -38,8 +38,8 @@ pub use addresses::AddressMap;
 pub use bucket::{Lost, Request, Unavailable, Uploads, stuck_request, unreadable_object};
 pub use cut::{Cut, DataFile, Shown, Stamp, StoredFile, Table, Unfinished};
 pub use data_file::{
-    ColumnChunk, DecimalType, FileIndex, FileReader, FileWriter, Forms, LiveRows, ROW_GROUP_ROWS,
-    Section, Values,
+    Coded, ColumnChunk, DecimalType, FileIndex, FileReader, FileWriter, Forms, LiveRows, Meaning,
+    ROW_GROUP_ROWS, Section, Values, WholeColumn,
 };
 pub use digest::{Digest, StoredRows};
 pub use extent::Extent;

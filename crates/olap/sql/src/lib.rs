@@ -20,6 +20,7 @@ mod physical;
 mod plan;
 mod prepared;
 mod query;
+mod repeats;
 mod scatter;
 mod session;
 mod statement;

@@ -15,13 +15,16 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
 use parquet::arrow::{ProjectionMask, arrow_reader::ArrowReaderMetadata};
+use parquet::basic::Type as Physical;
 use parquet::file::metadata::{
     ColumnChunkMetaData, FileMetaData, ParquetMetaData, RowGroupMetaData,
 };
+use parquet::file::serialized_reader::SerializedPageReader;
+use parquet::schema::types::{ColumnDescriptor, Type as ParquetType};
 use rows::Column;
 use serde::{Deserialize, Serialize};
 
-use super::layout::{Layout, Place};
+use super::layout::{Layout, Place, compression};
 use super::{FileIndex, Form, Forms, ROW_GROUP_ROWS};
 use crate::cut::DataFile;
 use crate::extent::Extent;
@@ -42,7 +45,7 @@ pub struct Shape {
     #[serde(deserialize_with = "types::added::since::<7, _, _>")]
     detail_bytes: u64,
     #[serde(deserialize_with = "types::added::since::<7, _, _>")]
-    form: Form,
+    pub(super) form: Form,
 }
 
 /// A [`ColumnChunk`] of a file that is known.
@@ -139,6 +142,23 @@ impl ChunkBytes {
             rows.extend(numbered.filter(|(at, _)| texts.is_valid(*at)).map(|(_, row)| row));
         }
         Ok(rows)
+    }
+
+    /// Those of its values. `None` if it has details or overflowed values too.
+    pub(super) fn bare_pages(&self, column: &Column) -> Option<SerializedPageReader<Bytes>> {
+        let Shape { rows, value_bytes, form, .. } = self.shape;
+        let is_sound = form.is_known_for(column) && rows as usize <= ROW_GROUP_ROWS;
+        if !is_sound || value_bytes != self.bytes.len() as u64 {
+            return None;
+        }
+        // Pages are found and unpacked alike, whatever their field.
+        let field = ParquetType::primitive_type_builder("", Physical::INT64).build().ok()?;
+        let field = ColumnDescriptor::new(field.into(), 1, 0, "".into());
+        let place = ColumnChunkMetaData::builder(field.into())
+            .set_compression(compression().ok()?)
+            .set_total_compressed_size(value_bytes.cast_signed());
+        let bytes = Arc::new(self.bytes.clone());
+        SerializedPageReader::new(bytes, &place.build().ok()?, rows as usize, None).ok()
     }
 
     pub(super) fn decoder(&self, column: &Column, batch_rows: usize) -> Result<ChunkDecoder> {

@@ -18,7 +18,7 @@ use crate::iceberg::{ColumnFields, Field, Type};
 
 /// A column chunk whose dictionary outgrows this goes on without one.
 const NUMBER_DICTIONARY_BYTES: usize = 8 << 10;
-const TEXT_DICTIONARY_BYTES: usize = 256 << 10;
+pub const TEXT_DICTIONARY_BYTES: usize = 256 << 10;
 
 /// The encoder takes a megabyte for each column before its first value.
 const DELTA_COLUMNS_MAX: usize = 64;

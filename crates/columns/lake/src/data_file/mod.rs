@@ -6,10 +6,12 @@
 
 mod batches;
 mod chunk;
+mod codes;
 mod conversion;
 mod form;
 mod layout;
 mod overflow;
+mod pages;
 mod reader;
 mod row_group;
 mod strays;
@@ -31,6 +33,7 @@ use crate::cut::LiveInStripe;
 use crate::statistics::{ColumnStatistics, Statistics};
 pub use chunk::{ChunkBytes, ColumnChunk};
 use chunk::{ChunkPlace, Chunks};
+pub use codes::{Coded, Meaning, WholeColumn};
 pub use form::{DECIMAL_DIGITS, DecimalType, Form, Forms, MONEY_DECIMAL};
 pub use reader::{FileReader, LiveRows, Values};
 pub use strays::Section;

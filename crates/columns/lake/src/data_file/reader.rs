@@ -13,7 +13,7 @@ use rows::{Column, HeapAddress};
 
 use super::chunk::{ChunkDecoder, ChunkPlace, Chunks};
 use super::layout::Layout;
-use super::{ChunkBytes, FileIndex, Section};
+use super::{ChunkBytes, FileIndex, Section, WholeColumn};
 use crate::cut::{DataFile, EndedRows};
 use crate::extent::{Blob, Extent};
 use crate::reader::Lake;
@@ -124,6 +124,28 @@ impl FileReader {
             batch_rows,
             live,
         })
+    }
+
+    /// All of a section's values of one of its own columns, in batches unless there is a quicker way.
+    pub async fn read_column(
+        &self,
+        section: Section,
+        own: usize,
+        batch_rows: usize,
+    ) -> Result<WholeColumn> {
+        let (chunk, column) = (self.chunks(section, &[own]).await?.remove(0), &self.columns()[own]);
+        let ends = self.row_groups()[section.row_group].ends(column.number);
+        if let Some(whole) = chunk.whole(column, ends, batch_rows) {
+            return Ok(whole);
+        }
+        let decode = || {
+            let (mut decoder, rows) =
+                (chunk.decoder(column, batch_rows)?, self.index.rows_in(section));
+            let all = (0..rows).step_by(batch_rows).map(|at| batch_rows.min(rows - at));
+            all.map(|rows| decoder.next(column, &BooleanBuffer::new_set(rows)))
+                .collect::<Result<_>>()
+        };
+        decode().map(WholeColumn::Plain).with_context(|| format!("cannot read {}", self.key()))
     }
 
     /// Among its own columns, unless the file is older than the column with this number.

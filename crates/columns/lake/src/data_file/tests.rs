@@ -18,7 +18,7 @@ use types::{
     Array, ColumnBuilder, Dimension, EnumType, Interval, NumericShape, PgType, TimeTz, Value,
 };
 
-use super::{DecimalType, FileWriter, Forms};
+use super::{Coded, DecimalType, FileWriter, Forms, Meaning, WholeColumn};
 use crate::{Bound, CacheLimits, Condition, DataFile, Lake, Test};
 
 fn decimal(precision: u16, scale: i16) -> PgType {
@@ -281,4 +281,99 @@ async fn strays_stand_in_for_their_row_groups_with_every_wanted_row_and_value() 
         }
     }
     assert!(read_in_bundles > 100, "{read_in_bundles}");
+}
+
+/// The column as a scan gets it, and whether without the library.
+async fn whole(columns: &Arc<[Column]>, array: &ArrayRef) -> (ArrayRef, bool) {
+    let (lake, file) = lake_with(columns, vec![array.clone()]).await;
+    let reader = lake.open_file(&file).await.unwrap();
+    let joined = |all: Vec<ArrayRef>| {
+        assert!(all[..all.len() - 1].iter().all(|it| it.len() == 700));
+        arrow_select::concat::concat(&Vec::from_iter(all.iter().map(|it| &**it))).unwrap()
+    };
+    match reader.read_column(0.into(), 0, 700).await.unwrap() {
+        WholeColumn::Plain(all) => (joined(all), false),
+        WholeColumn::Wide(all) => (joined(all), true),
+        WholeColumn::Coded(Coded { codes, greatest, meaning }) => {
+            let codes = arrow_cast::cast(&codes, &arrow_schema::DataType::UInt32).unwrap();
+            let codes =
+                arrow_array::cast::as_primitive_array::<arrow_array::types::UInt32Type>(&codes);
+            assert!(codes.iter().flatten().all(|code| code <= greatest));
+            match meaning {
+                Meaning::PlaceIn(values) => {
+                    (arrow_select::take::take(&values, codes, None).unwrap(), true)
+                }
+                Meaning::AddedTo(least, ty) => {
+                    assert_eq!(ty, columns[0].pg_type.arrow());
+                    (
+                        integers(
+                            &columns[0].pg_type,
+                            codes.iter().map(|it| Some(least + i128::from(it?))),
+                        ),
+                        true,
+                    )
+                }
+            }
+        }
+    }
+}
+
+fn integers(ty: &PgType, all: impl Iterator<Item = Option<i128>>) -> ArrayRef {
+    use arrow_array::{Decimal128Array, Int16Array, Int32Array, Int64Array};
+    match ty.arrow().primitive_width() {
+        Some(2) => Arc::new(Int16Array::from_iter(all.map(|it| Some(it? as i16)))),
+        Some(4) => Arc::new(Int32Array::from_iter(all.map(|it| Some(it? as i32)))),
+        Some(8) => Arc::new(Int64Array::from_iter(all.map(|it| Some(it? as i64)))),
+        _ => Arc::new(Decimal128Array::from_iter(all).with_data_type(ty.arrow())),
+    }
+}
+
+#[test]
+fn a_column_read_into_codes_has_every_types_values() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for ty in scalar_types().into_iter().flat_map(|ty| [ty.array().unwrap(), ty]) {
+        let columns: Arc<[Column]> = [Column::new(1, "own", ty.clone())].into();
+        proptest!(ProptestConfig::with_cases(16), |(values in prop::collection::vec(values(&ty), 1..6))| {
+            let array = ColumnBuilder::collect(&ty, &values).unwrap();
+            prop_assert_eq!(&runtime.block_on(whole(&columns, &array)).0, &array);
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_column_read_into_codes_has_its_values_in_every_encoding_and_width() {
+    use PgType::*;
+    let types =
+        [(Int2, 16), (Int4, 32), (Int8, 64), (Date, 26), (Timestamptz(None), 57), (Time(None), 35)];
+    let types = types.into_iter().chain([(decimal(9, 2), 30), (decimal(18, 2), 60), (Text, 18)]);
+    let (mut quick, mut all) = (0, 0);
+    for (ty, bits) in
+        types.flat_map(|(ty, bits_max)| (0..=bits_max).map(move |it| (ty.clone(), it)))
+    {
+        let random = &mut StdRng::seed_from_u64(all);
+        let rows = *[1, 33, 2049, 25_000, 45_001].choose(random).unwrap();
+        let (nulls, repeats) = [(0.0, 0.0), (0.0, 0.0), (0.001, 0.9), (0.5, 0.0), (0.97, 0.5)]
+            [random.random_range(0..5)];
+        let (least, mut last) = (if matches!(ty, Time(_)) { 0 } else { -(1i128 << bits) / 2 }, 0);
+        let numbers = (0..rows).map(|row| {
+            last = if random.random_bool(repeats) {
+                last
+            } else {
+                random.random_range(0..1i128 << bits)
+            };
+            // A whole page may have no value.
+            (!random.random_bool(nulls) && (nulls < 0.9 || row > 21_000 || row == 0))
+                .then_some(least + last)
+        });
+        let array: ArrayRef = match ty {
+            Text => Arc::new(arrow_array::StringViewArray::from_iter(
+                numbers.map(|it| Some(format!("{:é>7}", it?))),
+            )),
+            _ => integers(&ty, numbers),
+        };
+        let (found, is_quick) = whole(&[Column::new(1, "own", ty.clone())].into(), &array).await;
+        assert!(*found == *array, "{ty} of {bits} bits");
+        (quick, all) = (quick + u64::from(is_quick), all + 1);
+    }
+    assert!(quick > all * 8 / 10, "{quick} of {all}");
 }

@@ -6,9 +6,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use datafusion::arrow::buffer::BooleanBuffer;
-use futures::TryFutureExt;
-use lake::{FileReader, ROW_GROUP_ROWS, Section};
+use lake::{FileReader, ROW_GROUP_ROWS, Section, WholeColumn};
 use quick_cache::sync::Cache;
 use quota::Cached;
 
@@ -51,18 +49,16 @@ impl Decoded {
         section: Section,
         own: usize,
     ) -> Result<Arc<Packed>> {
-        let decode = async {
+        let keep = async {
             METRICS.columns_decoded.inc();
-            let all = BooleanBuffer::new_set(file.index().rows_in(section));
-            let column = Arc::from([file.columns()[own].clone()]);
-            let batches = file.read_selected(section, &column, all, BATCH_ROWS).await?;
-            batches.map(|values| Ok(values?.arrays.remove(0))).collect::<Result<Vec<_>>>()
-        };
-        let keep = decode.map_ok(|batches| {
-            let column = Packed::of(batches);
+            let column = match file.read_column(section, own, BATCH_ROWS).await? {
+                WholeColumn::Coded(coded) => Packed::Coded(coded.into()),
+                WholeColumn::Wide(batches) => Packed::Plain(batches),
+                WholeColumn::Plain(batches) => Packed::of(batches),
+            };
             let cached = Cached::new(column.bytes());
-            (Arc::new(column), Arc::new(cached))
-        });
+            Ok((Arc::new(column), Arc::new(cached)))
+        };
         Ok(quota::shared(lake::get_or_load(&self.0, &(file.key().clone(), section, own), keep))
             .await?
             .0)

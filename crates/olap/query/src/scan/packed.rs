@@ -16,6 +16,7 @@ use datafusion::arrow::datatypes::{
     ArrowNativeTypeOp, ArrowPrimitiveType, DataType, Decimal128Type, Int32Type, Int64Type,
     UInt8Type, UInt16Type, UInt32Type,
 };
+use lake::Meaning;
 use num_traits::AsPrimitive;
 use types::disk::Withheld;
 
@@ -30,16 +31,12 @@ pub enum Packed {
     Coded(Coded),
 }
 
-pub struct Coded {
-    /// Unsigned, with the column's nulls.
-    codes: ArrayRef,
-    greatest: u32,
-    meaning: Meaning,
-}
+pub struct Coded(lake::Coded);
 
-enum Meaning {
-    AddedTo(i128, DataType),
-    PlaceIn(ArrayRef),
+impl From<lake::Coded> for Coded {
+    fn from(coded: lake::Coded) -> Coded {
+        Coded(coded)
+    }
 }
 
 macro_rules! with_codes {
@@ -64,16 +61,23 @@ impl Packed {
             Some(DataType::Utf8View) => by_places(&batches),
             _ => None,
         };
-        coded.map_or(Packed::Plain(batches), Packed::Coded)
+        coded.map_or(Packed::Plain(batches), |it| Packed::Coded(Coded(it)))
     }
 
     pub fn bytes(&self) -> usize {
         match self {
-            Packed::Plain(batches) => batches.iter().map(Array::get_array_memory_size).sum(),
-            Packed::Coded(Coded { codes, meaning: Meaning::PlaceIn(values), .. }) => {
-                codes.get_array_memory_size() + values.get_array_memory_size()
+            // Integers may be slices of one array.
+            Packed::Plain(batches)
+                if let Some(width) =
+                    batches.first().and_then(|it| it.data_type().primitive_width()) =>
+            {
+                rows_of(batches) * (8 * width + 1) / 8
             }
-            Packed::Coded(coded) => coded.codes.get_array_memory_size(),
+            Packed::Plain(batches) => batches.iter().map(Array::get_array_memory_size).sum(),
+            Packed::Coded(Coded(lake::Coded {
+                codes, meaning: Meaning::PlaceIn(values), ..
+            })) => codes.get_array_memory_size() + values.get_array_memory_size(),
+            Packed::Coded(coded) => coded.0.codes.get_array_memory_size(),
         }
     }
 
@@ -83,7 +87,7 @@ impl Packed {
             Packed::Plain(batches) => Ok(select(batches[number].clone())?),
             Packed::Coded(coded) => {
                 let first = number * BATCH_ROWS;
-                let codes = coded.codes.slice(first, BATCH_ROWS.min(coded.codes.len() - first));
+                let codes = coded.0.codes.slice(first, BATCH_ROWS.min(coded.0.codes.len() - first));
                 coded.decode(&select(codes)?)
             }
         }
@@ -96,35 +100,35 @@ impl Packed {
                 let places = Vec::from_iter(rows.values().iter().map(place));
                 Ok(interleave(&Vec::from_iter(batches.iter().map(|it| &**it)), &places)?)
             }
-            Packed::Coded(coded) => coded.decode(&take(&coded.codes, rows, None)?),
+            Packed::Coded(coded) => coded.decode(&take(&coded.0.codes, rows, None)?),
         }
     }
 
     /// Itself, if it has far fewer codes than these rows.
     pub fn with_few_values(&self, rows: usize) -> Option<&Coded> {
         let Packed::Coded(coded) = self else { return None };
-        ((coded.greatest as usize) < rows / ROWS_FOR_EACH_TESTED_VALUE_MIN).then_some(coded)
+        ((coded.0.greatest as usize) < rows / ROWS_FOR_EACH_TESTED_VALUE_MIN).then_some(coded)
     }
 }
 
 impl Coded {
     /// That of each code, and then a null.
     pub fn values(&self) -> Result<ArrayRef> {
-        self.decode(&UInt32Array::from_iter((0..=self.greatest).map(Some).chain([None])))
+        self.decode(&UInt32Array::from_iter((0..=self.0.greatest).map(Some).chain([None])))
     }
 
     /// Those of the rows whose value passes. `passing` has a bit for each of [`Coded::values`].
     pub fn narrow(&self, selected: &BooleanBuffer, passing: &BooleanBuffer) -> BooleanBuffer {
         let passes = Vec::from_iter(passing);
         let test = |code: usize| passes.get(code).copied().unwrap_or_default();
-        let passed = with_codes!(self.codes, codes => {
+        let passed = with_codes!(self.0.codes, codes => {
             sql::passing(codes.values(), selected, |code| test(code.as_()))
         });
-        sql::with_nulls(passed, &self.codes, selected, test(self.greatest as usize + 1))
+        sql::with_nulls(passed, &self.0.codes, selected, test(self.0.greatest as usize + 1))
     }
 
     fn decode(&self, codes: &dyn Array) -> Result<ArrayRef> {
-        let (least, ty) = match &self.meaning {
+        let (least, ty) = match &self.0.meaning {
             Meaning::PlaceIn(values) => return Ok(take(values, codes, None)?),
             Meaning::AddedTo(least, ty) => (*least, ty),
         };
@@ -145,7 +149,9 @@ where
     Arc::new(codes.unary::<_, T>(|code| least.add_wrapping(code.as_())).with_data_type(ty.clone()))
 }
 
-fn by_offsets<T: ArrowPrimitiveType<Native: Into<i128>>>(batches: &[ArrayRef]) -> Option<Coded> {
+fn by_offsets<T: ArrowPrimitiveType<Native: Into<i128>>>(
+    batches: &[ArrayRef],
+) -> Option<lake::Coded> {
     fn codes<T, Code>(batches: &[ArrayRef], least: i128) -> ArrayRef
     where
         T: ArrowPrimitiveType<Native: Into<i128>>,
@@ -168,14 +174,14 @@ fn by_offsets<T: ArrowPrimitiveType<Native: Into<i128>>>(batches: &[ArrayRef]) -
         _ if size_of::<T::Native>() > size_of::<u32>() => codes::<T, UInt32Type>(batches, least),
         _ => return None,
     };
-    Some(Coded {
+    Some(lake::Coded {
         codes,
         greatest,
         meaning: Meaning::AddedTo(least, batches[0].data_type().clone()),
     })
 }
 
-fn by_places(batches: &[ArrayRef]) -> Option<Coded> {
+fn by_places(batches: &[ArrayRef]) -> Option<lake::Coded> {
     const TEXT_BYTES_MAX: usize = 256;
     const SLOT_BITS: u32 = 9;
     let (mut texts, mut places) = (vec![""], HashMap::from([("", 0)]));
@@ -201,7 +207,7 @@ fn by_places(batches: &[ArrayRef]) -> Option<Coded> {
     let (greatest, values) = (texts.len() as u32 - 1, StringViewArray::from(texts).gc());
     let codes = Arc::new(UInt8Array::new(codes.into(), nulls_of(batches)));
     let is_whole = Withheld::rows(&values).is_empty();
-    is_whole.then(|| Coded { codes, greatest, meaning: Meaning::PlaceIn(Arc::new(values)) })
+    is_whole.then(|| lake::Coded { codes, greatest, meaning: Meaning::PlaceIn(Arc::new(values)) })
 }
 
 fn rows_of(batches: &[ArrayRef]) -> usize {

@@ -225,7 +225,7 @@ fn rounded<T: TryFrom<i128>>(float: f64, type_name: &str) -> Result<T> {
 
 fn numeric_to_float(number: &Numeric) -> Result<f64> {
     match number.to_f64() {
-        float if float.is_normal() => Ok(float),
+        float if float.is_normal() || number.is_zero() => Ok(float),
         _ => text::parse_float(&number.to_string(), "double precision"),
     }
 }

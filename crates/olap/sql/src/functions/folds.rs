@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, Decimal128Array};
+use datafusion::arrow::array::{Array as _, ArrayRef, AsArray, Decimal128Array};
 use datafusion::arrow::datatypes::Decimal128Type;
 use datafusion::logical_expr::AggregateUDF;
 use serde::de::DeserializeOwned;
@@ -256,12 +256,44 @@ fn is_short(units: i128) -> bool {
     matches!(units >> 120, -1 | 0)
 }
 
+/// One batch's sum for each of a few groups, and whether that has rows, unless it has a null, or a value too long to add up in 64 bits.
+fn narrow_sums(
+    count: usize,
+    groups: &[usize],
+    units: &[i128],
+    call: &Call,
+) -> Option<Vec<(i64, bool)>> {
+    const VALUE_BITS: u32 = 47;
+    const ROWS_FOR_EACH_GROUP_MIN: usize = 16;
+    let fits =
+        count * ROWS_FOR_EACH_GROUP_MIN <= groups.len() && groups.len() < 1 << (63 - VALUE_BITS);
+    let mut sums =
+        (fits && call.arguments[0].null_count() == 0).then(|| vec![(0i64, false); count])?;
+    let mut bits = 0;
+    let mut narrow = |units: &i128| {
+        bits |= units.wrapping_add(1 << VALUE_BITS).cast_unsigned();
+        *units as i64
+    };
+    match &mut sums[..] {
+        [only] => *only = (units.iter().map(narrow).fold(0, i64::wrapping_add), true),
+        _ => groups.iter().zip(units).for_each(|(group, units)| {
+            let sum = &mut sums[*group];
+            *sum = (sum.0.wrapping_add(narrow(units)), true);
+        }),
+    }
+    (bits >> (VALUE_BITS + 1) == 0).then_some(sums)
+}
+
 impl Fold for DecimalSum {
     const NAME: &'static str = "sum_decimal";
     const FOLDS_RESULTS: bool = true;
 
     fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()> {
         let units = call.arguments[0].as_primitive::<Decimal128Type>().values();
+        if let Some(sums) = narrow_sums(states.len(), groups, units, call) {
+            let mut own = states.iter_mut().zip(sums).filter(|(_, (_, has_rows))| *has_rows);
+            return own.try_for_each(|(state, (sum, _))| state.merge(Self(Some(sum.into()))));
+        }
         each_row(states, groups, call, |state, row| match &mut state.0 {
             Some(sum) if is_short(*sum) & is_short(units[row]) => {
                 *sum += units[row];

@@ -4,7 +4,8 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, Decimal128Array, StringViewArray,
+    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, Decimal128Array, PrimitiveArray,
+    StringViewArray,
 };
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::*;
@@ -233,21 +234,59 @@ impl<'a> Numerics<'a> {
 }
 
 /// What a function's body may evaluate to. `None` is null.
-pub trait Output {
+pub trait Output: Sized {
     fn push_to(self, column: &mut ColumnBuilder) -> Result<()>;
+
+    /// The column of a call's results. `of_row` is asked only for rows in which no argument is null.
+    #[inline]
+    fn collect(call: &Call, mut of_row: impl FnMut(usize) -> Result<Self>) -> Result<ArrayRef> {
+        let (nulls, mut out) = (call.nulls(), ColumnBuilder::new(call.result, call.rows));
+        for row in 0..call.rows {
+            match nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
+                true => out.push_null(),
+                false => of_row(row)?.push_to(&mut out)?,
+            }
+        }
+        Ok(out.finish())
+    }
+}
+
+fn misfit() -> Error {
+    Error::internal("a function's result is not of its declared type")
+}
+
+/// [`Output::collect`] without a builder, which would look at its type, its room and its nulls for each row.
+#[inline]
+fn numbers<T: ArrowPrimitiveType>(
+    call: &Call,
+    mut of_row: impl FnMut(usize) -> Result<T::Native>,
+) -> Result<ArrayRef> {
+    if call.result.arrow() != T::DATA_TYPE {
+        return Err(misfit());
+    }
+    let (nulls, mut values) = (call.nulls(), vec![T::Native::default(); call.rows]);
+    for (row, value) in values.iter_mut().enumerate() {
+        if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
+            *value = of_row(row)?;
+        }
+    }
+    Ok(Arc::new(PrimitiveArray::<T>::new(values.into(), nulls)))
 }
 
 macro_rules! outputs {
-    ($($ty:ty => $variant:ident),+) => {$(
+    ($($ty:ty => $variant:ident $($arrow:ident)?),+) => {$(
         impl Output for $ty {
             #[inline]
             fn push_to(self, column: &mut ColumnBuilder) -> Result<()> {
-                let ColumnBuilder::$variant(builder) = column else {
-                    return Err(Error::internal("a function's result is not of its declared type"));
-                };
+                let ColumnBuilder::$variant(builder) = column else { return Err(misfit()) };
                 builder.append_value(self);
                 Ok(())
             }
+
+            $(#[inline]
+            fn collect(call: &Call, of_row: impl FnMut(usize) -> Result<Self>) -> Result<ArrayRef> {
+                numbers::<$arrow>(call, of_row)
+            })?
         }
     )+};
     ($($ty:ty as $variant:path),+) => {$(
@@ -259,9 +298,9 @@ macro_rules! outputs {
     )+};
 }
 
-outputs!(bool => Bool, i16 => Int2, i32 => Int4, i64 => Int8, u32 => Oid, f32 => Float4,
-    f64 => Float8, &str => Text, String => Text, Cow<'_, str> => Text, &[u8] => Bytes,
-    Vec<u8> => Bytes);
+outputs!(i16 => Int2 Int16Type, i32 => Int4 Int32Type, i64 => Int8 Int64Type, u32 => Oid UInt32Type,
+    f32 => Float4 Float32Type, f64 => Float8 Float64Type, bool => Bool, &str => Text, String => Text,
+    Cow<'_, str> => Text, &[u8] => Bytes, Vec<u8> => Bytes);
 outputs!(
     Interval as Value::Interval,
     TimeTz as Value::TimeTz,
@@ -301,17 +340,11 @@ macro_rules! kernel {
             let mut _indexes = 0..;
             $(let $argument =
                 $call.argument::<$crate::functions::form::$form>(_indexes.next().unwrap_or(0));)*
-            let nulls = $call.nulls();
-            let mut out = types::ColumnBuilder::new($call.result, $call.rows);
-            for row in 0..$call.rows {
-                if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
-                    out.push_null();
-                    continue;
-                }
-                $(let $argument = $argument.get(row)?;)*
-                $crate::functions::Output::push_to($body, &mut out)?;
-            }
-            Ok(out.finish())
+            $crate::functions::Output::collect($call, |_row| {
+                $(let $argument = $argument.get(_row)?;)*
+                let result = $body;
+                Ok(result)
+            })
         }
     };
 }

@@ -2,9 +2,11 @@
 
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use datafusion::arrow::array::{ArrayRef, ListArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, UInt16Array};
 use datafusion::arrow::buffer::OffsetBuffer;
+use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::functions_aggregate::{count, min_max, sum};
@@ -21,6 +23,7 @@ use crate::error::external;
 use crate::functions::aggregate::Aggregator;
 use crate::functions::{Call, Traits, form};
 use crate::plan::{Callee, Comparison, Direction, Op, Scalar};
+use crate::repeats::{BATCHES_SKIPPED, ROWS_MIN, Repeats};
 
 /// A guard repeats its condition, so nested guards would double in size without a bound.
 const GUARD_PARTS_MAX: usize = 100;
@@ -129,6 +132,7 @@ impl Lowering {
             result: result.clone(),
             arrow,
             session: self.session.clone(),
+            batches_to_skip: 0.into(),
         };
         Ok(ScalarUDF::new_from_impl(function).call(self.scalars(args)?))
     }
@@ -200,6 +204,41 @@ struct KernelFunction {
     result: PgType,
     arrow: DataType,
     session: Arc<Session>,
+    /// So many more are not searched for texts that repeat.
+    batches_to_skip: AtomicU32,
+}
+
+impl KernelFunction {
+    /// Computes it once for each text, if it has no other arguments but constants. `None` if that would not pay.
+    fn once_for_repeats(&self, call: &Call) -> Result<Option<ArrayRef>> {
+        /// A kernel bounds what it makes by the number of its rows, so for longer results it must see them all.
+        const VALUE_BYTES_MAX: u32 = 64 << 10;
+        const ROWS_FOR_EACH_TEXT_MIN: usize = 4;
+        let varies = |it: &&ArrayRef| it.len() == call.rows;
+        let texts = Vec::from_iter(call.arguments.iter().filter(varies).cloned());
+        if call.rows < ROWS_MIN
+            || self.callee.traits.volatile
+            || texts.iter().any(|it| *it.data_type() != DataType::Utf8View)
+            || self.batches_to_skip.try_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok()
+        {
+            return Ok(None);
+        }
+        if let Some(Repeats { firsts, kinds }) =
+            Repeats::of(&texts, call.rows / ROWS_FOR_EACH_TEXT_MIN)
+        {
+            let own = |it| if varies(&it) { take(it, &firsts, None) } else { Ok(it.clone()) };
+            let arguments = &call.arguments.iter().map(own).collect::<Result<Vec<_>, _>>()?;
+            let few = Call { arguments, rows: firsts.len(), ..*call };
+            let results = few.run(self.callee.kernel).map_err(external)?;
+            let texts = results.as_string_view_opt().map(|it| it.lengths().max());
+            let longest = texts.or(results.as_binary_view_opt().map(|it| it.lengths().max()));
+            if longest.flatten() <= Some(VALUE_BYTES_MAX) {
+                return Ok(Some(take(&results, &UInt16Array::from(kinds), None)?));
+            }
+        }
+        self.batches_to_skip.store(BATCHES_SKIPPED, Relaxed);
+        Ok(None)
+    }
 }
 
 impl PartialEq for KernelFunction {
@@ -237,6 +276,7 @@ impl ScalarUDFImpl for KernelFunction {
         let arguments = &given.args.into_iter().map(column).collect::<Result<Vec<_>>>()?;
         let (types, result, session) = (&self.types[..], &self.result, (&*self.session).into());
         let call = Call { arguments, types, result, rows: given.number_rows, session };
-        call.run(self.callee.kernel).map(ColumnarValue::Array).map_err(external)
+        let each = || call.run(self.callee.kernel).map_err(external);
+        self.once_for_repeats(&call)?.map_or_else(each, Ok).map(ColumnarValue::Array)
     }
 }

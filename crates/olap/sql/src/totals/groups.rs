@@ -7,21 +7,17 @@
 use std::ops::Range;
 
 use datafusion::arrow::array::{Array, ArrayRef, UInt32Array, downcast_integer_array};
-use datafusion::arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use datafusion::arrow::compute::take_arrays;
-use datafusion::arrow::datatypes::{ArrowNativeType, DataType, SchemaRef};
+use datafusion::arrow::datatypes::{ArrowNativeType, SchemaRef};
 use datafusion::common::Result;
 use datafusion::logical_expr::EmitTo;
 use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 
+use crate::repeats::{BATCHES_SKIPPED, ROWS_MIN, Repeats};
+
 /// The table for such a range stays in a core's own caches.
 const SPAN_MAX: i128 = 256 << 10;
-const SLOT_BITS: u32 = 12;
-/// With fewer rows, a search for repeats costs more than it saves.
-const ROWS_MIN: usize = 256;
-/// After a batch with few repeats, so many are not searched for any.
-const BATCHES_SKIPPED: u32 = 31;
 const UNKNOWN: u32 = u32::MAX;
 
 pub struct Groups {
@@ -57,11 +53,11 @@ impl Groups {
         numbers.clear();
         let is_done = match keys {
             _ if keys[0].len() < ROWS_MIN => false,
-            [key] if self.by_integer_key(&**key, keys, numbers)? => true,
             _ if self.batches_to_skip > 0 => {
                 self.batches_to_skip -= 1;
                 false
             }
+            [key] if self.by_integer_key(&**key, keys, numbers)? => true,
             _ => self.by_repeats(keys, numbers)?,
         };
         if is_done { Ok(()) } else { self.table.intern(keys, numbers) }
@@ -86,19 +82,34 @@ impl Groups {
         keys: &[ArrayRef],
         numbers: &mut Vec<usize>,
     ) -> Result<bool> {
-        let ends = (values[0], values[0]);
-        let (low, high) = values.iter().fold(ends, |(low, high), it| (low.min(*it), high.max(*it)));
-        if !self.cover(low.into()..high.into() + 1) {
-            return Ok(false);
+        let look_up = |own: &Groups, numbers: &mut Vec<usize>| {
+            let (known, least, mut greatest) = (&own.by_integer[..], own.least, 0);
+            numbers.clear();
+            numbers.extend(values.iter().map(|value| {
+                let place = ((*value).into() as i64).wrapping_sub(least) as usize;
+                let number = known.get(place).copied().unwrap_or(UNKNOWN);
+                greatest = greatest.max(number);
+                number as usize
+            }));
+            greatest != UNKNOWN
+        };
+        if !self.by_integer.is_empty() && look_up(self, numbers) {
+            return Ok(true);
         }
-        let least = self.least;
-        let place = |value: &T| ((*value).into() as i64).wrapping_sub(least) as usize;
-        numbers.extend(values.iter().map(|value| self.by_integer[place(value)] as usize));
+        numbers.resize(values.len(), UNKNOWN as usize);
         let is_new = |row: &u32| numbers[*row as usize] == UNKNOWN as usize;
         let new = Vec::from_iter((0..values.len() as u32).filter(is_new));
-        for (row, number) in new.iter().zip(self.ask(keys, &new)?) {
+        let ends = new.iter().map(|row| values[*row as usize].into());
+        let (low, high) =
+            ends.fold((i128::MAX, i128::MIN), |(low, high), it| (low.min(it), high.max(it)));
+        if !self.cover(low..high + 1) {
+            numbers.clear();
+            return Ok(false);
+        }
+        for (row, number) in new.iter().zip(self.ask(keys, new.clone().into())?) {
             numbers[*row as usize] = number;
-            self.by_integer[place(&values[*row as usize])] = number as u32;
+            let place = (values[*row as usize].into() as i64).wrapping_sub(self.least) as usize;
+            self.by_integer[place] = number as u32;
         }
         Ok(true)
     }
@@ -128,95 +139,20 @@ impl Groups {
     }
 
     fn by_repeats(&mut self, keys: &[ArrayRef], numbers: &mut Vec<usize>) -> Result<bool> {
-        let Some(columns) = keys.iter().map(bits_of).collect::<Option<Vec<_>>>() else {
-            return Ok(false);
-        };
-        let (columns, rows) = (columns.iter().flatten(), keys[0].len());
-        let mut hashes = vec![0; rows];
-        columns.clone().for_each(|column| column.mix_into(&mut hashes));
-        let mut slots = vec![0; 1 << SLOT_BITS];
-        let first_in_slot = |(hash, row): (&u64, u32)| {
-            let slot = &mut slots[(hash >> (u64::BITS - SLOT_BITS)) as usize];
-            // Equal keys are often neighbours, so a new one takes the slot.
-            let is_repeat = hashes[*slot as usize] == *hash;
-            *slot = if is_repeat { *slot } else { row };
-            *slot
-        };
-        // For each row, an earlier one that has the same bits, or else itself.
-        let mut firsts = Vec::from_iter(hashes.iter().zip(0..).map(first_in_slot));
-        columns.for_each(|column| column.check(&mut firsts));
-
-        let asked = Vec::from_iter((0..rows as u32).filter(|row| firsts[*row as usize] == *row));
-        if asked.len() > rows / 2 {
+        let Some(Repeats { firsts, kinds }) = Repeats::of(keys, keys[0].len() / 2) else {
             self.batches_to_skip = BATCHES_SKIPPED;
             return Ok(false);
-        }
-        let mut found = vec![0; rows];
-        for (row, number) in asked.iter().zip(self.ask(keys, &asked)?) {
-            found[*row as usize] = number as u32;
-        }
-        numbers.extend(firsts.iter().map(|first| found[*first as usize] as usize));
+        };
+        let found = self.ask(keys, firsts)?;
+        numbers.extend(kinds.iter().map(|kind| found[usize::from(*kind)]));
         Ok(true)
     }
 
-    fn ask(&mut self, keys: &[ArrayRef], rows: &[u32]) -> Result<Vec<usize>> {
+    fn ask(&mut self, keys: &[ArrayRef], rows: UInt32Array) -> Result<Vec<usize>> {
         let mut numbers = vec![];
-        if !rows.is_empty() {
-            let keys = take_arrays(keys, &UInt32Array::from(rows.to_vec()), None)?;
-            self.table.intern(&keys, &mut numbers)?;
-        }
+        self.table.intern(&take_arrays(keys, &rows, None)?, &mut numbers)?;
         Ok(numbers)
     }
-}
-
-/// Rows of one array that agree in these have the same value. Those that differ may have it too.
-trait Bits {
-    fn mix_into(&self, hashes: &mut [u64]);
-
-    /// Parts each row from the one that it was taken to repeat, if they differ here.
-    fn check(&self, firsts: &mut [u32]);
-}
-
-impl<T: ArrowNativeType + Into<u128>> Bits for ScalarBuffer<T> {
-    fn mix_into(&self, hashes: &mut [u64]) {
-        const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-        for (hash, bits) in hashes.iter_mut().zip(self.iter().map(|it| (*it).into())) {
-            let folded = bits as u64 ^ ((bits >> 64) as u64).rotate_left(21);
-            *hash = (hash.rotate_left(27) ^ folded).wrapping_mul(GOLDEN_RATIO);
-        }
-    }
-
-    fn check(&self, firsts: &mut [u32]) {
-        let all: &[T] = self;
-        for ((first, own), row) in firsts.iter_mut().zip(all).zip(0..) {
-            if all[*first as usize] != *own {
-                *first = row;
-            }
-        }
-    }
-}
-
-/// Those of its values, and of its nulls. A view holds a short text itself, and else where it is.
-fn bits_of(array: &ArrayRef) -> Option<Vec<Box<dyn Bits>>> {
-    fn words<T: ArrowNativeType + Into<u128>>(array: &ArrayRef) -> Box<dyn Bits> {
-        let data = array.to_data();
-        Box::new(ScalarBuffer::<T>::new(data.buffers()[0].clone(), data.offset(), data.len()))
-    }
-    fn flags(flags: &BooleanBuffer) -> Box<dyn Bits> {
-        Box::new(ScalarBuffer::from_iter(flags.iter().map(u8::from)))
-    }
-    let values = match (array.data_type(), array.data_type().primitive_width()) {
-        (DataType::Boolean, _) => {
-            flags(datafusion::arrow::array::AsArray::as_boolean(array).values())
-        }
-        (DataType::Utf8View | DataType::BinaryView, _) | (_, Some(16)) => words::<u128>(array),
-        (_, Some(8)) => words::<u64>(array),
-        (_, Some(4)) => words::<u32>(array),
-        (_, Some(2)) => words::<u16>(array),
-        _ => return None,
-    };
-    let nulls = array.nulls().filter(|it| it.null_count() > 0).map(|it| flags(it.inner()));
-    Some([values].into_iter().chain(nulls).collect())
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use num_bigint::BigInt;
+use num_integer::Integer;
 
 use super::Numeric;
 use super::arithmetic::{big_power_of_ten, overflow};
@@ -94,6 +95,14 @@ impl Numeric {
             Numeric::Small { units, scale } if units.unsigned_abs() < 1 << 53 && *scale <= 18 => {
                 *units as i64 as f64 / 10i64.pow((*scale).into()) as f64
             }
+            // The quotient by a power of five has over 53 bits, and its last says whether any were lost. The rest is a power of two.
+            Numeric::Small { units, scale: scale @ ..=27 } if *units != 0 => {
+                let (shift, fives) =
+                    (units.unsigned_abs().leading_zeros(), 5u64.pow((*scale).into()));
+                let (quotient, rest) = (units.unsigned_abs() << shift).div_rem(&fives.into());
+                let power = f64::from_bits(u64::from(1023 - shift - u32::from(*scale)) << 52);
+                (quotient | u128::from(rest != 0)) as f64 * power * units.signum() as f64
+            }
             _ => self.to_string().parse().unwrap_or(f64::NAN),
         }
     }
@@ -161,5 +170,25 @@ impl FromStr for Numeric {
             if mantissa.starts_with('-') { -units } else { units },
             scale.max(0) as u16,
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+        #[test]
+        fn a_float_is_the_nearest_to_the_digits(bits: i128, shift in 0..127, scale in 0..30u16, near in -1..=1i128) {
+            // The second lies halfway between two floats, or just beside that.
+            let halfway = (bits >> 74 | 1).checked_mul(5i128.pow(scale.into())).map(|it| it + near);
+            for units in [bits >> shift].into_iter().chain(halfway) {
+                let number = Numeric::Small { units, scale };
+                prop_assert_eq!(number.to_f64(), number.to_string().parse::<f64>().unwrap());
+            }
+        }
     }
 }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array};
+use datafusion::arrow::compute;
 use datafusion::arrow::datatypes::Int64Type;
 use types::time::*;
 use types::{Error, PgType, Result, SqlState};
@@ -66,6 +67,11 @@ fn truncate_all(call: &Call, zone: Option<&Zone>) -> Result<ArrayRef> {
         let each = kernel!(|call| (unit: Text, t: Int8) truncate_any(call, unit, t, zone)?);
         return each(call);
     };
+    if micros_in(unit).is_none()
+        && let Some(all) = by_days(moments.as_primitive(), zone, |it| truncate(unit, it, zone).ok())
+    {
+        return Ok(Arc::new(all));
+    }
     let last = std::cell::Cell::new(None);
     let of_finite = |moment| match (micros_in(unit), on_clocks(moment, zone).0, last.get()) {
         (Some(_), ..) => truncate(unit, moment, zone),
@@ -77,6 +83,39 @@ fn truncate_all(call: &Call, zone: Option<&Zone>) -> Result<ArrayRef> {
         false => truncate_any(call, units.value(0), moment, zone),
     };
     Ok(Arc::new(moments.as_primitive::<Int64Type>().try_unary::<_, Int64Type, _>(of_any)?))
+}
+
+/// Computes what depends only on a moment's day once for each day. `None` unless the moments lie within a few
+/// weeks, in which the clocks do not change.
+fn by_days(
+    moments: &Int64Array,
+    zone: Option<&Zone>,
+    of_moment: impl Fn(i64) -> Option<i64>,
+) -> Option<Int64Array> {
+    const ROWS_FOR_EACH_DAY_MIN: usize = 128;
+    let ends = |(low, high): (i64, i64), it: &i64| (low.min(*it), high.max(*it));
+    let (first, last) = match moments.null_count() {
+        0 => moments.values().iter().fold((i64::MAX, i64::MIN), ends),
+        _ => compute::min(moments).zip(compute::max(moments))?,
+    };
+    let has_room = |it: i64| it.unsigned_abs() < 1 << 61;
+    let midnight = (has_room(first) && has_room(last)).then(|| first - on_clocks(first, zone).1)?;
+    let days = Some((last - midnight) / MICROS_PER_DAY + 1)
+        .filter(|days| *days as usize <= moments.len() / ROWS_FOR_EACH_DAY_MIN)?;
+    let offset = zone.map(|zone| zone.offset_at(first)).map(|it| (it, it));
+    let of_day = |day: i64| {
+        let moment = first.max(midnight + day * MICROS_PER_DAY);
+        (zone.map(|zone| zone.offsets_around(moment)) == offset).then(|| of_moment(moment))?
+    };
+    Some(match &(0..days).map(of_day).collect::<Option<Vec<_>>>()?[..] {
+        [only] => moments.unary(|_| *only),
+        // Any value may lie under a null.
+        all => moments.unary(|moment| {
+            let day =
+                moment.wrapping_sub(midnight).cast_unsigned() / MICROS_PER_DAY.cast_unsigned();
+            all.get(day as usize).copied().unwrap_or_default()
+        }),
+    })
 }
 
 #[inline]

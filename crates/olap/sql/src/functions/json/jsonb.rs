@@ -10,8 +10,8 @@ use crate::functions::{Table, functions, sortable};
 
 pub fn register(table: &mut Table) {
     functions! { table, call;
-        "@>"(a: Jsonb, b: Jsonb) -> Bool = contains_at_top(&a.parse()?, &b.parse()?);
-        "<@"(a: Jsonb, b: Jsonb) -> Bool = contains_at_top(&b.parse()?, &a.parse()?);
+        "@>"(a: Jsonb, b: Jsonb) -> Bool = has_part(a, b)?;
+        "<@"(a: Jsonb, b: Jsonb) -> Bool = has_part(b, a)?;
         #[total] "?" | "jsonb_exists"(json: Jsonb, key: Text) -> Bool = has(json, key);
         #[total] "?|"(json: Jsonb, keys: TextArray) -> Bool = texts(&keys).any(|key| has(json, key));
         #[total] "?&"(json: Jsonb, keys: TextArray) -> Bool = texts(&keys).all(|key| has(json, key));
@@ -88,6 +88,40 @@ fn write_nested(json: &Json, write_text: WriteText, out: &mut Vec<u8>) -> Result
         }
     }
     Ok(())
+}
+
+/// A short part is looked for in the text. A long one would have that walked too often, or too deep.
+fn has_part(whole: &str, part: &str) -> Result<bool> {
+    const WALKED_PART_BYTES_MAX: usize = 200;
+    if part.len() > WALKED_PART_BYTES_MAX {
+        return Ok(contains_at_top(&whole.parse()?, &part.parse()?));
+    }
+    let (whole, part) = (Node::new(whole), Node::new(part));
+    Ok(match whole.kind() {
+        Kind::Array if part.is_scalar() => whole.parts().any(|(_, own)| holds(own, part)),
+        _ => holds(whole, part),
+    })
+}
+
+/// [`contains`], of texts.
+fn holds(whole: Node, part: Node) -> bool {
+    quota::checkpoint();
+    let number = |it: Node| it.json().parse::<types::Numeric>().ok();
+    match whole.kind() {
+        kind if kind != part.kind() => false,
+        Kind::Object => part.parts().all(|(key, value)| {
+            let own = key.and_then(Node::text).and_then(|key| whole.only_member(&key));
+            own.is_some_and(|own| holds(own, value))
+        }),
+        Kind::Array => part.parts().all(|(_, it)| whole.parts().any(|(_, own)| holds(own, it))),
+        _ if whole.json() == part.json() => true,
+        // Without a point, a number has one spelling.
+        Kind::Number if [whole, part].iter().any(|it| it.json().contains('.')) => {
+            number(whole).zip(number(part)).is_some_and(|(a, b)| a.compare(&b).is_eq())
+        }
+        Kind::String => whole.text() == part.text(),
+        _ => false,
+    }
 }
 
 fn contains_at_top(whole: &Json, part: &Json) -> bool {

@@ -18,13 +18,13 @@ const TEXT: Declared = Declared::Exact(PgType::Text);
 
 /// What both types have. `$open` makes a [`Node`] of a value.
 macro_rules! accessors {
-    ($table:ident, $ty:ident, $open:path, $element:path, $typeof:literal, $length:literal,
+    ($table:ident, $ty:ident, $open:path, $member:path, $element:path, $typeof:literal, $length:literal,
      $keys:literal, $elements:literal, $elements_text:literal, $each:literal, $each_text:literal,
      $path:literal, $path_text:literal) => {{
         const OWN: Declared = Declared::Exact(PgType::$ty);
         functions! { $table, call;
-            "->"(json: $ty, key: Text) -> $ty = $open(json)?.member(key).map(Node::json);
-            "->>"(json: $ty, key: Text) -> Text = $open(json)?.member(key).and_then(Node::text);
+            "->"(json: $ty, key: Text) -> $ty = $member($open(json)?, key).map(Node::json);
+            "->>"(json: $ty, key: Text) -> Text = $member($open(json)?, key).and_then(Node::text);
             "->"(json: $ty, index: Int4) -> $ty = $element($open(json)?, index).map(Node::json);
             "->>"(json: $ty, index: Int4) -> Text =
                 $element($open(json)?, index).and_then(Node::text);
@@ -61,6 +61,7 @@ pub fn register(table: &mut Table) {
         table,
         Json,
         open_json,
+        Node::member,
         Node::element,
         "json_typeof",
         "json_array_length",
@@ -76,6 +77,7 @@ pub fn register(table: &mut Table) {
         table,
         Jsonb,
         open_jsonb,
+        Node::only_member,
         jsonb_element,
         "jsonb_typeof",
         "jsonb_array_length",

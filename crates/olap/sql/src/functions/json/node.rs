@@ -58,10 +58,12 @@ impl<'a> Node<'a> {
     pub fn text(self) -> Option<Cow<'a, str>> {
         match self.kind() {
             Kind::Null => None,
-            Kind::String if self.0.contains('\\') => match self.0.parse() {
-                Ok(Json::String(text)) => Some(text.into()),
-                _ => None,
-            },
+            Kind::String if self.0.bytes().fold(false, |any, it| any | (it == b'\\')) => {
+                match self.0.parse() {
+                    Ok(Json::String(text)) => Some(text.into()),
+                    _ => None,
+                }
+            }
             Kind::String => self.0.get(1..self.0.len() - 1).map(Cow::from),
             _ => Some(self.0.into()),
         }
@@ -79,14 +81,22 @@ impl<'a> Node<'a> {
     }
 
     fn members(self, name: &str) -> impl Iterator<Item = Node<'a>> {
-        let is_named =
-            move |key: Option<Node>| key.and_then(Node::text).is_some_and(|key| key == name);
+        // An escape is longer than what it stands for.
+        let is_named = move |key: Option<Node>| {
+            let key = key.filter(|key| key.0.len() >= name.len() + "\"\"".len());
+            key.and_then(Node::text).is_some_and(|key| key == name)
+        };
         self.parts().filter(move |(key, _)| is_named(*key)).map(|(_, value)| value)
     }
 
     /// Of equal keys the last counts.
     pub fn member(self, name: &str) -> Option<Node<'a>> {
         self.members(name).last()
+    }
+
+    /// The same of a `jsonb`, which has no equal keys.
+    pub fn only_member(self, name: &str) -> Option<Node<'a>> {
+        self.members(name).next()
     }
 
     /// A negative index counts from the end.
@@ -121,7 +131,7 @@ fn take<'a>(rest: &mut &'a str) -> Option<Node<'a>> {
     loop {
         match bytes.get(at)? {
             b'"' => loop {
-                at += 1 + memchr::memchr2(b'"', b'\\', bytes.get(at + 1..)?)?;
+                at += 1 + quote_or_escape(bytes.get(at + 1..)?)?;
                 if bytes[at] == b'"' {
                     break;
                 }
@@ -137,4 +147,20 @@ fn take<'a>(rest: &mut &'a str) -> Option<Node<'a>> {
     let node = Node::new(&rest[..at]);
     *rest = &rest[at + 1..];
     (!node.0.is_empty()).then_some(node)
+}
+
+/// Most strings end before the library's search would have begun.
+#[inline]
+fn quote_or_escape(bytes: &[u8]) -> Option<usize> {
+    const ONES: u128 = u128::MAX / 0xff;
+    if let Some(word) = bytes.first_chunk().map(|it| u128::from_le_bytes(*it)) {
+        // The lowest bit that is set is in the first byte that is zero.
+        let zeros = |word: u128| word.wrapping_sub(ONES) & !word & (ONES << 7);
+        let found =
+            zeros(word ^ (ONES * u128::from(b'"'))) | zeros(word ^ (ONES * u128::from(b'\\')));
+        if found != 0 {
+            return Some(found.trailing_zeros() as usize / 8);
+        }
+    }
+    memchr::memchr2(b'"', b'\\', bytes)
 }

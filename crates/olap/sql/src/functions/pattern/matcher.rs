@@ -19,6 +19,10 @@ const QUANTIFIERS_MAX: usize = 500;
 /// Of the bytes of an automaton and those of a text.
 const QUICK_PRODUCT_MAX: usize = 1 << 30;
 
+/// A step that makes a new state is slow, and any other is quicker than a checkpoint.
+const BYTES_FOR_EACH_CHECKPOINT: usize = 32;
+const ENDS_TYPICAL: usize = 32;
+
 pub struct Regex {
     finder: meta::Regex,
     quick_bytes_max: usize,
@@ -95,7 +99,7 @@ impl Regex {
     }
 
     fn occurs(&self, text: &str, from: usize) -> Result<bool> {
-        Ok(!self.root.search(text, from..text.len(), Anchored::No)?.is_empty())
+        Ok(self.root.end(text, from..text.len(), Anchored::No)?.is_some())
     }
 
     /// The first match by the library's rules, which begins where PostgreSQL's does.
@@ -105,8 +109,8 @@ impl Regex {
         }
         let starts = if self.occurs(text, from)? { from..text.len() + 1 } else { 0..0 };
         for start in starts.filter(|at| text.is_char_boundary(*at)) {
-            if let Some(end) = self.root.ends(text, start..text.len())?.first() {
-                return Ok(Some(start..*end));
+            if let Some(end) = self.root.end(text, start..text.len(), Anchored::Yes)? {
+                return Ok(Some(start..end));
             }
         }
         Ok(None)
@@ -123,8 +127,13 @@ impl Regex {
             // The shortest match ends no later than the library's.
             let is_shortest = self.root.preference == Some(Preference::Shortest);
             let limit = if is_shortest { found.end } else { text.len() };
-            let ends = self.root.ends(text, found.start..limit)?;
-            let end = ends.first().copied().unwrap_or(found.end);
+            // No match is longer than one that reaches the end.
+            let end = match !is_shortest && found.end == text.len() {
+                true => found.end,
+                false => {
+                    self.root.end(text, found.start..limit, Anchored::Yes)?.unwrap_or(found.end)
+                }
+            };
             let next_character = text[end..].chars().next().map_or(1, char::len_utf8);
             from = if end == found.start { end + next_character } else { end };
             spans.push(found.start..end);
@@ -148,11 +157,31 @@ impl Part {
 
     /// Where in `span` a match from its start can end, the preferred places first.
     fn ends(&self, text: &str, span: Range<usize>) -> Result<Vec<usize>> {
-        self.search(text, span, Anchored::Yes)
+        let mut ends = Vec::with_capacity(span.len().min(ENDS_TYPICAL));
+        self.search(text, span, Anchored::Yes, |end| ends.push(end))?;
+        if self.preference != Some(Preference::Shortest) {
+            ends.reverse();
+        }
+        Ok(ends)
     }
 
-    /// Unless it is anchored, only where the first match ends.
-    fn search(&self, text: &str, span: Range<usize>, anchored: Anchored) -> Result<Vec<usize>> {
+    /// The first of those.
+    fn end(&self, text: &str, span: Range<usize>, anchored: Anchored) -> Result<Option<usize>> {
+        let (mut first, mut last) = (usize::MAX, None);
+        self.search(text, span, anchored, |end| (first, last) = (first.min(end), Some(end)))?;
+        Ok(last
+            .map(|last| if self.preference == Some(Preference::Shortest) { first } else { last }))
+    }
+
+    /// Tells of each place where a match ends, in order. Unless it is anchored, only of the first.
+    #[inline]
+    fn search(
+        &self,
+        text: &str,
+        span: Range<usize>,
+        anchored: Anchored,
+        mut found: impl FnMut(usize),
+    ) -> Result<()> {
         let automaton = self.automaton.get_or_init(|| {
             let config = DFA::config().match_kind(MatchKind::All);
             let automaton =
@@ -163,28 +192,30 @@ impl Part {
         let (automaton, cache) = &mut **automaton.as_ref().map_err(Clone::clone)?.borrow_mut();
         let input = Input::new(text).range(span.start..).anchored(anchored);
         let mut state = automaton.start_state_forward(cache, &input).map_err(too_complex)?;
-        let mut ends = vec![];
-        for at in span.start..=span.end {
-            quota::checkpoint();
+        for at in span.start..span.end + 1 {
+            if at % BYTES_FOR_EACH_CHECKPOINT == span.start % BYTES_FOR_EACH_CHECKPOINT {
+                quota::checkpoint();
+            }
             // The automaton reports a match one byte after its end.
             let next = match text.as_bytes().get(at) {
                 Some(byte) => automaton.next_state(cache, state, *byte),
                 None => automaton.next_eoi_state(cache, state),
             };
             state = next.map_err(too_complex)?;
-            ends.extend(state.is_match().then_some(at));
+            if state.is_match() {
+                found(at);
+            }
             if state.is_dead() || state.is_match() && anchored == Anchored::No {
                 break;
             }
         }
-        if self.preference != Some(Preference::Shortest) {
-            ends.reverse();
-        }
-        Ok(ends)
+        Ok(())
     }
 
     fn covers(&self, text: &str, span: Range<usize>) -> Result<bool> {
-        Ok(self.ends(text, span.clone())?.contains(&span.end))
+        let mut last = None;
+        self.search(text, span.clone(), Anchored::Yes, |end| last = Some(end))?;
+        Ok(last == Some(span.end))
     }
 
     /// Sets the groups in it, given that it matches exactly `span`.
@@ -201,8 +232,10 @@ impl Part {
                 inner.divide(text, span, groups)?;
             }
             Some(Structure::Sequence(first, rest)) => {
-                for middle in first.ends(text, span.clone())? {
-                    if rest.covers(text, middle..span.end)? {
+                let middles = first.ends(text, span.clone())?;
+                for (middle, later) in middles.iter().copied().zip((0..middles.len()).rev()) {
+                    // Some place divides it, so the last need not be tried.
+                    if later == 0 || rest.covers(text, middle..span.end)? {
                         first.divide(text, span.start..middle, groups)?;
                         return rest.divide(text, middle..span.end, groups);
                     }
