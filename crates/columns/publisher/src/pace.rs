@@ -15,9 +15,9 @@ const INTERVALS_MAX: u32 = 6;
 /// With this much new log, a cut of few files does not wait for the interval to end.
 const LOG_BYTES_URGENT: u64 = 128 << 20;
 
-/// Beyond this much new log, each further share earns one more object. A bulk load's files are large, and
-/// its stripes cannot be imaged until a cut has them. See journal 351.
-const LOG_BYTES_BULK: u64 = 256 << 20;
+/// Log beyond this rate, twice that of Kestrel's peak, earns one more object for each share. A bulk load's
+/// files are large, and its stripes cannot be imaged until a cut has them. See journal 351.
+const BULK_BYTES_PER_SECOND: u64 = 32 << 20;
 const BULK_BYTES_PER_OBJECT: u64 = 16 << 20;
 
 /// A table cannot be read until a cut has replaced its lost file. This is for one that fails to.
@@ -67,7 +67,8 @@ impl Pace {
             return new_log_bytes > 0;
         };
         let least = if new_log_bytes >= LOG_BYTES_URGENT { 0 } else { OBJECTS_PER_INTERVAL };
-        let earned = new_log_bytes.saturating_sub(LOG_BYTES_BULK) / BULK_BYTES_PER_OBJECT;
+        let usual_bytes = BULK_BYTES_PER_SECOND * ((now - started).as_secs() + 1);
+        let earned = new_log_bytes.saturating_sub(usual_bytes) / BULK_BYTES_PER_OBJECT;
         let objects = u64::from(objects).saturating_sub(earned) as u32;
         let objects = objects.clamp(least, OBJECTS_PER_INTERVAL * INTERVALS_MAX);
         new_log_bytes > 0 && now >= started + self.interval * objects / OBJECTS_PER_INTERVAL
@@ -106,7 +107,7 @@ mod tests {
 
     #[test]
     fn no_rate_of_transactions_makes_a_hundred_objects_in_any_minute() {
-        for (objects, rate) in (1..=28).flat_map(|it| [(it, 100), (it, 16 << 20), (it, 20 << 20)]) {
+        for (objects, rate) in (1..=28).flat_map(|it| [(it, 100), (it, 16 << 20), (it, 32 << 20)]) {
             let cuts = cuts(rate, objects);
             for (first, start) in cuts.iter().enumerate() {
                 let count = cuts[first..].partition_point(|second| *second <= start + 60);
