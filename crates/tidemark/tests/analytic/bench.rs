@@ -69,7 +69,17 @@ async fn a_job_whose_every_comparison_ends_in_an_error_fails() {
 #[tokio::test]
 async fn a_part_of_the_mix_says_so_and_a_wrong_answer_ends_a_search() {
     let cluster = Cluster::start().await;
+    let additions = "SELECT (SELECT count(*) FROM pg_constraint WHERE contype = 'f'),
+        (SELECT count(*) FROM pg_index WHERE indpred IS NOT NULL), count(DISTINCT xmin::text) FROM kestrel_statement";
+    let printed = bench(&cluster, "2s --real-schema").await.unwrap();
+    assert!(
+        printed.contains("\"real_schema\":true") && printed.contains("not Kestrel's job"),
+        "{printed}"
+    );
+    assert_eq!(cluster.psql(additions).await, "2|1|100");
+
     let printed = bench(&cluster, "2s --only lookup").await.unwrap();
+    assert_eq!(cluster.psql(additions).await, "0|0|100");
     let report: Value = serde_json::from_str(printed.lines().last().unwrap()).unwrap();
     assert!(report["writes"]["count"] == 0 && report["lookups"]["count"] != 0, "{printed}");
     assert!(report["only"][0] == "lookup" && printed.contains("not Kestrel's job"), "{printed}");

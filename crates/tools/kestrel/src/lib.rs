@@ -7,6 +7,7 @@ mod endpoint;
 mod history;
 mod loader;
 mod login;
+mod real_schema;
 mod report;
 mod row_store;
 mod schedule;
@@ -75,6 +76,9 @@ pub struct Job {
     /// Run only these of the writers' scripts, which is not the job. If none writes, --rate counts lookups
     #[arg(long, value_name = "SCRIPT", value_delimiter = ',', value_parser = writers::script_names())]
     pub only: Vec<String>,
+    /// Add two foreign keys and a partial index, and keep a transaction with 100 savepoints open for a minute at a time. This is not the job
+    #[arg(long)]
+    pub real_schema: bool,
 }
 
 pub fn parse_time(text: &str) -> Result<Duration, humantime::DurationError> {
@@ -189,6 +193,9 @@ pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<R
     }
     if job.analysts > 0 {
         tasks.spawn(checks::probe_freshness(run.clone()));
+    }
+    if job.real_schema {
+        tasks.spawn(real_schema::keep_a_transaction_open(run.clone()));
     }
     let working = async {
         let seconds = report::each_second(&run, &mut usage, &progress).await;

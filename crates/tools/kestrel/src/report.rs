@@ -123,6 +123,8 @@ pub struct Report {
     /// The scripts that ran, if not all of the job's did.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     only: Vec<String>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    real_schema: bool,
     #[serde(skip)]
     counts_writes: bool,
     writes_per_second: f64,
@@ -165,6 +167,7 @@ impl Report {
             analysts: job.analysts,
             bookings: run.bookings,
             only: job.only.clone(),
+            real_schema: job.real_schema,
             counts_writes: run.mix.counted() == Kind::Write,
             writes_per_second: writes.count as f64 / seconds.max(1e-3),
             backlog_seconds: backlog.as_secs_f64(),
@@ -199,11 +202,13 @@ impl Report {
         if self.counts_writes { "writes" } else { "lookups" }
     }
 
-    /// Words to follow any figure that is not of the whole mix.
+    /// Words to follow any figure that is not of the job as it is specified.
     pub(crate) fn part(&self) -> String {
-        match self.only.join(", ") {
-            only if only.is_empty() => only,
-            only => format!(" (only {only}, which is not Kestrel's job)"),
+        let only = (!self.only.is_empty()).then(|| format!("only {}", self.only.join(", ")));
+        let schema = self.real_schema.then(|| "with keys and a long transaction".to_owned());
+        match Vec::from_iter(only.into_iter().chain(schema)).join(", ") {
+            how if how.is_empty() => how,
+            how => format!(" ({how}, which is not Kestrel's job)"),
         }
     }
 

@@ -3,17 +3,24 @@
 use anyhow::{Context, Result, ensure};
 use tokio_postgres::Client;
 
-use crate::Job;
 use crate::endpoint::{Endpoint, rows, value};
 use crate::loader::{Index, Loader, SLICES_TABLE};
+use crate::{Job, real_schema};
 
 const SCHEMA: &str = include_str!("../../../../bench/kestrel/schema.sql");
 
 /// Not Kestrel's: the freshness probes write here.
 const PROBE_TABLE: &str = "CREATE TABLE kestrel_probe AS SELECT 0::bigint AS n";
 
-pub const TABLES: [&str; 6] =
-    ["kestrel_load", "kestrel_probe", "booking", "price", "sailing", "customer"];
+pub const TABLES: [&str; 7] = [
+    "kestrel_load",
+    "kestrel_probe",
+    "kestrel_statement",
+    "booking",
+    "price",
+    "sailing",
+    "customer",
+];
 
 /// A table's comment, by which it is told from a user's of the same name.
 pub const MARK: &str = "Made by tidemark bench, which may change or drop it";
@@ -40,6 +47,9 @@ pub async fn load(oltp: &Endpoint, job: &Job, progress: &dyn Fn(&str)) -> Result
     if !present.contains(&"kestrel_probe") {
         client.batch_execute(&marked(PROBE_TABLE)).await?;
     }
+    if job.real_schema && !present.contains(&"kestrel_statement") {
+        client.batch_execute(&marked(real_schema::TABLE)).await?;
+    }
     if present.contains(&"booking") && !present.contains(&"kestrel_load") {
         return Ok(false);
     }
@@ -59,6 +69,7 @@ pub async fn load(oltp: &Endpoint, job: &Job, progress: &dyn Fn(&str)) -> Result
 pub async fn prepare(oltp: &Endpoint, job: &Job, progress: &dyn Fn(&str)) -> Result<Loaded> {
     let is_new = load(oltp, job, progress).await?;
     let client = oltp.connect().await?;
+    real_schema::set(&client, job.real_schema, progress).await?;
     let last_booking = value(&client, "SELECT max(id) FROM booking")
         .await
         .context("Kestrel's tables are empty; use --reload")?;
