@@ -70,6 +70,11 @@ static bool has_run_untyped;
 
 /* Whether a plan here may hold the result of a user's function, which is IMMUTABLE only by its author's word. */
 static bool is_planning, has_folded;
+/*
+ * Whether anything here may have been made from the value of a custom setting, such as app.tenant. PostgreSQL itself reads none,
+ * and keeps the outcome of users' code only if that is an IMMUTABLE function, or the check of a domain in a literal. See journal 347.
+ */
+static bool may_hold_custom_values;
 /* How often the planner has run a function that prints by a setting. */
 static uint64 printed_count;
 
@@ -218,6 +223,37 @@ NOTING(timetz_in, false, true)
 NOTING(timestamp_in, true, false)
 NOTING(timestamptz_in, true, true)
 
+bool caches_may_hold_custom_values(void)
+{
+    return may_hold_custom_values;
+}
+
+/* Their changes have been passed over until now. */
+static void heed_custom_settings(void)
+{
+    is_mixed |= !may_hold_custom_values;
+    may_hold_custom_values = true;
+}
+
+static void heed_custom_settings_if_immutable(Oid function)
+{
+    HeapTuple tuple;
+    Form_pg_proc row;
+
+    if (may_hold_custom_values || (tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function))) == NULL)
+        return;
+    row = (Form_pg_proc) GETSTRUCT(tuple);
+    if (row->provolatile == PROVOLATILE_IMMUTABLE && row->prolang != ClanguageId)
+        heed_custom_settings();
+    ReleaseSysCache(tuple);
+}
+
+static Datum noting_domain_in(PG_FUNCTION_ARGS)
+{
+    heed_custom_settings();
+    return domain_in(fcinfo);
+}
+
 static PlannedStmt *on_planning(Query *query, const char *text, int options, ParamListInfo parameters)
 {
     const bool was_planning = is_planning;
@@ -270,6 +306,8 @@ void caches_note_function(Oid function)
     HeapTuple tuple;
     Form_pg_proc row;
 
+    if (function >= FirstNormalObjectId || function == F_CURRENT_SETTING_TEXT || function == F_CURRENT_SETTING_TEXT_BOOL)
+        heed_custom_settings_if_immutable(function);
     if (function < FirstNormalObjectId && !prints_by_a_setting(function))
         return;
     is_for_domain = owner != NULL && strcmp(owner->name, "Domain constraints") == 0;
@@ -291,6 +329,7 @@ void caches_init(void)
 {
     next_planner = planner_hook;
     planner_hook = on_planning;
+    replace_builtin(F_DOMAIN_IN, noting_domain_in);
     replace_builtin(F_DATE_IN, noting_date_in);
     replace_builtin(F_TIME_IN, noting_time_in);
     replace_builtin(F_TIMETZ_IN, noting_timetz_in);
@@ -393,6 +432,8 @@ static void on_call(FmgrHookEventType event, FmgrInfo *function, Datum *argument
 static bool on_lookup(Oid function)
 {
     check_role();
+    if (function >= FirstNormalObjectId)
+        heed_custom_settings_if_immutable(function);
     if (is_planning)
         readings_note_inlining(function);
     return next_lookup_hook != NULL && next_lookup_hook(function);

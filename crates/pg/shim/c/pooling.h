@@ -211,6 +211,7 @@ HTAB *find_table_under(MemoryContext parent, const char *name);
 void caches_init(void);
 void caches_begin(void);
 void caches_note_other_settings(void);
+bool caches_may_hold_custom_values(void);
 void caches_note_function(Oid function);
 void caches_note_run(const struct PLpgSQL_function *function);
 bool caches_are_mixed(void);

@@ -90,7 +90,8 @@ void session_note_function(Oid function)
     switch (function) {
     case F_SET_CONFIG:
         /* It may make a custom setting, which cannot be watched until the statement has ended. */
-        caches_drop_foreign();
+        if (caches_may_hold_custom_values())
+            caches_drop_foreign();
         cancels_note_setting();
         break;
     case F_LASTVAL:

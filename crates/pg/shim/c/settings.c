@@ -75,6 +75,11 @@ static bool is_harmless(const char *name)
     return false;
 }
 
+static bool is_in_no_cache(int flags)
+{
+    return (flags & GUC_CUSTOM_PLACEHOLDER) && !caches_may_hold_custom_values();
+}
+
 /* Whether it exists only because the session has named it. */
 static bool is_invented(const struct config_generic *setting)
 {
@@ -134,7 +139,7 @@ void settings_note_assignment(const struct config_generic *setting, bool is_chan
     if (is_resuming)
         return;
     may_have_changed |= can_move(setting);
-    if (is_change && !is_harmless(setting->name))
+    if (is_change && !is_harmless(setting->name) && !is_in_no_cache(setting->flags))
         caches_note_other_settings();
     if (strcmp(setting->name, "seed") == 0)
         session_pin();
@@ -205,8 +210,8 @@ static Described read_described(StringInfo entries)
     return setting;
 }
 
-/* The names and values that caches may depend on. */
-static StringInfoData those_that_count(StringInfoData entries)
+/* The names and values that caches may depend on: any backend's, or this one's while they are in force. */
+static StringInfoData those_that_count(StringInfoData entries, bool is_for_this_backend)
 {
     StringInfoData counted;
 
@@ -215,6 +220,8 @@ static StringInfoData those_that_count(StringInfoData entries)
         Described setting = read_described(&entries);
 
         if (is_harmless(setting.name))
+            continue;
+        if (is_for_this_backend && setting.is_custom && is_in_no_cache(GetConfigOptionFlags(setting.name, true)))
             continue;
         appendBinaryStringInfo(&counted, setting.name, strlen(setting.name) + 1);
         appendBinaryStringInfo(&counted, setting.value, strlen(setting.value) + 1);
@@ -231,7 +238,7 @@ static bool are_equal(StringInfoData a, StringInfoData b)
 
 static void report_entries(StringInfo report, StringInfoData entries)
 {
-    StringInfoData counted = those_that_count(entries);
+    StringInfoData counted = those_that_count(entries, false);
     uint64 likeness = hash_bytes_extended((unsigned char *) counted.data, counted.len, 0);
 
     add_section(report, SECTION_SETTINGS, entries.data, entries.len);
@@ -348,10 +355,11 @@ static void apply(Described setting)
 /* Returns whether the caches that suited the last session suit this one. */
 bool settings_resume(StringInfo section)
 {
-    bool is_like_last = are_equal(those_that_count(*section), those_that_count(reported));
+    StringInfoData last;
 
     is_resuming = true;
     need_transaction();
+    last = those_that_count(reported, true);
     remove_last_sessions();
     while (section->cursor < section->len)
         apply(read_described(section));
@@ -360,5 +368,5 @@ bool settings_resume(StringInfo section)
     changes_watch();
     may_have_changed = is_resuming = false;
     settings_count = registry_count();
-    return is_like_last;
+    return are_equal(those_that_count(reported, true), last);
 }

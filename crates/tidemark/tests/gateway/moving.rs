@@ -55,6 +55,52 @@ async fn custom_settings_of_any_name_stay_with_their_session() {
     assert_same_answers(&cluster, Company::None, &lines).await;
 }
 
+/// Each case has a role of its own, and so begins with backends that have run nothing.
+#[tokio::test]
+async fn tenants_share_plans_until_one_could_hold_a_tenants_value() {
+    let cluster = start_with(&[]).await;
+    let schema = "CREATE SEQUENCE plannings; CREATE TABLE empty (n int); CREATE TABLE d AS SELECT generate_series(1, 2) AS n;
+        CREATE FUNCTION planned() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN nextval(''plannings''); END';
+        CREATE FUNCTION plain() RETURNS int LANGUAGE plpgsql AS $$BEGIN
+            PERFORM FROM empty WHERE n = planned(); RETURN (SELECT n FROM d WHERE n = current_setting('app.tenant')::int); END$$;
+        CREATE FUNCTION tenant() RETURNS int IMMUTABLE LANGUAGE sql AS $$SELECT current_setting('app.tenant')::int$$;
+        CREATE FUNCTION folded() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT n FROM d WHERE n = tenant()); END';
+        CREATE DOMAIN own AS int CHECK (VALUE = current_setting('app.tenant')::int);
+        CREATE FUNCTION checked() RETURNS int LANGUAGE plpgsql AS $$BEGIN
+            RETURN ('{1}'::own[])[1]; EXCEPTION WHEN check_violation THEN RETURN 2; END$$;
+        GRANT ALL ON plannings, empty, d TO PUBLIC";
+    cluster.psql(schema).await;
+    let ways = [
+        "SET app.tenant = N",
+        "SET LOCAL app.tenant = N",
+        "SELECT set_config('app.tenant', 'N', true)",
+    ];
+    for (number, way) in ways.into_iter().enumerate() {
+        for function in ["folded", "checked"] {
+            let role = format!("{function}_{number}");
+            cluster.psql(&format!("CREATE ROLE {role} LOGIN PASSWORD 'secret'")).await;
+            let url = format!("postgresql://{role}:secret@127.0.0.1:{}/postgres", cluster.port());
+            let sessions = [("1", connect(&url).await), ("2", connect(&url).await)];
+            let each_calls = async |function| {
+                for _ in 0..10 {
+                    for (tenant, session) in &sessions {
+                        let call = format!("{}; SELECT {function}()", way.replace('N', tenant));
+                        assert_eq!(ask(session, &call).await, *tenant, "{call}");
+                    }
+                }
+            };
+            each_calls("plain").await;
+            cluster.psql("SELECT setval('plannings', 1)").await;
+            each_calls("plain").await;
+            let plannings: u32 =
+                cluster.psql("SELECT last_value - 1 FROM plannings").await.parse().unwrap();
+            assert!(plannings < 10, "{way}: {plannings} plannings for 20 calls");
+            // A backend of its own would keep the first value too, so each session has only one tenant.
+            each_calls(function).await;
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_session_whose_report_fails_is_answered_and_keeps_its_state() {
     let cluster = start_with(&["--set", "tidemark.process_memory_limit=256MB"]).await;
