@@ -27,8 +27,9 @@ use crate::{reclaim, safe, split, unmarked};
 const REQUESTS_IN_FLIGHT_MAX: usize = 256;
 const UNSENT_BYTES_MAX: usize = 16 << 20;
 
-/// Beyond so many requests in flight, a connection's own thread leaves all pages to others.
-const CROWD_MIN: usize = 16;
+/// Beyond so many requests in flight, a connection's own thread leaves all pages to others. That costs half as much
+/// CPU again, so it is only for a connection that one thread cannot keep up with: journal 345.
+const CROWD_MIN: usize = 128;
 
 pub async fn converse(
     cluster: Arc<ClusterConfig>,
