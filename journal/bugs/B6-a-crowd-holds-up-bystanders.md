@@ -25,5 +25,8 @@ On a busy machine the script passed with a longest wait of 10.0 s, which is at i
 **The script had come to pass, and the bug had not gone.** It had the default of four turns a core. With 128, the longest wait was 0.2 to 1.5 s in three runs. With 32, as on up to eight cores, 45 of 50 bystanders waited over 3 s.
 The script now sets 8 turns, and failed in three runs of three, with 29 to 50 such bystanders and a longest wait of 5.9 to 7.6 s.
 
-**Why it stays open.** Looked at again, and nothing was built. Such a bystander has sent the same bytes as the crowd, and shows itself only once its `BEGIN` has been answered. An answer takes a backend, so letting all through
+**Why that stayed open for long.** Such a bystander has sent the same bytes as the crowd, and shows itself only once its `BEGIN` has been answered. An answer takes a backend, so letting all through
 gives one to each of the crowd. If the gateway answered `BEGIN` itself, the transaction's `now()` would be later than that answer, which is worse than a wait.
+
+**Mended for those who come after the burst.** Two turns go to the newest requests ([journal 345](../345-a-sleeping-backend-lends-its-turn.md#bystanders-that-look-like-a-new-crowd)). The script's longest wait is 0.7 s.
+One that asks in the midst of the burst can still wait 5 s. The script judges by times, so CI has `latecomers::tests` in its place.

@@ -1,10 +1,10 @@
 #!/bin/bash
 # Bug: B6
-# State: open
-# Race: it shows by a wait, whose length depends on the machine.
+# State: mended
+# CI: no
 . "$(dirname "$0")/../lib.sh"
-# What is left of B6. As crowd_delays_bystanders.sh, but the bystanders have the crowd's role, have just logged in as it has, and begin with
-# the same BEGIN. Until the next statement has run they cannot be told from it, and wait for up to 5 s.
+# As crowd_delays_bystanders.sh, but the bystanders have the crowd's role, have just logged in as it has, and begin with
+# the same BEGIN. Until the next statement has run they cannot be told from it, and waited for up to 5 s.
 # The turns are fixed: with those of a large machine, the bystanders get by in time.
 up --own-backends 0 --pool-size 8 --query-nodes 0; role
 DIRECT=$(st "[x['url'] for x in n.values() if x['state']=='leading'][0]")

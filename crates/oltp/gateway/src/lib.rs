@@ -14,6 +14,7 @@ mod drain;
 pub mod fuzz;
 mod gate;
 mod heir;
+mod latecomers;
 mod leader;
 mod link;
 mod login;

@@ -363,7 +363,7 @@ impl<'a> Session<'a> {
         }
         let only_prepares = shape::only_prepares(&self.client.input);
         luggage.shape = luggage.habit.begin_visit(&self.client.input);
-        let may_get_by = !luggage.crowding.was_ever_confirmed();
+        let crowding = luggage.crowding;
         let mut waiting = Waiting::new(
             self.client,
             &mut self.cancels.requests,
@@ -375,7 +375,7 @@ impl<'a> Session<'a> {
             biased;
             turn = gateway.crowd_turns.take_for(&mut luggage.crowding, luggage.shape, &pool.turns) => turn,
             turn = pool.preparing.take(), if only_prepares => turn,
-            turn = pool.turns.get_by(&gateway.crowds, luggage.shape), if may_get_by => turn,
+            turn = gateway.crowd_turns.get_by(&gateway.crowds, crowding, luggage.shape, &pool.turns), if !crowding.was_ever_confirmed() => turn,
             outcome = waiting.until_urgent_with(self.ticket.as_ref()) => outcome.map(|()| pool.turns.go_without())?,
         };
         self.ticket.take().map(|it| it.withdraw());

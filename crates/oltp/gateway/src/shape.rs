@@ -148,11 +148,14 @@ impl Crowds {
         }
     }
 
+    pub fn is_there_one(&self) -> bool {
+        self.0.lock().last_crowd.is_some_and(|at| at.elapsed() < REMEMBERED_FOR)
+    }
+
     /// Whether there is a crowd, and none of it has this shape.
     pub fn is_bystander(&self, shape: Shape) -> bool {
-        let (seen, is_recent) = (self.0.lock(), |at: Instant| at.elapsed() < REMEMBERED_FOR);
-        seen.last_crowd.is_some_and(is_recent)
-            && !seen.shapes.get(&shape).is_some_and(|(at, _)| is_recent(*at))
+        let is_recent = |(at, _): &(Instant, u32)| at.elapsed() < REMEMBERED_FOR;
+        self.is_there_one() && !self.0.lock().shapes.get(&shape).is_some_and(is_recent)
     }
 }
 

@@ -11,7 +11,7 @@
 //!
 //! What suits the cores is still too many for one row: each waiter makes it slower for all. So sessions
 //! that have lately been in such a crowd take their turns from a much smaller set, which workers share.
-//! That set grows while few of its visits meet a crowd after all. Until a new crowd has been sorted out, requests that look unlike it get by.
+//! That set grows while few of its visits meet a crowd after all. Until a new crowd has been sorted out, requests that look unlike it get by, and so do [latecomers](crate::latecomers).
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -21,6 +21,7 @@ use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
+use crate::latecomers::Latecomers;
 use crate::metrics::{self, Counted};
 use crate::shape::{Crowds, Shape};
 use crate::sleepers::{Place, Sleepers, Sleeps};
@@ -84,17 +85,48 @@ pub struct CrowdTurns {
     for_all: Turns,
     /// So that a session which met a crowd by chance does not queue behind all of it.
     for_unconfirmed: Turns,
+    latecomers: Latecomers,
 }
 
 impl CrowdTurns {
     pub fn new(pool_size: usize) -> CrowdTurns {
-        let never_lent = |count: usize| Turns {
-            sleepers: Sleepers::beside(0),
-            ..Turns::new(count.min(pool_size))
-        };
-        let [mut for_all, for_unconfirmed] = CROWD_TURNS.map(never_lent);
+        let [mut for_all, for_unconfirmed] =
+            CROWD_TURNS.map(|count| Turns::never_lent(count.min(pool_size)));
         for_all.gained_shares_max = (pool_size - for_all.count) * SHARES;
-        CrowdTurns { for_all, for_unconfirmed }
+        CrowdTurns { for_all, for_unconfirmed, latecomers: Latecomers::default() }
+    }
+
+    /// Returns if there is a crowd, and a way past it for this request. If the request is unlike the crowd, it may be heading
+    /// for the same lock all the same. So only one of a shape goes at a time, and only so many shapes.
+    pub async fn get_by<'a>(
+        &'a self,
+        crowds: &Crowds,
+        crowding: Crowding,
+        shape: Shape,
+        own: &'a Turns,
+    ) -> Turn<'a> {
+        let as_unlike = async {
+            loop {
+                sleep(PASS_EVERY).await;
+                if crowds.is_bystander(shape) && own.claim_pass(shape) {
+                    let mut turn = own.go_without();
+                    turn.pass = Some(shape);
+                    return turn;
+                }
+            }
+        };
+        let as_latecomer = async {
+            sleep(PASS_EVERY).await;
+            while !crowds.is_there_one() {
+                sleep(PASS_EVERY).await;
+            }
+            self.latecomers.take().await
+        };
+        tokio::select! {
+            biased;
+            turn = as_unlike => turn,
+            turn = as_latecomer, if !crowding.is_expected() => turn,
+        }
     }
 
     /// One of these, or else one of the worker's `own`.
@@ -162,6 +194,10 @@ impl Turns {
         Turns { count, gained_shares_max: 0, free_shares, sleepers, books: Mutex::default() }
     }
 
+    pub fn never_lent(count: usize) -> Turns {
+        Turns { sleepers: Sleepers::beside(0), ..Turns::new(count) }
+    }
+
     /// How many visits can have a share at once.
     pub fn visits_max(&self) -> usize {
         self.count * SHARES
@@ -195,19 +231,6 @@ impl Turns {
         let mut turn = self.turn(0);
         turn.keep(SHARES);
         turn
-    }
-
-    /// Returns if there is a crowd that this request is unlike. It may be heading for the same lock all
-    /// the same, so only one of a shape goes at a time, and only so many shapes.
-    pub async fn get_by(&self, crowds: &Crowds, shape: Shape) -> Turn<'_> {
-        loop {
-            sleep(PASS_EVERY).await;
-            if crowds.is_bystander(shape) && self.claim_pass(shape) {
-                let mut turn = self.go_without();
-                turn.pass = Some(shape);
-                return turn;
-            }
-        }
     }
 
     fn claim_pass(&self, shape: Shape) -> bool {
