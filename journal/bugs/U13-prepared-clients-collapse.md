@@ -45,3 +45,6 @@ The script's `-T 20` includes the logins, so on a busy machine it measures littl
 
 Stock stalls in the same way, and with a thread for each client the fall was gone in four runs of five. So it is pgbench that stalls, and not the gateway. But stock is through it sooner, and stays above the script's half.
 Why a session's first statements take about twice as long here was not found, so this stays open.
+
+**On ten cores that ran nothing else**, with 600 clients on two threads, `-M prepared` made 2,580 a second against 2,992 by `-M extended`, in single runs of a debug build. It stood still for 2 s after the logins, where stock does for about 1 s.
+The pool opened 400 more backends meanwhile, for the sessions that sat in their first transaction. A request that only prepares has a turn of its own, so none queues behind those that wait for locks.

@@ -114,6 +114,22 @@ async fn a_lookup_by_key_passes_over_old_versions_and_misses_no_row() {
     assert_eq!(ask(&other, "SELECT count(*) FROM late WHERE id = 1").await, "2");
     other.batch_execute("ROLLBACK").await.unwrap();
 
+    // The rule's action has the snapshot of an insert that has waited for the key to be deleted.
+    let rule = "CREATE TABLE seen (n bigint); CREATE VIEW v AS TABLE t;
+        CREATE RULE r AS ON INSERT TO v DO INSTEAD (
+            INSERT INTO t VALUES (NEW.id, 0); INSERT INTO seen SELECT count(*) FROM t WHERE id = 3)";
+    other.batch_execute(rule).await.unwrap();
+    let deleter = cluster.connect().await;
+    deleter.batch_execute("BEGIN; DELETE FROM t WHERE id = 3").await.unwrap();
+    let committing = async {
+        let waits =
+            async || cluster.psql("SELECT count(*) FROM pg_locks WHERE NOT granted").await == "1";
+        wait_until("the insert to wait", waits).await;
+        deleter.batch_execute("COMMIT").await.unwrap();
+    };
+    tokio::join!(other.batch_execute("INSERT INTO v VALUES (3, 0)"), committing).0.unwrap();
+    assert_eq!(ask(&other, "TABLE seen").await, "2");
+
     // A snapshot from before sees both of these keys twice.
     let reader = cluster.connect().await;
     reader.batch_execute(BY_INDEX).await.unwrap();
