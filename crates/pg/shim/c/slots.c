@@ -44,7 +44,7 @@ static bool append_snapshot(StringInfo record, XLogRecPtr restart)
     ssize_t length = -1;
     int fd, error;
 
-    snprintf(path, sizeof(path), "pg_logical/snapshots/%X-%X.snap", LSN_FORMAT_ARGS(restart));
+    snprintf(path, sizeof(path), SNAPSHOTS "/%X-%X.snap", LSN_FORMAT_ARGS(restart));
     if ((fd = BasicOpenFile(path, O_RDONLY)) >= 0)
         while ((length = read(fd, piece, sizeof(piece))) > 0)
             appendBinaryStringInfo(record, piece, length);

@@ -5,12 +5,14 @@
 
 #include "access/xlog.h"
 #include "access/xlog_internal.h"
+#include "common/string.h"
 #include "postmaster/autovacuum.h"
 #include "storage/fd.h"
 #include "storage/standby.h"
 #include "utils/guc.h"
 
 #define LOOK_EVERY_NS NS_PER_SECOND
+#define REMOVALS_PER_LOOK_MAX 1000
 
 /* A slot restarts at a record of running transactions. PostgreSQL's come every 15 s, and all since is read again after a failover. */
 #define RESTART_POINT_BYTES (16 << 20)
@@ -134,6 +136,41 @@ static void remove_old_segments(void)
     FreeDir(listing);
 }
 
+/* A decoder may come to restart at any later one that it has seen. A slot that has none keeps only these two, and makes the rest again. */
+static bool is_snapshot_needed(XLogRecPtr position)
+{
+    bool is_needed = false;
+
+    for each_slot(slot) {
+        SpinLockAcquire(&slot->mutex);
+        is_needed |= slot->in_use && (slot->data.restart_lsn == position || slot->candidate_restart_lsn == position ||
+                                      (slot->active_pid != 0 && slot->data.restart_lsn <= position));
+        SpinLockRelease(&slot->mutex);
+    }
+    return is_needed;
+}
+
+/* PostgreSQL would keep all that other slots have made since the oldest. Under the lock no slot comes into use. */
+static void remove_needless_snapshots(void)
+{
+    DIR *listing = AllocateDir(SNAPSHOTS);
+    int removed = 0;
+
+    for (struct dirent *file; removed < REMOVALS_PER_LOOK_MAX && (file = ReadDirExtended(listing, SNAPSHOTS, LOG)) != NULL;) {
+        char path[MAXPGPATH];
+        uint32 high, low;
+
+        if (!pg_str_endswith(file->d_name, ".snap") || sscanf(file->d_name, "%X-%X", &high, &low) != 2 ||
+            is_snapshot_needed((uint64) high << 32 | low))
+            continue;
+        snprintf(path, sizeof(path), SNAPSHOTS "/%s", file->d_name);
+        LWLockAcquire(ReplicationSlotControlLock, LW_EXCLUSIVE);
+        removed += !is_snapshot_needed((uint64) high << 32 | low) && unlink(path) == 0;
+        LWLockRelease(ReplicationSlotControlLock);
+    }
+    FreeDir(listing);
+}
+
 void slotwatch_tick(void)
 {
     static uint64 due_ns;
@@ -165,6 +202,7 @@ void slotwatch_tick(void)
     if (is_any_active && GetXLogInsertRecPtr() > restart_point + RESTART_POINT_BYTES)
         restart_point = LogStandbySnapshot();
     remove_old_segments();
+    remove_needless_snapshots();
 }
 
 void slotwatch_init(void)

@@ -8,6 +8,8 @@
 
 #pragma GCC visibility push(hidden)
 
+#define SNAPSHOTS "pg_logical/snapshots"
+
 #define HOW_TO_STREAM "Turn the change stream on with \"tidemark up --set wal_level=logical\"."
 
 #define each_slot(slot) \
