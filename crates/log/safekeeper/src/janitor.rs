@@ -191,11 +191,12 @@ impl Janitor {
         }
     }
 
-    /// Moves the start of the log to the first record's end in a later segment, before `limit`.
+    /// Moves the start of the log to an early record's end in a later segment, before `limit`.
     async fn trim(&self, limit: Lsn) -> Result<()> {
         let view = self.store.view();
         let goal = segment_start(Lsn(limit.0.saturating_sub(SLACK_BYTES)));
-        let mut start = view.start;
+        let known = self.store.entrance_before(limit.min(goal + SEGMENT_BYTES));
+        let mut start = known.filter(|it| it.end > view.start.end).unwrap_or(view.start);
         while start.end < goal {
             match self.skim(&view, start, goal.min(start.end + BATCH_BYTES), view.commit).await? {
                 Ok(end) if end.end <= limit => start = end,

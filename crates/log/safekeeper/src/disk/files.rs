@@ -125,6 +125,12 @@ impl NamedFile {
         allot().with_context(|| format!("cannot extend {}", self.name))
     }
 
+    /// As [`NamedFile::sync`], for so much that a commit should not queue behind all of it.
+    pub fn sync_in_pieces(&self) -> Result<()> {
+        let synced = node::disk::out_of_turn(|| node::disk::sync_in_pieces(&self.file));
+        synced.with_context(|| format!("cannot sync {}", self.name))
+    }
+
     /// A failure must end the process: the kernel drops the pages, and a retry would succeed.
     pub fn sync(&self) -> Result<()> {
         crate::metrics::METRICS.syncs.inc();

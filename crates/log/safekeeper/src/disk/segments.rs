@@ -25,7 +25,7 @@ const SPARES_MAX: usize = 16;
 /// On a busy machine they are larger, and deleting a segment or filling another would hold up commits.
 const BUSY_SPARES_MAX: usize = 96;
 
-/// Filler is synced in pieces, so that no commit queues behind a whole segment of it.
+/// What a commit may have to queue behind.
 const PIECE_BYTES: u64 = 256 << 10;
 
 /// The kernel caches a file in units as large as the writes that made it, and each commit walks a whole one.
@@ -131,9 +131,8 @@ impl Segments {
     pub fn stock(&self) -> Result<()> {
         if list(&self.spares)?.is_empty() {
             self.make(&self.spares.join(segment_name(Lsn::ZERO)), |file| {
-                let end = SEGMENT_BYTES + TRAILER_BYTES;
-                let mut pieces = (0..end).step_by(PIECE_BYTES as usize);
-                pieces.try_for_each(|at| self.blank(file, at, end.min(at + PIECE_BYTES)))
+                self.fill(file, 0, SEGMENT_BYTES + TRAILER_BYTES)?;
+                file.sync_in_pieces()
             })?;
         }
         self.stock_reserve()
@@ -237,21 +236,24 @@ impl Segments {
         Ok(())
     }
 
-    /// Zeros to the end of the block, which stock tools take for the end of the log, and then filler.
     fn blank(&self, file: &NamedFile, from: u64, until: u64) -> Result<()> {
-        let mut bytes = filler(until.saturating_sub(from) as usize);
-        bytes
-            .iter_mut()
-            .take((from.next_multiple_of(BLOCK_BYTES) - from) as usize)
-            .for_each(|it| *it = 0);
-        for (at, piece) in (from..).step_by(FOLIO_BYTES).zip(bytes.chunks(FOLIO_BYTES)) {
-            file.write_at(at, piece)?;
+        self.fill(file, from, until)?;
+        file.sync()
+    }
+
+    /// Zeros to the end of the block, which stock tools take for the end of the log, and then filler.
+    fn fill(&self, file: &NamedFile, from: u64, until: u64) -> Result<()> {
+        let (zeros_end, piece) =
+            (until.min(from.next_multiple_of(BLOCK_BYTES)), filler(FOLIO_BYTES));
+        file.write_at(from, &vec![0; zeros_end.saturating_sub(from) as usize])?;
+        for at in (zeros_end..until).step_by(FOLIO_BYTES) {
+            file.write_at(at, &piece[..FOLIO_BYTES.min((until - at) as usize)])?;
         }
         if from == 0 {
             // pg_waldump takes the segment size from whichever file it finds first.
             file.write_at(0, &page_header(self.cluster, Lsn::ZERO, 0))?;
         }
-        file.sync()
+        Ok(())
     }
 
     fn path(&self, position: Lsn) -> PathBuf {

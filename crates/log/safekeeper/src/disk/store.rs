@@ -80,6 +80,8 @@ pub struct Store {
     pub(super) segments: Segments,
     pub(super) sums: Mutex<Sums>,
     pub(super) scars: Mutex<Scars>,
+    /// The end of a record near the start of each segment that this run has entered, in order.
+    entrances: Mutex<Vec<LogEnd>>,
     pub aside: Aside,
     start_path: PathBuf,
     view: watch::Sender<View>,
@@ -102,6 +104,7 @@ impl Store {
             segments,
             sums: Mutex::default(),
             scars: Mutex::default(),
+            entrances: Mutex::default(),
             aside: Aside::open(&config.dir),
             start_path,
             view: watch::Sender::new(View {
@@ -302,6 +305,17 @@ impl Store {
         Ok(())
     }
 
+    pub(super) fn note_growth(&self, before: LogEnd, after: LogEnd) {
+        if segment_start(before.end) < segment_start(after.end) {
+            self.entrances.lock().push(after);
+        }
+    }
+
+    /// The last place before `position` that is known to be a record's end without reading the log.
+    pub fn entrance_before(&self, position: Lsn) -> Option<LogEnd> {
+        self.entrances.lock().iter().rfind(|it| it.end < position).copied()
+    }
+
     /// Drops the log before `start`, which is committed and archived.
     pub fn trim(&self, start: LogEnd) -> Result<()> {
         let _layout = self.layout.lock();
@@ -314,6 +328,7 @@ impl Store {
             });
             self.sums.lock().trim(start.end);
             self.scars.lock().trim(start.end);
+            self.entrances.lock().retain(|it| it.end >= start.end);
             self.segments.retire_before(start.end)?;
         }
         Ok(())
@@ -327,6 +342,7 @@ impl Store {
             view.generation += 1;
         });
         self.prepared.lock().take();
+        self.entrances.lock().retain(|it| it.end <= end.end);
         let split =
             self.sums.lock().overlapping(end.end, end.end).next().map_or(end.end, |it| it.start);
         let mut kept = Vec::new();

@@ -115,6 +115,7 @@ impl Writer {
         self.store.sums.lock().note(self.written, bytes);
         self.store.scars.lock().note(self.written, bytes, self.log_end().end);
         self.pending.clear();
+        self.store.note_growth(self.flushed, self.log_end());
         (self.written, self.flushed) = (end, self.log_end());
         METRICS.sync_seconds.observe(began.elapsed().as_secs_f64());
         Ok(sealed_in)
