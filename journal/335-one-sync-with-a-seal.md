@@ -31,7 +31,7 @@ Under Kestrel's writers, a safekeeper made 1.00 to 1.01 syncs a group.
 ## What it gains
 
 **A model disk.** Everything in memory, with each of the safekeepers' syncs held for 0.4 ms. Ten cores, three of them for the commit path's threads. `pgbench` through the gateway, with 60% one-row inserts and 40% `SELECT 1`, in runs of 3 or 4 s that took turns.
-"Spacing" is [journal 336](336-messages-are-spaced-evenly.md).
+"Spacing" is [journal 336](336-messages-are-spaced-evenly.md), at 50 µs.
 
 | | Requests a second, 1 connection | 16 | 64 | An insert's median with 16, ms | With 64 |
 |---|---|---|---|---|---|
@@ -61,6 +61,14 @@ The writers' p99 at 12,000 a second was 45 to 286 ms in these runs, whichever th
 
 This kernel caches a file in units as large as the writes that made it, and each small write walks a whole one. So filler is written 64 kB at a time.
 The kernel's count of bytes written by a process goes by those units too: it said 290 kB a group.
+
+**Against PostgreSQL with two standbys**, both with 16 connections, by `bench-commit closed-loop` on ten cores, in runs of 6 s that took turns. The test suite filled the rest of the machine and the disk.
+**A slow disk flatters us**, since the peer syncs twice in a row, so these do not show that the goals of 1.0 and 0.8 hold on a quiet machine. There they were 0.57 and 0.58 before.
+
+| Acknowledgements' delay | Tidemark, writes a second | The peer | The medians' ratio |
+|---|---|---|--:|
+| 0 | 3,174 · 3,335 · 3,203 | 3,676 · 3,374 · 3,232 | 0.95 |
+| 2 ms | 2,068 · 2,026 · 1,958 | 2,254 · 2,462 · 2,340 | 0.87 |
 
 ## What it costs
 

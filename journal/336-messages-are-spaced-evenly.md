@@ -22,11 +22,20 @@ So the hops are about 0.4 ms in all, and no one of them is worth a redesign. The
 
 ## The choice
 
-A message follows the last after 50 µs for each one that is under way, by a timer that counts microseconds. It carries the log and any round that is wanted.
-With nothing under way it leaves at once. If a message takes L to be answered, there are √(L / 50 µs) under way: four at 0.8 ms, six or seven at 2 ms, and 200 after a stall of a second. So one rule serves a near quorum, a far one and none.
+A message follows the last after 25 µs for each one that is under way, by a timer that counts microseconds. It carries the log and any round that is wanted.
+With nothing under way it leaves at once. If a message takes L to be answered, there are √(L / 25 µs) under way: six at 0.8 ms, nine at 2 ms, and 280 after a stall of a second. So one rule serves a near quorum, a far one and none.
 
-By itself, with syncs of 0.4 ms, it takes 16 connections from 6,200 requests a second to 8,000. With one sync, it takes them from 11,800 to 13,000. Journal 335 has every run.
-**On the shared disk no gain could be told from the noise.** With 64 connections it adds a fifth by itself, and a tenth to one sync. It costs the commit thread about 0.05 cores. No other spacing was tried.
+It was first measured at 50 µs. By itself, with syncs of 0.4 ms, it takes 16 connections from 6,200 requests a second to 8,000. With one sync, it takes them from 11,800 to 13,000. Journal 335 has every run.
+**On the shared disk it showed no gain, and at 12,000 a second perhaps a loss of 8% of the time held**, for syncs of the same length. With 64 connections it adds a fifth by itself, and a tenth to one sync. It costs the commit thread about 0.05 cores.
+
+So shorter spacings were tried, on the model disk, while the test suite filled the machine. With 64 connections the cores ran out. 25 µs has about 4% over 50. 12 has 2% more, for 1.4 times the messages again.
+
+| Spacing, µs | Requests a second, 16 connections | 64 |
+|--:|---|---|
+| 12 | 11,371 · 11,995 · 12,002 | 17,066 · 13,955 · 13,353 |
+| 25 | 10,898 · 11,676 · 12,039 | 13,654 · 12,934 · 14,950 |
+| 50 | 10,804 · 10,691 · 11,643 | 13,807 · 13,026 · 13,264 |
+| 100 | 10,741 · 11,114 · 10,893 | 13,692 · 12,925 · 11,696 |
 
 | Not built | Why |
 |---|---|

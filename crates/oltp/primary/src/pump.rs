@@ -23,7 +23,7 @@ const UNCOMMITTED_BYTES_MAX: u64 = 32 << 20;
 
 /// A message follows the last after so long for each one that is under way. Messages are thus spread
 /// evenly, and a safekeeper that ends a sync finds all but the newest log. See journal 336.
-const SPACING: Duration = Duration::from_micros(50);
+const SPACING: Duration = Duration::from_micros(25);
 
 pub async fn run(
     cluster: ClusterId,
