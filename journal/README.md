@@ -48,6 +48,13 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [312](312-a-successor-warms-with-many-requests.md) A successor warms with many requests
 - [316](316-later-segments-are-not-opened.md) A relation's later segments are not opened
 - [321](321-one-open-transaction-with-many-savepoints.md) gets larger caches of subtransactions and multixacts, and 18's follow the machine
+- [346](346-lookups-beside-an-old-transaction.md) Beside an old transaction, a lookup begins at the newest version and needs no pg_subtrans
+- [362](362-the-clocks-mark-is-a-flag-of-the-commit.md) The clock's mark is a flag in the commit's header
+- [363](363-the-change-stream.md) The change stream is PostgreSQL's own walsender
+- [364](364-slots-in-the-log.md) A slot is a record in the log, and holds only log
+- [365](365-what-a-stream-costs.md) What a stream costs, and how far it lags
+- [368](368-a-slow-leader-gives-way.md) A slow leader gives way
+- [370](370-a-former-leader-has-been-in-touch.md) A former leader has been in touch, and a layout names its zones
 
 ## The gateway
 
@@ -67,6 +74,8 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [301](301-the-gateway-answers-a-begin.md) The gateway answered a BEGIN itself, and that was undone
 - [302](302-a-plain-loop-for-each-worker.md) A plain loop for each worker: a design, not built
 - [320](320-cheap-moves.md) Of five ways to make a move cheaper, one is kept
+- [345](345-a-sleeping-backend-lends-its-turn.md) A backend that sleeps lends its turn, and the crowds' turns grow
+- [347](347-custom-settings-keep-plans.md) A custom setting's change keeps the plans that cannot hold its value
 
 ## The log
 
@@ -78,6 +87,8 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [87](87-a-disk-that-may-have-gone-back.md) A disk that may have gone back
 - [121](121-a-slow-witness-is-waited-for-again.md) A slow witness is waited for again, when the safekeepers are in doubt
 - [280](280-full-safekeepers-refuse-only-writes.md) Full safekeepers refuse only writes
+- [335](335-one-sync-with-a-seal.md) One sync, with a seal
+- [336](336-messages-are-spaced-evenly.md) The leader's messages are spaced evenly
 
 ## Pageservers
 
@@ -104,6 +115,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [311](311-small-commits-stay-in-the-step.md) Small commits stay in the step
 - [315](315-outlines-of-layers.md) A page is read only from the layers that have it
 - [317](317-a-miss-stays-on-one-thread.md) A miss stays on one thread at each end
+- [372](372-pages-in-use-come-first.md) With both replicas empty, pages in use come first
 
 ## The bucket, retention and restores
 
@@ -143,6 +155,8 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [256](256-one-position-for-any-engine.md) The warehouse `DATABASE@now` gives any engine one position
 - [275](275-an-earlier-lake-is-proven-before-it-is-read.md) An earlier release's lake is proven before it is read
 - [295](295-a-nan-is-packed-in-a-held-text.md) A NaN with a sign is packed in a held text
+- [356](356-strays-are-copied-and-never-moved.md) Strays are copied, and never moved
+- [357](357-a-scan-decodes-into-codes.md) A scan decodes into codes, and does slow things once for each value
 
 ## The analytic endpoint
 
@@ -208,6 +222,13 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [235](235-sizing-after-the-runs.md) Sizing, after the runs
 - [288](288-where-the-time-goes.md) Where the time goes
 - [289](289-the-peak-after-batches.md) The peak after batches
+- [330](330-the-stall-every-35-seconds.md) The stall every 35 seconds
+- [337](337-bytes-written-and-kept.md) Bytes that are written and kept
+- [350](350-a-loader-that-commits-and-freezes.md) A loader that commits and freezes as it goes
+- [351](351-a-load-is-imaged-as-it-arrives.md) A load is imaged as it arrives
+- [352](352-bulk-work-gives-way.md) Bulk work runs at full speed alone, and gives way to a crowd
+- [353](353-a-pageserver-fills-its-own-volume.md) A pageserver fills a volume of its own
+- [331](331-ten-minutes-after-one-sync.md) Ten minutes after one sync
 
 ## Moving in, deploying and versions of PostgreSQL
 
@@ -224,6 +245,8 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [238](238-moving-ten-gigabytes.md) Moving ten gigabytes
 - [239](239-the-job-and-faults-on-18.md) Kestrel's job, and faults, on 18
 - [260](260-the-import-compares-with-a-twin.md) The import compares the source with a twin
+- [369](369-the-status-names-a-cause.md) The status names a cause of slow commits
+- [371](371-spares.md) Spares replace what stays away
 
 ## Testing
 
