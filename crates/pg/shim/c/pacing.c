@@ -126,9 +126,17 @@ static void wait_if_bulk(void)
  */
 static void add_child(void);
 
+static bool is_for_extending(const LOCKTAG *tag, LOCKMASK held pg_attribute_unused())
+{
+    return tag->locktag_type == LOCKTAG_RELATION_EXTEND;
+}
+
 static void on_host_reset(void *unused pg_attribute_unused())
 {
     add_child();
+    /* 15 processes interrupts under this lock, and every other writer of the relation would wait too. */
+    if (has_lock_that(is_for_extending))
+        return;
     wait_if_bulk();
     pgstat_report_wait_start(PG_WAIT_EXTENSION);
     courtesy_give_way();

@@ -315,10 +315,10 @@ void rations_watch(void)
         end_largest_in_memory();
 }
 
-/* Only the strongest lock keeps readers out. */
-static bool shuts_a_catalog(void)
+/* Of those that this process holds or waits for, but for the weak ones that it has taken by the fast path. */
+bool has_lock_that(bool (*matches)(const LOCKTAG *tag, LOCKMASK held))
 {
-    bool shuts = false;
+    bool has = false;
 
     for (int partition = 0; partition < NUM_LOCK_PARTITIONS; partition++) {
         SHM_QUEUE *head = (SHM_QUEUE *) &MyProc->myProcLocks[partition];
@@ -328,14 +328,18 @@ static bool shuts_a_catalog(void)
         LWLockAcquire(LockHashPartitionLockByIndex(partition), LW_SHARED);
         for (SHM_QUEUE *link = head->next; link != head; link = link->next) {
             PROCLOCK *held = (PROCLOCK *) ((char *) link - offsetof(PROCLOCK, procLink));
-            LOCKTAG *tag = &held->tag.myLock->tag;
 
-            shuts |= (held->holdMask & LOCKBIT_ON(AccessExclusiveLock)) && tag->locktag_type == LOCKTAG_RELATION &&
-                     IsCatalogRelationOid(tag->locktag_field2);
+            has |= matches(&held->tag.myLock->tag, held->holdMask);
         }
         LWLockRelease(LockHashPartitionLockByIndex(partition));
     }
-    return shuts;
+    return has;
+}
+
+/* Only the strongest lock keeps readers out. */
+static bool shuts_a_catalog(const LOCKTAG *tag, LOCKMASK held)
+{
+    return (held & LOCKBIT_ON(AccessExclusiveLock)) && tag->locktag_type == LOCKTAG_RELATION && IsCatalogRelationOid(tag->locktag_field2);
 }
 
 /* A prepared transaction has no session to end, and outlives a failover. */
@@ -346,7 +350,7 @@ static void check_before_preparing(void)
     if (!may_prepare && !superuser())
         ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE), errmsg("permission denied to prepare a transaction"),
                 errhint("A superuser can allow it with ALTER ROLE ... SET tidemark.prepare_transactions = on."));
-    if (shuts_a_catalog())
+    if (has_lock_that(shuts_a_catalog))
         ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
                 errmsg("Tidemark does not support preparing a transaction that has locked a system catalog exclusively"),
                 errdetail("It could keep everybody from logging in to finish it, on every later primary too."));

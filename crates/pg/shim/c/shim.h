@@ -238,6 +238,8 @@ struct Node;
 void pacing_admit_utility(struct Node *statement, bool acts_by_itself);
 
 /* rations.c */
+struct LOCKTAG;
+bool has_lock_that(bool (*matches)(const struct LOCKTAG *tag, int held));
 void rations_init(void);
 void rations_watch(void);
 bool disk_is_short(int reserves);
