@@ -23,3 +23,39 @@ A slice's rows follow from its number, so a load goes on after a failover or an 
 | Shards that write made-up images themselves | Not built. It would prove serving, and nothing about loading |
 
 `import` freezes in the same way, after each piece and once more at the end. Its rows stay text: the digests that check the copy are of lines, and binary forms differ between versions.
+
+## Measured
+
+Release builds without LTO, with the whole cluster on ten cores, a cache of 256 MB and a quick store. Other work shared the disk and the memory's bandwidth. 8 million bookings are 1.37 GB, and each run ends with `checkpoint --compact`.
+
+| | Seconds | CPU-seconds | µs a row |
+|---|--:|--:|--:|
+| The earlier loader's statements, and a `VACUUM (FREEZE)` | 61 | 348 | 43 |
+| This loader, on the same cluster | 38 · 40 | 211 · 215 | 27 |
+| With [journal 351](351-a-load-is-imaged-as-it-arrives.md) and the first three changes of [352](352-bulk-work-gives-way.md) | 29 · 29 on a disk in memory | 212 · 222 on busy cores | 27 |
+| With the rest of 352 | 30 | 200 | 25 |
+| `--index-first`, 6 million, with a cache of 2 GB | 49 | 355 | 59 |
+
+So the loader gained the CPU, and imaging beside it gained the time. What 352 gains alone is within the noise. These are not three runs in turn: the machine was then taken by other work.
+
+That is 46 MB a second on ten cores, against 23 for 49 GB in 35 minutes. **Four times that on 32 cores was not measured.** CPU would allow 220 MB a second there. The serial steps took 6 to 8 s for the rows and 10 for the indexes, which allows about 75 to 85 if more cores do not shorten them.
+For 12 TB in 12 hours, a row may cost 20 µs of 32 cores, or all its 25 spread over separate machines. But one primary would have to load 1.6 million rows a second with their indexes, and it loads 0.45 million.
+
+| What is left of the 200 CPU-seconds | |
+|---|--:|
+| Two pageservers: LZ4 17, copying 9, the kernel 23, mostly for fresh memory | 78 |
+| Their workers: decoding for steps and cuts 12, images and digests 32 | 44 |
+| PostgreSQL: `COPY` about 10, indexes about 23 | 35 |
+| Three safekeepers | 17 |
+| Supervisors, store, publisher, query node and gateway | 25 |
+
+No single item is over a tenth. Sending each shard only its own part of the log was not built: reading and filing records was under 5% here, on one shard, and it is the network that it would spare.
+
+| Users' own statements: one session, single runs | Seconds before · after |
+|---|--:|
+| Text `COPY` of 6 million narrow rows, 390 MB | 7.2 · 7.8, all parsing |
+| Two indexes in turn | 7.6 · 6.3 |
+| `VACUUM (FREEZE)` | 2.1 · 2.0 |
+| `INSERT ... SELECT` | 10.8 · 11.3 |
+
+So those gained nothing that shows. "After" lacks the longer read-ahead and the cache's spare slots. A table of 121 columns cost 230 CPU-seconds for 0.96 GB, and one of compressed TOAST values 309 for 1.6 GB, where `pglz` was over half of the backend's.

@@ -19,3 +19,13 @@ Index stripes were imaged one at a time, and are now imaged side by side. A shar
 |---|---|
 | Slowing the load until the publisher is level | With a store at 2 to 5 s it may never be, and the load would pay for nothing but the bucket's size |
 | Writing a full new stripe straight as its image, so that a row becomes Parquet once | Not built. The first Parquet is about a tenth of a load's CPU, and comparing the two is what checks every difference |
+
+## Measured
+
+With the load and runs of [journal 350](350-a-loader-that-commits-and-freezes.md), loading and compacting took 29 s for 38 to 40. Of 24 million bookings' 41 stripes nearly all were imaged when the load ended, after 62 s.
+
+**The bucket was not seen under 35% during a load.** With a retention of 10 s, it reached 103% of those 4 GB, and fell to 19%. Log and change layers took about a minute to expire, and the load took no longer.
+By arithmetic the bucket holds 20% of what is loaded and a minute of the load, which is under 35% from about 25 GB on. With the default retention it holds all of that history for a day, about 110%, whatever is imaged.
+
+A round first merged all its change layers on one yielding thread, up to 2 GB, and only then uploaded. It was 1.4 GB behind in that run, and uploaded nothing for over 100 s when the job followed a load. It now merges four groups at a time,
+and leaves large layers as they are when it is behind. The gain of that was not measured.
