@@ -46,6 +46,8 @@ One run each, from Parquet:
 | The commonest of two million URLs | 946 | 1,047 | 396 |
 | `LIKE`, `~` and `split_part` of those URLs | 152, 298, 306 | 168, 320, 314 | 177, 382, 325 |
 
+The change to regular expressions came after these runs, and is not measured. Before it, `regexp_replace` with a group took 2,600 ns, and DuckDB 490.
+
 **The goal is met only without groups.** What is left is spread thin: a pass for each aggregate over 8-byte group numbers, values widened for Arrow, and for many groups a table in each thread,
 which 8 million rows do not pay off. Reaching 12 takes codes that stay codes up to the aggregate.
 
