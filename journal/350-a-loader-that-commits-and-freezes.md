@@ -32,11 +32,12 @@ Release builds without LTO, with the whole cluster on ten cores, a cache of 256 
 |---|--:|--:|--:|
 | The earlier loader's statements, and a `VACUUM (FREEZE)` | 61 | 348 | 43 |
 | This loader, on the same cluster | 38 · 40 | 211 · 215 | 27 |
-| With [journal 351](351-a-load-is-imaged-as-it-arrives.md) and the first three changes of [352](352-bulk-work-gives-way.md) | 29 · 29 on a disk in memory | 212 · 222 on busy cores | 27 |
+| With [journal 351](351-a-load-is-imaged-as-it-arrives.md), and the window, zeros and lengths of [352](352-bulk-work-gives-way.md) | 29 | Not counted | |
+| The same, on cores that were shared | 55 | 222 | 28 |
 | With the rest of 352 | 30 | 200 | 25 |
 | `--index-first`, 6 million, with a cache of 2 GB | 49 | 355 | 59 |
 
-So the loader gained the CPU, and imaging beside it gained the time. What 352 gains alone is within the noise. These are not three runs in turn: the machine was then taken by other work.
+So the loader gained the CPU, and imaging beside it gained the time. What 352 gains alone is within the noise. These are not three runs in turn: the machine was then taken by other work, beside which the earlier loader took 148 and 262 s.
 
 That is 46 MB a second on ten cores, against 23 for 49 GB in 35 minutes. **Four times that on 32 cores was not measured.** CPU would allow 220 MB a second there. The serial steps took 6 to 8 s for the rows and 10 for the indexes, which allows about 75 to 85 if more cores do not shorten them.
 For 12 TB in 12 hours, a row may cost 20 µs of 32 cores, or all its 25 spread over separate machines. But one primary would have to load 1.6 million rows a second with their indexes, and it loads 0.45 million.

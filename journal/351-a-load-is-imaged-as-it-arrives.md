@@ -22,7 +22,7 @@ Index stripes were imaged one at a time, and are now imaged side by side. A shar
 
 ## Measured
 
-With the load and runs of [journal 350](350-a-loader-that-commits-and-freezes.md), loading and compacting took 29 s for 38 to 40. Of 24 million bookings' 41 stripes nearly all were imaged when the load ended, after 62 s.
+With the load and runs of [journal 350](350-a-loader-that-commits-and-freezes.md), loading and compacting took 29 s for 38 to 40. Of 24 million bookings' 41 stripes about 35 were imaged when the load ended, after 62 s.
 
 **The bucket was not seen under 35% during a load.** With a retention of 10 s, it reached 103% of those 4 GB, and fell to 19%. Log and change layers took about a minute to expire, and the load took no longer.
 By arithmetic the bucket holds 20% of what is loaded and a minute of the load, which is under 35% from about 25 GB on. With the default retention it holds all of that history for a day, about 110%, whatever is imaged.
