@@ -39,6 +39,6 @@ The figures ride behind the offer, where an earlier release does not read. The w
 | Each primary on a core of its own, and 60 busy backends on the leader's, for 90 s. Latency 2 s | 0 |
 | Both primaries with each of the three faults, for 18 s | 0 |
 
-**Cost.** For each primary, 40 wake-ups, 30 polls and 4 tiny files a second, on threads that no commit uses.
+**Cost.** For each primary, 40 wake-ups, 30 polls and 4 tiny files a second, on threads that no commit uses. The probes' own thread takes 0.4% of a core.
 
 **A wrong guess.** The first script failed for lost packets. The control had marked the waiting primary's connections, which kept their marks, so both still lost packets, and the leader rightly stayed.

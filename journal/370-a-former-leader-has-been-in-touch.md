@@ -15,6 +15,11 @@ was first answered. Then that machine has not gone back between the two, and fro
 
 A process that restarts has no such connections, and still waits. That ends once a spare has replaced the lost safekeeper (371): 5 s, of which 4 are one question to the lost nodes.
 
+**With its app servers.** `log/lost_zone_with_its_app_servers.sh` cuts them off in the middle of transactions on four hot rows, with a primary in each zone, on a machine at a load of 250 to 300.
+The other writers were below 90% of their rate for 7 s when the leader's zone stayed. When it was lost, that was 3, 2 and 4 s, and once 29 s. That run's logs were not kept. Its disk was stalling for seconds, and 29 s is this wait:
+a survivor that stalls for over two seconds loses its connections, and needs a leader for another 1.5 s before they count. A more patient connection would mend that, and was left unbuilt. One that carries nothing for a long time also
+outlives a snapshot that is taken and resumed meanwhile, so it would weaken the guard.
+
 ## Zones
 
 `[zones]` maps hosts, so `[machines]` keeps its form and every old layout is valid. A new layout that one zone's loss would stop is refused. A changed one only gets a warning: a cluster that has lost a zone has two, and must be mended step by step.

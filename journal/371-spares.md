@@ -39,7 +39,7 @@ And an election without the store, which relies on the pageservers knowing all t
 |---|--:|--:|
 | The leader's zone is lost | 1.6 to 3.0 s | 2.4 s |
 | Then PostgreSQL crashes | 32 s | 1.0 s |
-| Both spares serve, after `replace_after` | Never | 7 s, with 80 MB |
+| Both spares serve, after `replace_after` | Never | 7 s, with 80 MB. With the default, 305 s after the loss |
 | Then a safekeeper reboots | Until an operator acted | No gap |
 | Then the only primary restarts | 33 to 35 s | 5.2 s |
 

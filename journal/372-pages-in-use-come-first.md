@@ -19,3 +19,5 @@ They were measured only together.
 | Without `latest`, and without a commit | Before | Now |
 |---|--:|--:|
 | 300 MB | 27.8 s, 10.5 s | 13.0 s, 5.5 s |
+
+That is one run of each, on a busy machine. A shard of 10 GB has not been run. There the pages in use may take more than one round, so expect more.

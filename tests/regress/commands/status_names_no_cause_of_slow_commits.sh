@@ -9,7 +9,7 @@ import re, urllib.request
 from ailing import *
 says = lambda pattern: expect(f"the status says: {pattern}", 60, lambda: re.search(pattern, problems()))
 load = Load(status()["oltp_url"], writers=12, pause=0.02)
-expect("there is a usual rate", 60, lambda: any(it.get("commit_rate") for it in nodes().values()), otherwise=2)
+expect("there is a usual rate", 60, lambda: any(it.get("commit_rate") for it in nodes().values()))
 
 # The one that is named is at the end of the chain, under the pid that its own session sees.
 first, second = load.connect(), load.connect()

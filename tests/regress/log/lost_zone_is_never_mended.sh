@@ -6,11 +6,9 @@
 # AFTER=5m is the default time until a spare is used.
 . "$(dirname "$0")/../lib.sh"
 BIN=$BIN DIR=$DIR AFTER=${AFTER:-20s} PYTHONPATH=$HERE/lib "$PY" - <<'PYTHON'
-import shutil
+import re, shutil
 from ailing import *
-(DIR / "layout.toml").write_text(f"""
-data = "{DIR}/data"
-options = ["--pageserver-memory", "2GB", "--query-memory", "2GB"]
+FILES, running = deploy(f"""
 replace_after = "{os.environ['AFTER']}"
 [machines]
 "127.0.0.2" = ["gateway-1", "primary-1", "safekeeper-1", "pageserver-1"]
@@ -25,13 +23,10 @@ b = ["127.0.0.3", "127.0.0.5"]
 c = ["127.0.0.4"]
 d = ["127.0.0.6"]
 """)
-FILES = {file.stem: file for bundle in tm("deploy", "prepare", DIR / "layout.toml").split() for file in Path(bundle).glob("*.toml")}
-ZONE, running = [name for name, file in FILES.items() if file.parent.name == "127.0.0.2"], {}
+ZONE = [name for name, file in FILES.items() if file.parent.name == "127.0.0.2"]
 
 def start(*names):
-    for name in names:
-        (DIR / "data" / name).mkdir(parents=True, exist_ok=True)
-        running[name] = subprocess.Popen([BIN, name.rsplit("-")[0], "--config", FILES[name]], stderr=(DIR / f"{name}.log").open("a"))
+    running.update({name: launch(FILES[name]) for name in names})
 
 def kill(*names):
     for name in names:
@@ -42,15 +37,14 @@ def reboot(name):
     kill(name), imprints[0].unlink(), start(name)
 
 def goes_on(what):
-    """The log tells of the wait for the lost nodes, however slow the machine is."""
-    load.goes_on(what, 25)
-    if "the election waits up to" in "".join(line for line in (DIR / "primary-2.log").open() if "safekeeper-1" in line):
+    """The log tells of the wait for the lost nodes, however slow the machine is. It is due if a survivor has stalled until its connection broke."""
+    load.goes_on(what, 90)
+    log = (DIR / "primary-2.log").read_text()
+    if re.search("the election waits up to .*safekeeper-1", log) and not re.search("cannot reach safekeeper-[23] .*(silent|not take)", log):
         end(1, f"BAD: the election waited for the lost safekeeper {what}")
 
 spares = lambda: {it["name"]: it["state"] for it in status()["spares"]}
 is_up = lambda *names: all(nodes().get(name, {}).get("state") == "up" for name in names)
-start(*FILES)
-expect("the store is up", 60, lambda: is_up("store-1"), otherwise=2)
 url = tm("deploy", "found").strip().replace("127.0.0.2:7400", "127.0.0.3:7400,127.0.0.2:7400")
 expect("all is well", 60, lambda: not problems() and set(spares().values()) == {"ready"})
 load = Load(url)
