@@ -49,7 +49,10 @@ Under Kestrel's writers, a safekeeper made 1.00 to 1.01 syncs a group.
 | Spacing | 6,009 · 6,672 · 6,262 | 0.25 · 0.20 · 0.21 | 4.39 · 4.12 · 2.63 | 0.34 · 0.35 · 0.21 |
 | Both | 5,922 · 8,668 · 8,024 | 0.42 · 0.23 · 0.24 | 2.81 · 2.45 · 2.90 | 0.39 · 0.35 · 0.45 |
 
-The writers' p99 at 12,000 a second was 45 to 286 ms in these runs, whichever the build, and shows nothing. **Nothing here ran at 40,000 on a quiet machine.**
+The writers' p99 at 12,000 a second was 45 to 286 ms in these runs, whichever the build, and shows nothing.
+
+**At 40,000 a second**, one run of ten minutes on a quiet machine had this and the spacing, among many other changes (`a96b2e1a`). Replies were held for 2.4 ms a transaction, against 3.4, and a group took 1.1 ms, against 1.7.
+In the five minutes without steal, the median second's p99 was 13 to 14 ms, against 17 to 19. **The whole run's p99 was 182 ms**, lost in the five minutes with steal.
 
 | One writer on that disk: 12 kB, 1,300 times each, in turns | The fastest tenth, µs | CPU, µs |
 |---|--:|--:|

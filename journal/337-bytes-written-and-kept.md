@@ -1,6 +1,9 @@
 # Bytes that are written and kept
 
-**Ten minutes at the peak should leave 30 GB on disk. That is not reached: *estimated*, about 40 are left, where there were 50.** Nothing here was run at 40,000 a second or for ten minutes.
+**Ten minutes at the peak should leave 30 GB on disk. That is not reached: one run left 51, within the 46 to 67 of earlier runs.**
+
+That run was `a96b2e1a`, at 40,000 a second on a quiet machine, with the first two changes below among many others. The disk took 225 MB a second, as before, and the kernel's cache reached 53 GB.
+The host stole 0.25 to 0.64 cores in its first five minutes, and none later. Its files were not counted by kind. All else here is from small runs.
 
 ## The account
 
@@ -27,7 +30,7 @@ That agrees with [journal 172](172-where-the-bytes-go.md), which had 23 GB in th
 
 | Change | Why | Its own gain |
 |---|---|---|
-| Replaced images are evicted beyond a sixteenth of the bound, or 1 GiB | Only a read of the past opens one | A table of 210 MB that was imaged seven times left 1,441 MB on each replica, for about 1,680. *Estimated* at the peak: 4 to 5 GB on each |
+| Replaced images are evicted beyond a sixteenth of the bound, or 1 GiB | Only a read of the past opens one | A table of 210 MB that was imaged seven times left 1,441 MB on each replica, for about 1,680. None shown at the peak |
 | The local store drops an object from the kernel's cache 45 s after its last use | This VM gives freed memory back to its host, and each page that it touches anew is a fault there | Of that run's 1,161 MB, 4 were cached 76 s after the last write. Before, all stayed. **Whether it lessens the steal is not measured** |
 | A trim reads nothing | It read and checked all that it dropped, only to find a record's end: a core for 2 s, on all three at once | Not measured |
 | A spare segment is written out in pieces, and synced once | Each of its 64 syncs was a flush and a write of its inode | 63 flushes fewer for each segment: 190 a second at the peak, until the first trim |
@@ -46,6 +49,13 @@ An eviction first reads the object back, as every eviction does, and then frees 
 
 What remains is mostly the job itself: the bucket's 13 GB are the retention, and two replicas each need the newest pages. To reach 30, one of those must shrink.
 
+## For whoever goes on
+
+1. Count the files of a run at the peak by kind, with `fincore`, and read `evictions_total`. It is not known whether replaced images were few, or were kept by a hold.
+2. Drop from the kernel's cache the layers that have not been read for a minute. They are most of its growth. It was left out because its cost is not measured: merging and differences would then read from the disk that commits use.
+
 ## Wrong guesses
+
+That evicting replaced images would take 8 to 10 GB off the peak's 50. It was an estimate from the bytes that journal 172 saw written.
 
 That one sync would write less. A safekeeper that is faster runs more groups, and each rewrites a part block and a seal ([journal 335](335-one-sync-with-a-seal.md)).
