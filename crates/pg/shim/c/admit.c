@@ -42,7 +42,7 @@ static struct {
 int RAND_bytes(unsigned char *bytes, int count)
 {
     if (!seed.is_in_use || count > seed.left)
-        return REAL(RAND_bytes)(bytes, count);
+        return randoms_draw(bytes, count);
     seed.left -= count;
     memcpy(bytes, seed.bytes + seed.left, count);
     return 1;
@@ -240,6 +240,7 @@ void admit_init(void)
     readings_init();
     sequences_init();
     deferred_init();
+    counts_init();
     next_hook = ClientAuthentication_hook;
     ClientAuthentication_hook = on_authentication;
 }

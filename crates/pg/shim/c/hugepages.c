@@ -13,12 +13,6 @@
 #include "storage/pg_shmem.h"
 #include "storage/shmem.h"
 
-/* Linux has it since 6.1. Without it, or where huge pages are denied, nothing changes. */
-#ifndef MADV_COLLAPSE
-#define MADV_COLLAPSE 25
-#endif
-
-#define HUGE_BYTES (2 << 20)
 #define SMALL_BYTES 4096
 #define LOOKS_PER_TICK 64
 #define COLLAPSES_PER_TICK 2

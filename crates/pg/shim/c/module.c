@@ -101,6 +101,7 @@ void _PG_init(void)
     newest_init();
     elders_init();
     slots_init();
+    codepages_init();
     admit_init();
     operator_init();
     confinement_init();

@@ -47,12 +47,14 @@ static void review(int signal pg_attribute_unused())
     if (is_brisk != is_placed && sched_getaffinity(PostmasterPid, sizeof(all_cores), &all_cores) == 0)
         sched_setaffinity(0, sizeof(cpu_set_t), is_brisk ? &one_core : &all_cores);
     is_placed = is_brisk;
+    if (is_brisk)
+        codepages_use();
     errno = error;
 }
 
-static bool is_from_this_machine(const Port *port)
+bool placement_is_beside_peer(void)
 {
-    const struct sockaddr_storage *ours = &port->laddr.addr, *theirs = &port->raddr.addr;
+    const struct sockaddr_storage *ours = &MyProcPort->laddr.addr, *theirs = &MyProcPort->raddr.addr;
     const struct in_addr *ours4 = &((struct sockaddr_in *) ours)->sin_addr, *theirs4 = &((struct sockaddr_in *) theirs)->sin_addr;
 
     if (theirs->ss_family == AF_INET6)
@@ -68,7 +70,7 @@ void placement_begin(int core)
     struct itimerspec period = {.it_value.tv_nsec = REVIEW_NS, .it_interval.tv_nsec = REVIEW_NS};
     timer_t timer;
 
-    if (core < 0 || core >= CPU_SETSIZE || !is_from_this_machine(MyProcPort) ||
+    if (core < 0 || core >= CPU_SETSIZE || !placement_is_beside_peer() ||
         sched_getaffinity(0, sizeof(all_cores), &all_cores) != 0 || !CPU_ISSET(core, &all_cores))
         return;
     CPU_SET(core, &one_core);

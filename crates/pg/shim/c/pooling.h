@@ -264,6 +264,10 @@ void settings_check_for_new(void);
 bool settings_resume(StringInfo section);
 bool settings_are_worn(void);
 
+/* counts.c */
+void counts_init(void);
+void counts_resume(void);
+
 /* deferred.c */
 void deferred_init(void);
 void deferred_forget(void);

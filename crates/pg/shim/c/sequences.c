@@ -17,6 +17,7 @@
 #include "storage/proc.h"
 #include "utils/fmgroids.h"
 #include "utils/fmgrprotos.h"
+#include "utils/memutils.h"
 #include "utils/syscache.h"
 
 /* A session that has used more stays where it is. */
@@ -53,6 +54,27 @@ static bool is_restored, was_discarded;
 #define each_value(entry, table, scan) \
     (Entry *entry = (hash_seq_init(&scan, table), NULL); (entry = hash_seq_search(&scan)) != NULL;) if (entry->has_last)
 
+/*
+ * PostgreSQL's table, which most transactions look for in vain. A new memory context comes first among its
+ * parent's, so only those before an empty one that was put first at the last such search need be looked at.
+ */
+static HTAB *find_values(void)
+{
+    static MemoryContext bookmark;
+
+    for (MemoryContext child = TopMemoryContext->firstchild; child != bookmark; child = child->nextchild) {
+        if (child->ident != NULL && strcmp(child->ident, TABLE_NAME) == 0)
+            return find_table(TABLE_NAME);
+    }
+    if (bookmark == NULL && IsTransactionState() && CritSectionCount == 0) {
+        bookmark = AllocSetContextCreate(TopMemoryContext, "tidemark bookmark", ALLOCSET_SMALL_SIZES);
+    } else if (bookmark != NULL && bookmark != TopMemoryContext->firstchild) {
+        MemoryContextSetParent(bookmark, NULL);
+        MemoryContextSetParent(bookmark, TopMemoryContext);
+    }
+    return NULL;
+}
+
 void sequences_resume(StringInfo section)
 {
     carried.latest = InvalidOid;
@@ -79,7 +101,7 @@ void sequences_note_used(bool may_lack_value)
         Oid file;
         LocalTransactionId transaction;
     } marked[64];
-    HTAB *table = find_table(TABLE_NAME);
+    HTAB *table = find_values();
     HASH_SEQ_STATUS scan;
     char path[MAXPGPATH];
     bool has_marked = false;
@@ -188,7 +210,7 @@ static Datum carried_currval(PG_FUNCTION_ARGS)
 
     if (at == carried_count || !touch(sequence))
         return currval_oid(fcinfo);
-    entry = hash_search(find_table(TABLE_NAME), &sequence, HASH_FIND, NULL);
+    entry = hash_search(find_values(), &sequence, HASH_FIND, NULL);
     if (entry->has_last)
         return currval_oid(fcinfo);
     entry->has_last = true;
@@ -212,7 +234,7 @@ void sequences_init(void)
 
 void sequences_restore(void)
 {
-    HTAB *table = find_table(TABLE_NAME);
+    HTAB *table = find_values();
     HASH_SEQ_STATUS scan;
     bool needs_latest = carried.latest != InvalidOid;
 
@@ -223,13 +245,13 @@ void sequences_restore(void)
             needs_latest = false;
     }
     needs_latest = needs_latest && touch(carried.latest);
-    for (int i = 0; i < carried_count && find_table(TABLE_NAME) == NULL; i++) {
+    for (int i = 0; i < carried_count && find_values() == NULL; i++) {
         if (ConditionalLockRelationOid(carried.values[i].sequence, RowExclusiveLock))
             touch(carried.values[i].sequence);
     }
-    for (int i = 0; i < carried_count && find_table(TABLE_NAME) == NULL; i++)
+    for (int i = 0; i < carried_count && find_values() == NULL; i++)
         touch(carried.values[i].sequence);
-    table = find_table(TABLE_NAME);
+    table = find_values();
 
     for (int i = 0; table != NULL && i < carried_count; i++) {
         Oid sequence = carried.values[i].sequence;
@@ -315,7 +337,7 @@ static bool collect(HTAB *table)
 
 bool sequences_report(StringInfo report)
 {
-    HTAB *table = find_table(TABLE_NAME);
+    HTAB *table = find_values();
 
     if (table != NULL && !collect(table))
         return false;

@@ -7,7 +7,6 @@
 #include "catalog/pg_authid.h"
 #include "catalog/pg_database.h"
 #include "libpq/libpq-be.h"
-#include "pgstat.h"
 #include "storage/bufmgr.h"
 #include "storage/proc.h"
 #include "utils/fmgroids.h"
@@ -273,8 +272,7 @@ void session_resume(StringInfo sections)
 
     /* The client's next message is already here, and must not run in half a session. */
     ExitOnAnyError = true;
-    /* pg_stat_xact_* shows all that the backend has counted and not yet handed in. */
-    pgstat_report_stat(true);
+    counts_resume();
     while (sections->cursor < sections->len) {
         char tag = pq_getmsgbyte(sections);
         StringInfoData section = {.len = pq_getmsgint(sections, 4)};

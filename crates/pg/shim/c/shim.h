@@ -6,6 +6,7 @@
 
 #include <dlfcn.h>
 #include <stdatomic.h>
+#include <sys/mman.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -140,8 +141,22 @@ void frames_say_parked(void);
 void placement_begin(int core);
 void placement_note_request(void);
 void placement_note_sleep(void);
+bool placement_is_beside_peer(void);
+
+/* randoms.c */
+int randoms_draw(unsigned char *bytes, int count);
+
+/* codepages.c */
+void codepages_init(void);
+void codepages_watch(void);
+void codepages_use(void);
 
 /* hugepages.c */
+#define HUGE_BYTES (2 << 20)
+/* Linux has it since 6.1. Without it, or where huge pages are denied, nothing changes. */
+#ifndef MADV_COLLAPSE
+#define MADV_COLLAPSE 25
+#endif
 void *map_for_huge_pages(void *address, size_t bytes, int protection, int flags, int fd, off_t offset);
 void hugepages_free_unused(void);
 void hugepages_watch(void);

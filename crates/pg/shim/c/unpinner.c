@@ -27,6 +27,7 @@ static void tick(void)
         newest_watch();
         slotwatch_tick();
         hugepages_watch();
+        codepages_watch();
         warmth_watch();
         cache_move_inherited();
     }

@@ -54,6 +54,10 @@
 /* The key of a connection that speaks protocol 3.0, as all of a gateway's do. */
 #define cancel_key() ((int32) ((uint32) MyCancelKey[0] << 24 | MyCancelKey[1] << 16 | MyCancelKey[2] << 8 | MyCancelKey[3]))
 #define sets_expression(subtype) ((subtype) == AT_SetExpression)
+#define lasting_wait_set(count) CreateWaitEventSet(NULL, count)
+#define counts_of(table) ((table)->counts)
+#define count_named(name) name
+#define ONLY_IN_18(code) code
 
 /* Of ExecutorCheckPerms_hook. An entry of the range table may have no permissions to check. */
 #define PERMISSIONS_PARAMETERS List *range_table, List *permissions pg_attribute_unused(), bool reports pg_attribute_unused()
@@ -84,6 +88,10 @@
 #define status_with_id(id) pgstat_fetch_stat_beentry(id)
 #define cancel_key() MyCancelKey
 #define sets_expression(subtype) false
+#define lasting_wait_set(count) CreateWaitEventSet(TopMemoryContext, count)
+#define counts_of(table) ((table)->t_counts)
+#define count_named(name) t_##name
+#define ONLY_IN_18(code)
 
 #define PERMISSIONS_PARAMETERS List *range_table, bool reports pg_attribute_unused()
 #define PERMISSIONS_ARGUMENTS range_table, reports

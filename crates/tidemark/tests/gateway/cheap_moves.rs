@@ -128,3 +128,17 @@ async fn a_transactions_statistics_have_all_its_own_counts_and_no_others() {
     let has_all = async || ask(&a, inserted).await == "72";
     testkit::wait_until("all counts to be handed in", has_all).await;
 }
+
+#[tokio::test]
+async fn no_random_bytes_are_given_out_twice() {
+    let cluster = start_with(&[]).await;
+    cluster.psql("CREATE EXTENSION pgcrypto; CREATE TABLE drawn (bytes bytea PRIMARY KEY)").await;
+    let draw = "INSERT INTO drawn SELECT substr(CASE n % 3 WHEN 0 THEN uuid_send(gen_random_uuid())
+        ELSE gen_random_bytes(9 + n % 11) END, 1, 9) FROM generate_series(1, 1000) n";
+    // Each has a process of its own.
+    let url = cluster.url_of(&cluster.leader().await.name);
+    for _ in 0..3 {
+        testkit::connect(&url).await.batch_execute(draw).await.unwrap();
+    }
+    assert_eq!(cluster.psql("SELECT count(*) FROM drawn").await, "3000");
+}
