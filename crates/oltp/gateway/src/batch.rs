@@ -54,7 +54,7 @@ struct Sent {
 }
 
 pub struct Batch {
-    backend: Backend,
+    backend: Box<Backend>,
     likeness: Likeness,
     in_flight: InFlight,
     unanswered: VecDeque<Sent>,
@@ -68,7 +68,7 @@ pub enum Ending {
 
 impl Batch {
     pub fn new(
-        mut backend: Backend,
+        mut backend: Box<Backend>,
         likeness: Likeness,
         in_flight: InFlight,
         parcels: impl Iterator<Item = (Parcel, Receipt)>,
@@ -160,7 +160,7 @@ impl Batch {
     }
 
     /// Gives the backend back, unless a session stays in it.
-    pub fn finish(mut self, ending: Ending) -> Option<Backend> {
+    pub fn finish(mut self, ending: Ending) -> Option<Box<Backend>> {
         let staying = self.unanswered.pop_front_if(|_| matches!(ending, Ending::Stopped));
         metrics::RETURNED.inc_by(self.unanswered.len() as u64);
         let mut returned = Vec::new();
@@ -172,7 +172,7 @@ impl Batch {
             Some(Sent { receipt, .. }) => {
                 // Its relay counts the client's messages.
                 self.backend.messages_sent += 1;
-                receipt.settle(Outcome::Stays(Box::new(self.backend), self.in_flight));
+                receipt.settle(Outcome::Stays(self.backend, self.in_flight));
                 None
             }
             None => Some(self.backend),

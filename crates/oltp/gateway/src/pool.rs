@@ -51,11 +51,11 @@ struct Group {
     /// Each login that is stuck has a reference. The others wait for those without their turns.
     stuck: Arc<()>,
     /// The one that was used last is at the back, and is used next: its caches are warm.
-    idle: VecDeque<(Instant, Backend)>,
+    idle: VecDeque<(Instant, Box<Backend>)>,
     /// Whether backends have been opened for it since its password was changed. The shim ends those
     /// with the last that is from before, so one from before is put aside where no session can wear it out.
     has_stand_ins: bool,
-    original: Option<Backend>,
+    original: Option<Box<Backend>>,
 }
 
 /// A session's membership of its group.
@@ -137,7 +137,7 @@ impl Group {
     /// Only the newest `choice_max` are in the running, so that the others grow old and are closed.
     ///
     /// On a busy core, brief visits keep to one backend. Backends that take turns there each come back cold: journal 300.
-    fn take_best(&mut self, taste: Taste, pool: &Pool) -> Option<Backend> {
+    fn take_best(&mut self, taste: Taste, pool: &Pool) -> Option<Box<Backend>> {
         let newest = |suits: &dyn Fn(&Backend) -> bool| {
             let mut choice = self.idle.iter().enumerate().rev().take(pool.turns.visits_max());
             choice.find_map(|(at, (_, it))| suits(it).then_some(at))
@@ -196,7 +196,7 @@ impl Seat {
         leaders: &mut LeaderWatch,
         taste: Taste,
         turn: &mut Turn<'_>,
-    ) -> Result<Backend, End> {
+    ) -> Result<Box<Backend>, End> {
         if let Some(leader) = leaders.borrow().as_ref().filter(|it| !it.gate.is_shut())
             && let Some(backend) = self.take_idle(leader, taste)
         {
@@ -204,11 +204,12 @@ impl Seat {
         }
         let text = "no backend has come free for a minute; the primary refuses new connections \
                     for this role and database";
-        let backend = timeout(WAIT_MAX, self.take_or_open(leaders, taste, turn)).await;
+        // On the heap, so that a session's task is small while it is not opening one.
+        let backend = Box::pin(timeout(WAIT_MAX, self.take_or_open(leaders, taste, turn))).await;
         backend.map_err(|_| End::fatal(protocol::TOO_MANY_CONNECTIONS, text))?
     }
 
-    fn take_idle(&mut self, leader: &Leader, taste: Taste) -> Option<Backend> {
+    fn take_idle(&mut self, leader: &Leader, taste: Taste) -> Option<Box<Backend>> {
         let mut group = self.group.lock();
         let mut idle = std::iter::from_fn(|| group.take_best(taste, &self.pool));
         let mut backend = idle.find_map(|mut backend| {
@@ -225,7 +226,7 @@ impl Seat {
         leaders: &mut LeaderWatch,
         taste: Taste,
         turn: &mut Turn<'_>,
-    ) -> Result<Backend, End> {
+    ) -> Result<Box<Backend>, End> {
         let (started, mut open_at) = (Instant::now(), Instant::now());
         let mut has_lent_turn = false;
         loop {
@@ -258,9 +259,8 @@ impl Seat {
                 let _stuck = self.group.lock().stuck.clone();
                 std::future::pending().await
             };
-            // On the heap, so that a session's task is small while it is not opening one.
             let opened = tokio::select! {
-                opened = Box::pin(first_of_tries(|| self.pool.dialer.open(&leader, &self.identity))) => opened,
+                opened = first_of_tries(|| self.pool.dialer.open(&leader, &self.identity)) => opened,
                 _ = leaders.changed() => continue,
                 never = get_stuck => never,
             };
@@ -268,7 +268,7 @@ impl Seat {
                 matches!(&opened, Err(End::Saying(refusal)) if !self.is_final(refusal));
             self.group.lock().retry_at = is_passing.then(|| Instant::now() + leader::RETRY_EVERY);
             match opened {
-                Ok((backend, identity)) => return self.adopt(backend, identity),
+                Ok((backend, identity)) => return self.adopt(Box::new(backend), identity),
                 // A role that is refused may be for long, and must not hold up the others.
                 Err(_) if is_passing => turn.park(),
                 Err(End::Quietly) => open_at = Instant::now() + leader::RETRY_EVERY,
@@ -295,7 +295,11 @@ impl Seat {
             && !passing.iter().any(|sqlstate| protocol::is_error(refusal, sqlstate))
     }
 
-    fn adopt(&mut self, mut backend: Backend, opened_as: Identity) -> Result<Backend, End> {
+    fn adopt(
+        &mut self,
+        mut backend: Box<Backend>,
+        opened_as: Identity,
+    ) -> Result<Box<Backend>, End> {
         let identity = opened_as.with_password_of(&self.identity);
         if !identity.is_same_login(&self.identity) {
             let text = "this session's role or database has been dropped or renamed";
@@ -344,7 +348,7 @@ impl Seat {
     }
 
     /// Ends a visit, with the backend idle.
-    pub fn leave(&mut self, backend: Backend) {
+    pub fn leave(&mut self, backend: Box<Backend>) {
         let mut group = self.group.lock();
         let was_visiting = std::mem::take(&mut self.is_visiting);
         group.visiting -= usize::from(was_visiting);
@@ -373,7 +377,7 @@ impl Drop for Seat {
         let absent = group.sessions.saturating_sub(group.visiting);
         group.shrink_to(absent);
         if group.sessions == 0 {
-            group.original.take().into_iter().for_each(Backend::retire);
+            group.original.take().into_iter().for_each(|backend| backend.retire());
         }
     }
 }

@@ -82,18 +82,19 @@ enum Stay {
 
 struct Admission<'a> {
     turn: Turn<'a>,
-    backend: Option<Backend>,
+    backend: Option<Box<Backend>>,
 }
 
 impl<'a> Session<'a> {
     pub async fn run(
         client: &mut Link,
-        mut backend: Backend,
+        backend: Backend,
         welcome: Welcome,
         Newcomer { name, luggage, keeps_backend }: Newcomer<'_>,
         gateway: &Gateway,
         pool: &Arc<Pool>,
     ) -> Result<Infallible, End> {
+        let mut backend = Box::new(backend);
         let report = welcome.report.as_deref().map(Report::parse).transpose()?;
         let identity = report.as_ref().map(Report::identity).transpose()?;
         let is_pooled = identity.is_some() && !keeps_backend;
@@ -180,7 +181,7 @@ impl<'a> Session<'a> {
         mut self,
         identity: Identity,
         origin: Origin,
-        mut last: Option<Backend>,
+        mut last: Option<Box<Backend>>,
         pool: &Arc<Pool>,
     ) -> Result<Infallible, End> {
         self.luggage.process_id = self.cancels.list(&identity, origin);
@@ -560,11 +561,11 @@ impl<'a> Session<'a> {
                         !matches!(timeout(leader::HOLD_MAX, cancelling).await, Ok(Ok(())));
                     cancel = None;
                 }
-                // A short visit needs no timer for this.
+                // A short visit needs none of these. The gate alone keeps a replaced primary's replies from a client.
                 () = &mut dead, if is_long => return Err(relay.cut(lost(&leader, "has gone silent"))),
                 () = &mut vanished, if is_long => return Err(relay.cut(given_up())),
                 () = &mut outlasts_drains, if is_long && self.in_flight.is_some() => self.in_flight = None,
-                () = &mut replaced => return Err(relay.cut(lost(&leader, "no longer leads"))),
+                () = &mut replaced, if is_long => return Err(relay.cut(lost(&leader, "no longer leads"))),
             }
         }
     }

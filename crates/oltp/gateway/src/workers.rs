@@ -44,6 +44,8 @@ const CLAIM_REVIEWS: u32 = 15;
 /// A session looks at so many other workers, and moves if one's queue is shorter by the margin.
 const CHOICES: usize = 3;
 const MARGIN: usize = 3;
+/// Where requests are short, a queue is only the next batch or two. To leave it costs more than to wait: journal 340.
+const BRISK_MARGIN: usize = 12;
 /// While the cores are divided, a worker on one of the background's counts as having so many more in
 /// its queue, once the transactions' own cores have not kept up for so many reviews. Until then it is
 /// closed: a shorter burst is over before its backends are warm. See journal 170.
@@ -166,7 +168,8 @@ impl Workers {
             let worker = &self.all[*number];
             worker.queue.0.load(Relaxed) + if worker.is_guest { handicap } else { 0 }
         };
-        let wanted = length(&number()).checked_sub(MARGIN).filter(|_| core().is_some())?;
+        let margin = if self.all[number()].pool.runner.is_brisk() { BRISK_MARGIN } else { MARGIN };
+        let wanted = length(&number()).checked_sub(margin).filter(|_| core().is_some())?;
         let others = [(); CHOICES].map(|()| rand::random_range(0..self.all.len()));
         others.into_iter().min_by_key(length).filter(|it| *it != number() && length(it) <= wanted)
     }

@@ -3,6 +3,8 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use bytes::Buf;
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Admission, REVIEW_EVERY, Session, lost};
@@ -24,7 +26,6 @@ const GUEST_WAITS_IDLY: Duration = Duration::from_millis(10);
 /// A request that so many parties have failed goes by itself.
 const TRIES_MAX: usize = 2;
 
-#[expect(clippy::large_enum_variant, reason = "a box would cost every request an allocation")]
 pub(super) enum Start<'a> {
     Visit {
         admission: Admission<'a>,
@@ -44,7 +45,6 @@ struct Errand {
     shape: Shape,
 }
 
-#[expect(clippy::large_enum_variant, reason = "a box would cost every request an allocation")]
 enum Lot<'a> {
     Admitted(Admission<'a>),
     InBatch(Ticket),
@@ -88,7 +88,7 @@ impl<'a> Session<'a> {
     }
 
     fn alone(&self, admission: Admission<'a>, errand: Option<Errand>) -> Start<'a> {
-        self.pool.parties.set_welcome(admission.backend.iter().all(Backend::takes_batches));
+        self.pool.parties.set_welcome(admission.backend.iter().all(|it| it.takes_batches()));
         Start::Visit { admission, shape: errand.map(|it| it.shape), sent_bytes: 0 }
     }
 
@@ -105,11 +105,15 @@ impl<'a> Session<'a> {
             return self.wait_as_guest(ticket, seat).await;
         }
         self.host = Some(pool.parties.host(kind));
+        if pool.runner.is_brisk() {
+            // Requests that have arrived, and have yet to be read, come along.
+            yield_now().await;
+        }
         let admission = self.queue(Some(seat), true).await;
         let (host, mut admission) = (self.host.take(), admission?);
         let goes_together = self.cancelled_requests == 0
             && seat.group() == kind.0
-            && admission.backend.iter().all(Backend::takes_batches);
+            && admission.backend.iter().all(|it| it.takes_batches());
         let guests = host.filter(|_| goes_together).map(|it| it.depart()).unwrap_or_default();
         let Some(backend) = admission.backend.take_if(|_| !guests.is_empty()) else {
             return Ok(Lot::Admitted(admission));
@@ -145,7 +149,7 @@ impl<'a> Session<'a> {
     /// Returns when every parcel's session has been told what became of it.
     async fn drive(
         &mut self,
-        backend: Backend,
+        backend: Box<Backend>,
         mut turn: Turn<'_>,
         parcels: impl Iterator<Item = (Parcel, Receipt)>,
         seat: &mut Seat,
@@ -167,7 +171,7 @@ impl<'a> Session<'a> {
                         is_long = true;
                     }
                     () = &mut dead, if is_long => break Err("has gone silent"),
-                    () = leader::replaced(&leader, &mut self.leaders) => break Err("no longer leads"),
+                    () = leader::replaced(&leader, &mut self.leaders), if is_long => break Err("no longer leads"),
                 }
             }
         };
@@ -203,7 +207,7 @@ impl<'a> Session<'a> {
             Outcome::Stays(backend, in_flight) => {
                 seat.take_over();
                 let turn = self.pool.turns.take_on_credit();
-                let admission = Admission { turn, backend: Some(*backend) };
+                let admission = Admission { turn, backend: Some(backend) };
                 let (shape, sent_bytes) = (Some(errand.shape), errand.bytes);
                 (Start::Visit { admission, shape, sent_bytes }, Length::Long, in_flight)
             }
@@ -219,7 +223,8 @@ impl<'a> Session<'a> {
             self.client.hold(&answer.leader.gate, answer.needed, true);
         }
         self.client.output.extend_from_slice(&answer.replies);
-        self.luggage.habit.note_visit(&self.client.input.split_to(errand.bytes));
+        self.luggage.habit.note_visit(&self.client.input[..errand.bytes]);
+        self.client.input.advance(errand.bytes);
         self.luggage.pack_after_batch(&Report::parse(&answer.report)?, &self.pool.definitions)?;
         self.left_at_once = None;
         // For a cancel it is too late, and it must not meet the next request.
