@@ -121,6 +121,10 @@ impl Batch {
                     self.backend.link.input.advance(std::mem::take(&mut at));
                     self.answer(std::mem::take(&mut needed), std::mem::take(&mut replies))?;
                 }
+                // It has had to wait for the rest of the batch's message.
+                (true, 0 | FRAME_ASLEEP | FRAME_LENDS) if at == FRAME_HEADER_BYTES => {
+                    self.backend.link.input.advance(std::mem::take(&mut at));
+                }
                 (true, FRAME_BATCH_OVER) if at == FRAME_HEADER_BYTES => {
                     self.backend.link.input.advance(at);
                     return Ok(Some(Ending::Over));
@@ -189,4 +193,22 @@ impl Batch {
 
 fn confused() -> io::Error {
     violation("the primary's answer to a batch is malformed")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fuzz::link;
+
+    #[tokio::test]
+    async fn a_backend_may_sleep_or_park_while_the_batch_is_on_its_way() {
+        let frame = |word: u64| [&[0; 4][..], &word.to_be_bytes()].concat();
+        let (said, leader) =
+            ([FRAME_ASLEEP, FRAME_LENDS, 0, FRAME_BATCH_OVER].map(frame), Leader::default());
+        let backend = Box::new(Backend::new(link(&said.concat()), &leader));
+        let in_flight = InFlight::begin(&leader).unwrap();
+        let mut batch = Batch::new(backend, Likeness::default(), in_flight, std::iter::empty());
+        assert!(matches!(batch.pass_answers(), Ok(Some(Ending::Over))));
+        assert!(batch.backend.link.input.is_empty());
+    }
 }
