@@ -20,6 +20,7 @@ use crate::link::{self, Link};
 use crate::luggage::{Furnishing, Identity, Report};
 use crate::metrics::{self, Counted};
 use crate::protocol::{self, CancelKey, End, HEADER_BYTES, Packet, violation};
+use crate::shortcut::Change;
 use crate::workers;
 
 /// The longest of a login's messages is the shim's report, with the session's settings.
@@ -58,6 +59,7 @@ pub struct Backend {
     pub is_spent: bool,
     /// Whether its last visit was expected to be brief. Others leave it to those, so that it stays in the core's caches.
     pub is_for_brief: bool,
+    change: Change,
     _open: Counted,
 }
 
@@ -279,6 +281,7 @@ impl Backend {
             is_kept: false,
             is_spent: false,
             is_for_brief: false,
+            change: Change::default(),
             _open: Counted::new(&metrics::BACKENDS),
         }
     }
@@ -286,6 +289,13 @@ impl Backend {
     /// The shim ends a batch from a signal's handler, where it cannot encrypt.
     pub fn takes_batches(&self) -> bool {
         self.pooling_version >= BATCHES_VERSION && !self.link.is_encrypted()
+    }
+
+    /// Takes a step from TCP to a Unix socket, if it is on this machine. A request must follow.
+    pub fn seek_shortcut(&mut self, tls: &Tls) {
+        if self.pooling_version >= SHORTCUT_VERSION {
+            self.change.go_on(&mut self.link, tls);
+        }
     }
 
     /// Moves what has arrived to `replies`.

@@ -27,6 +27,7 @@ mod relay;
 mod runner;
 mod session;
 mod shape;
+mod shortcut;
 mod silence;
 mod sleepers;
 mod turns;

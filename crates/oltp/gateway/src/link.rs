@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
-use std::pin::Pin;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
@@ -15,10 +15,12 @@ use node::Stream;
 use tokio::io::{AsyncWrite, Interest, Ready};
 use tokio::net::TcpStream;
 use tokio::task::unconstrained;
+use tokio_util::either::Either;
 
 use crate::gate::{Gate, Mark, Marks, Shut};
 use crate::metrics;
 use crate::protocol::{self, Header};
+use crate::shortcut::Shortcut;
 
 /// A read that fills its buffer doubles the next, so only bulk transfers take much memory.
 const READ_BYTES_MIN: usize = 2 << 10;
@@ -31,6 +33,8 @@ pub fn tune(socket: &TcpStream) -> io::Result<()> {
 
 pub struct Link {
     stream: Stream,
+    /// Where the bytes travel instead. The stream stays open, and unused.
+    shortcut: Option<Box<Shortcut>>,
     pub input: BytesMut,
     pub output: BytesMut,
     read_bytes: usize,
@@ -44,8 +48,18 @@ pub struct Link {
 impl Link {
     pub fn new(stream: Stream) -> Link {
         let (input, output, is_unflushed, written_bytes, marks, last_offset) = Default::default();
-        let read_bytes = READ_BYTES_MIN;
-        Link { stream, input, output, read_bytes, is_unflushed, written_bytes, marks, last_offset }
+        let (read_bytes, shortcut) = (READ_BYTES_MIN, None);
+        Link {
+            stream,
+            shortcut,
+            input,
+            output,
+            read_bytes,
+            is_unflushed,
+            written_bytes,
+            marks,
+            last_offset,
+        }
     }
 
     /// Nothing that is added to the output from now on leaves before `gate` is open to `needed`.
@@ -71,6 +85,14 @@ impl Link {
         Watch::new(self.stream.socket())
     }
 
+    pub fn socket(&self) -> &TcpStream {
+        self.stream.socket()
+    }
+
+    pub fn go_on_by(&mut self, shortcut: Shortcut) {
+        self.shortcut = Some(Box::new(shortcut));
+    }
+
     pub fn into_stream(self) -> Stream {
         self.stream
     }
@@ -80,31 +102,35 @@ impl Link {
     }
 
     pub fn is_encrypted(&self) -> bool {
-        self.stream.is_encrypted()
+        self.shortcut.is_none() && self.stream.is_encrypted()
     }
 
     /// Reads more input. The end of the stream is an error.
     pub fn poll_fill(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         self.input.reserve(self.read_bytes);
-        let stream = Pin::new(&mut self.stream);
-        let count = ready!(tokio_util::io::poll_read_buf(stream, context, &mut self.input))?;
+        let stream = way(&mut self.stream, &mut self.shortcut);
+        let count = ready!(tokio_util::io::poll_read_buf(pin!(stream), context, &mut self.input))?;
         self.read_bytes = (2 * count).clamp(READ_BYTES_MIN, READ_BYTES_MAX);
         Poll::Ready(if count == 0 { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(()) })
     }
 
     /// Writes all the output. It is the only place that writes, so nothing gets round a hold.
     pub fn poll_drain(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        if let Some(shortcut) = &mut self.shortcut {
+            ready!(shortcut.poll_announce(&mut self.stream, context))?;
+        }
         let free_bytes = self.free_bytes(context);
         let held_bytes = self.output.len() - free_bytes;
         while self.output.len() > held_bytes {
             let free = &self.output[..self.output.len() - held_bytes];
-            let count = ready!(Pin::new(&mut self.stream).poll_write(context, free))?;
+            let stream = way(&mut self.stream, &mut self.shortcut);
+            let count = ready!(pin!(stream).poll_write(context, free))?;
             self.output.advance(count);
             self.written_bytes += count as u64;
             self.is_unflushed = true;
         }
         if self.is_unflushed {
-            ready!(Pin::new(&mut self.stream).poll_flush(context))?;
+            ready!(pin!(way(&mut self.stream, &mut self.shortcut)).poll_flush(context))?;
             self.is_unflushed = false;
         }
         match (self.last_offset, held_bytes) {
@@ -138,7 +164,8 @@ impl Link {
     /// Tells the peer that no more will come, and lets it finish with what has.
     pub fn poll_shutdown(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         let drained = ready!(self.poll_drain(context));
-        Pin::new(&mut self.stream).poll_shutdown(context).map(|shut| drained.and(shut))
+        let stream = way(&mut self.stream, &mut self.shortcut);
+        pin!(stream).poll_shutdown(context).map(|shut| drained.and(shut))
     }
 
     pub async fn fill(&mut self) -> io::Result<()> {
@@ -209,6 +236,13 @@ impl Link {
             }
         }
     }
+}
+
+fn way<'a>(
+    stream: &'a mut Stream,
+    shortcut: &'a mut Option<Box<Shortcut>>,
+) -> Either<&'a mut Stream, &'a mut Shortcut> {
+    shortcut.as_deref_mut().map_or(Either::Left(stream), Either::Right)
 }
 
 #[cfg(test)]

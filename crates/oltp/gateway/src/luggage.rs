@@ -95,7 +95,7 @@ impl<'a> Report<'a> {
 
 pub type Origin = [u8; ORIGIN_BYTES];
 
-fn put_section(output: &mut BytesMut, tag: u8, section: &[u8]) {
+pub fn put_section(output: &mut BytesMut, tag: u8, section: &[u8]) {
     output.put_u8(tag);
     output.put_u32(section.len() as u32);
     output.put_slice(section);

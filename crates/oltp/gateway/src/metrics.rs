@@ -40,6 +40,9 @@ pub static BATCHED: LazyLock<IntCounter> =
 pub static RETURNED: LazyLock<IntCounter> = LazyLock::new(|| {
     counter("returned_requests_total", "Requests that a batch did not begin, and that queued again")
 });
+pub static SHORTCUTS: LazyLock<IntCounter> = LazyLock::new(|| {
+    counter("shortcuts_total", "Connections to backends that have changed to a Unix socket")
+});
 pub static LONG_VISITS: LazyLock<IntGauge> = LazyLock::new(|| {
     gauge("long_visits", "Pooled sessions that have kept a backend beyond their turn")
 });
@@ -76,6 +79,7 @@ pub fn register() {
         &BATCHES,
         &BATCHED,
         &RETURNED,
+        &SHORTCUTS,
         &REFUSED,
         &CUT,
     ] {

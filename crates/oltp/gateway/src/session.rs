@@ -397,14 +397,19 @@ impl<'a> Session<'a> {
                 drain::has_given_way(&leader).await;
             }
         };
-        let backend = tokio::select! {
+        let mut backend = tokio::select! {
             biased;
             backend = outside_a_pause => backend?,
             // If it must wait for one, its guests may do better by themselves.
             end = async { self.host = None; waiting.until_ended().await } => return Err(end),
         };
         match waiting.check_client() {
-            Ok(()) => Ok(Admission { turn, backend: Some(backend) }),
+            Ok(()) => {
+                if pool.runner.is_brisk() {
+                    backend.seek_shortcut(&gateway.dialer.tls);
+                }
+                Ok(Admission { turn, backend: Some(backend) })
+            }
             Err(end) => {
                 seat.leave(backend);
                 Err(end)

@@ -50,7 +50,7 @@ static void say(uint64 word)
 /* The gateway reads all of a batch's replies whatever its clients do, so this waits only for one that is paused. */
 static void end_with(uint64 word)
 {
-    struct pollfd room = {.fd = MyProcPort->sock, .events = POLLOUT};
+    struct pollfd room = {.fd = shortcut_socket(), .events = POLLOUT};
 
     say(word);
     is_running = false;

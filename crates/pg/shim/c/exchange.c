@@ -139,6 +139,22 @@ bool exchange_is_at_last_message(void)
     return ends_request(handed_type) || (input.cursor < input.len && input.data[input.cursor] == 'S');
 }
 
+/* Its one section is an offer, or is empty. Nothing follows an empty one on TCP. */
+static void hear_of_shortcut(char *message, size_t length)
+{
+    StringInfoData offer = {.data = message, .len = length, .cursor = 2 * HEADER_BYTES};
+
+    input.cursor += length;
+    ExitOnAnyError = true;
+    if (offer.cursor < offer.len) {
+        shortcut_consider(&offer);
+    } else {
+        shortcut_take();
+        client_tls = NULL;
+    }
+    ExitOnAnyError = false;
+}
+
 /* Returns false if too little of the next message has arrived. */
 static bool begin_message(void)
 {
@@ -158,6 +174,10 @@ static bool begin_message(void)
     is_free_for_any_session = false;
     if (message[0] == MESSAGE_SESSION && length > HEADER_BYTES && message[HEADER_BYTES] == SECTION_ENVELOPE) {
         batches_begin(message + HEADER_BYTES, length - HEADER_BYTES, &input);
+        return true;
+    }
+    if (message[0] == MESSAGE_SESSION && length > HEADER_BYTES && message[HEADER_BYTES] == SECTION_SHORTCUT) {
+        hear_of_shortcut(message, length);
         return true;
     }
     messages_taken++;
@@ -187,11 +207,13 @@ static ssize_t read_socket(char *bytes, size_t room)
 {
     if (client_tls != NULL)
         return REAL(SSL_read)(client_tls, bytes, room);
-    return REAL(recv)(MyProcPort->sock, bytes, room, 0);
+    return REAL(recv)(shortcut_socket(), bytes, room, 0);
 }
 
 static ssize_t hand_over(void *bytes, size_t room)
 {
+    const SSL *tls = client_tls;
+
     for (;;) {
         size_t available = input.len - input.cursor;
         ssize_t count = Min(Min(available, bytes_left), room);
@@ -206,6 +228,9 @@ static ssize_t hand_over(void *bytes, size_t room)
             continue;
         if (batches_go_on(is_free_for_any_session, &input))
             continue;
+        /* After a change to the shortcut PostgreSQL must ask again, and then without OpenSSL. */
+        if (tls != client_tls)
+            return fail(EINTR);
         if (input.cursor > 0)
             memmove(input.data, input.data + input.cursor, available);
         input.len = available;

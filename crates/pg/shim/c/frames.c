@@ -67,7 +67,7 @@ static ssize_t write_frame(void)
         const char *rest = frame.bytes + frame.sent;
         size_t length = frame.length - frame.sent;
 
-        count = tls ? REAL(SSL_write)(tls, rest, length) : REAL(send)(MyProcPort->sock, rest, length, MSG_NOSIGNAL);
+        count = tls ? REAL(SSL_write)(tls, rest, length) : REAL(send)(shortcut_socket(), rest, length, MSG_NOSIGNAL);
         frame.sent += Max(count, 0);
     }
     is_writing = false;

@@ -245,6 +245,11 @@ void functions_note_use(struct PLpgSQL_function *function);
 void functions_report(StringInfo report);
 void functions_resume(StringInfo section);
 
+/* shortcut.c */
+int shortcut_socket(void);
+void shortcut_consider(StringInfo offer);
+void shortcut_take(void);
+
 /* cursors.c */
 void cursors_begin(void);
 void cursors_report(StringInfo report);

@@ -71,11 +71,13 @@ pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
 /// What the shim and the gateway say to each other, in order to share backends among sessions.
 pub mod pooling {
     /// A backend names its own in [`SECTION_POOLING_VERSION`], and the gateway asks nothing of it that came later.
-    pub const POOLING_VERSION: u8 = 11;
+    pub const POOLING_VERSION: u8 = 12;
     /// The version that last changed how a session is described. Two sides that differ in this refuse each other.
     pub const REPORT_VERSION: u8 = 10;
     /// The first that has batches, and [`CONTROL_END_HOLDER`].
     pub const BATCHES_VERSION: u8 = 11;
+    /// The first that knows [`SECTION_SHORTCUT`].
+    pub const SHORTCUT_VERSION: u8 = 12;
 
     /// The first parameter of a startup packet from the gateway. Its value asks for a backend that may be
     /// shared after a client's login, for one with no login, or for a control connection.
@@ -187,6 +189,10 @@ pub mod pooling {
     /// From the gateway only: the message that moves a session in, and its client's messages. A message with nothing but
     /// these is a batch, and is not counted itself. Nothing follows it until the shim has ended the batch.
     pub const SECTION_ENVELOPE: u8 = b'&';
+    /// From the gateway only, alone in a message that is not counted. An offer has a token, the port of the gateway's end of this
+    /// connection in 16 bits, and the abstract name at which it listens. An empty one says that all else follows on that socket.
+    pub const SECTION_SHORTCUT: u8 = b'>';
+    pub const SHORTCUT_TOKEN_BYTES: usize = 16;
     pub const ORIGIN_BYTES: usize = 104;
     pub const DEFINITION_ID_BYTES: usize = 16;
 
@@ -416,6 +422,8 @@ pub fn c_header() -> String {
         REPORT_VERSION,
         SECTION_POOLING_VERSION,
         SECTION_ENVELOPE,
+        SECTION_SHORTCUT,
+        SHORTCUT_TOKEN_BYTES,
         FRAME_SESSION_LEFT,
         FRAME_BATCH_OVER,
         FRAME_BATCH_STOPPED,

@@ -9,7 +9,7 @@ use futures::future::{join_all, try_join_all};
 use node::cores;
 use testkit::{Cluster, wait_until};
 
-use crate::{connect_many, gauge};
+use crate::{connect_many, gauge, sqlstate};
 
 /// Where any thread of the node may run whose name begins so.
 fn cores_of(cluster: &Cluster, node: &str, name: &str) -> BTreeSet<usize> {
@@ -56,6 +56,26 @@ async fn strike_while_divided(cluster: &Cluster) {
     cluster.tidemark(&["verify"]).await;
 }
 
+/// Logins are dealt to the workers in turn. So some of these sessions are at a busy one, whose backends change to Unix sockets.
+async fn converse_by_shortcuts(cluster: &Cluster, workers_max: usize) {
+    let _with_own_backends = connect_many(cluster, 32).await;
+    let pooled = connect_many(cluster, workers_max).await;
+    wait_until("a shortcut", async || {
+        try_join_all(pooled.iter().map(|it| it.batch_execute("SELECT"))).await.unwrap();
+        gauge(cluster, "shortcuts_total").await > 0
+    })
+    .await;
+
+    let long = &"more than a socket holds ".repeat(20_000);
+    join_all(pooled.iter().map(async |client| {
+        let echo = client.query_one("SELECT $1::text", &[long]).await.unwrap();
+        assert!(echo.get::<_, &str>(0) == long);
+        let end = "SELECT pg_terminate_backend(pg_backend_pid()), pg_sleep(1000)";
+        assert_eq!(sqlstate(&client.batch_execute(end).await.unwrap_err()), "57P01");
+    }))
+    .await;
+}
+
 #[tokio::test]
 async fn a_load_divides_the_cores_and_its_end_frees_them() {
     let all = BTreeSet::from_iter(cores::allowed());
@@ -85,6 +105,7 @@ async fn a_load_divides_the_cores_and_its_end_frees_them() {
         () = async {
             wait_until("the cores to be divided", are_divided).await;
             strike_while_divided(&cluster).await;
+            converse_by_shortcuts(&cluster, all.len()).await;
         } => {}
     }
 
