@@ -23,7 +23,7 @@ own CPU time for a request to the tally of the switch in force. Two tallies with
 **The main job gains nothing that could be measured.** The first is kept because a move's cost grew with all that a session had ever prepared, and drivers keep 100 to 256 statements.
 Its baseline already had the cheaper hash of a definition's id that came with it. With the three on, no function of the shim had over 0.6% of the backends' samples, and all had 9%: the hooks have no one thing to mend.
 
-[The dropped statistics and bookmark](320-later-statistics-and-a-bookmark.patch) passed the gateway's conversations on 15 and 18. Try the statistics again on 17 cores: handing in takes a lock
+The dropped statistics and bookmark, which [journal 340](340-a-write-has-no-large-item-left.md) has since taken up, passed the gateway's conversations on 15 and 18. Try the statistics again on 17 cores: handing in takes a lock
 for each table and index, which all backends want, and four cores hardly contend.
 
 ## Why a name can wait
@@ -38,10 +38,10 @@ A Bind, Describe or Close enters the name that it has. Everything that is not kn
 
 The prototype entered all for libpq's Describe of the portal, and so would have gained nothing for most drivers.
 
-## The Unix socket is not built
+## The Unix socket was not built
 
 A throw-away one took a write from 348 to 333 µs, in 24 pairs of windows of 0.4 s: ×0.955, with quartiles of 0.91 and 0.99. That is the largest gain here, and it was measured without batches,
-which save most of the same round trips. It was left out for lack of time to do these, and to test them:
+which save most of the same round trips. [Journal 341](341-a-backend-changes-to-a-unix-socket.md) has it in another form. It was left out for lack of time to do these, and to test them:
 
 - The shim asks a peer on a Unix socket for no password, since only a private row store has one. `accept` must give it a loopback address before anything looks.
 - Anyone can take an abstract name that is free. The gateway must know whom it has reached before it answers a challenge: by a name made from the cluster's secret and the term, and the peer's credentials.
