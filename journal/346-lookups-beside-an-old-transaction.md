@@ -39,6 +39,11 @@ A run of 150 s kept 64% of 27,152. By each 18 s: 28,599, 20,078, 18,249, 19,838,
 
 **The dip was not traced.** The guess: autovacuum had entered old pages in the free space map, so for a while new versions went to low TIDs, where a backward scan comes last.
 
+On 18, while other work took half of those cores, a minute kept 94% of 11,180. `tidemark bench --real-schema` ran there for 70 s with no error or wrong answer, but too disturbed to compare with the plain job.
+
+For the answers, transfers with savepoints, foreign keys and rollbacks ran for 50 s beside three transactions of 90 subtransactions that kept ending. Readers summed the table by key and by an index scan, and always got zero.
+That was on 15 and 18, and on 15 again with 8 in place of 4,096.
+
 ## Wrong guesses
 
 - That the newest version has the highest TID. Each backend fills a page of its own, and an idle one's is old: one lookup read 36 pages. So backward scans alone left most of the lookups.
