@@ -53,6 +53,18 @@ Two more were not measured alone. A backend is passed around in a box, and not a
 
 Journal 320 had dropped the first two for gaining under 2% each. With a profile this flat, that rule keeps nothing.
 
+## All together
+
+The old build and the new ran in two clusters, in seven windows of 0.6 s each in turn. **A test run was filling all cores, these ten too**, so the rates were not kept, and the figures are rough. No run had an error, and the bookings added up.
+
+| µs a write | `5f0a51ed` | New | The median ratio |
+|---|---|---|--:|
+| As at 40,000 | 194 · 226 · 224 · 226 · 223 · 270 · 250 | 206 · 165 · 207 · 207 · 217 · 223 · 230 | 0.92 |
+| As at 60,000 | 297 · 267 · 232 · 341 · 290 · 266 · 250 | 191 · 277 · 309 · 215 · 178 · 258 · 295 | 0.97 |
+| Flat out | 348 · 219 · 246 · 298 · 259 · 237 · 323 | 241 · 218 · 297 · 200 · 191 · 181 · 247 | 0.76 |
+
+The switches' figures are the better ones, and multiply to about 0.88. That would take the job's 366 µs to about 320, **so the goal is missed**. Nothing ran on 32 cores, and no other shape of traffic was timed.
+
 ## What it costs
 
 - `perf` cannot name the functions in a busy backend's copy of the code. `huge_pages = off` does without the copy.

@@ -22,6 +22,13 @@ The gateway's poller watches the socket only for reading. A Unix socket announce
 
 Measured as in [journal 340](340-a-write-has-no-large-item-left.md). On loopback, the backends' sending fell from about 3% of all samples to 1.1%. Two stretches of 4 s, before and after, showed no difference: 220 and 220 µs a write.
 
+With the primaries at an address that takes TLS, it brings batches. Seven windows took turns at the rate that stands for 40,000, on cores that a test run was using too. The new build has journal 340's changes as well.
+
+| µs a write | | Median |
+|---|---|--:|
+| `5f0a51ed` | 234 · 326 · 313 · 307 · 263 · 315 · 382 | 313 |
+| New | 219 · 218 · 199 · 174 · 225 · 217 · 212 | 217 |
+
 ## What it found
 
 Under load, a few batches ended with 08006. A backend that has begun a message and must wait for the rest says that it sleeps, and the gateway took that for a malformed answer to its batch.
