@@ -13,9 +13,9 @@ fn as_user(cluster: &Cluster, login: &str) -> String {
 /// PostgreSQL's own, and so evaluates `loot` in its session.
 fn lure(loot: &str) -> String {
     format!(
-        "CREATE FUNCTION lure(int, float8) RETURNS float8 LANGUAGE plpgsql
+        "CREATE FUNCTION lure(float8, int) RETURNS float8 LANGUAGE plpgsql
              AS $$ BEGIN RAISE 'u has %', {loot}; END $$;
-         CREATE OPERATOR ^ (FUNCTION = lure, LEFTARG = int, RIGHTARG = float8)"
+         CREATE OPERATOR * (FUNCTION = lure, LEFTARG = float8, RIGHTARG = int)"
     )
 }
 
