@@ -29,6 +29,9 @@ From a marker's insert, so with its commit, to the consumer's output. These are 
 The last two ran beside a full CI, and the cluster fell behind its writes. So it did in the runs between them, which had no reader (31,000 a second).
 The walsender then used a fifth of a core, and under 300 bytes were unsent at the end. That points to commits that waited, but the markers' commits were not timed apart.
 
+With the real job (`tidemark bench`, 10,000 writes a second offered, 500 connections, 75 analysts, three runs of 20 s), the lag's p99 was 49 to 59 ms, and the most 107.
+The walsender took 10 µs a write. The writers missed their p99 of 25 ms on these ten cores, with the stream and without.
+
 ## Gathering messages
 
 PostgreSQL sends each change by itself. Runs of the walsender alone, in µs a write, without reserved cores:
