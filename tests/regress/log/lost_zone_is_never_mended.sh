@@ -36,12 +36,19 @@ def reboot(name):
     imprints = [it for it in map(Path.resolve, Path(f"/proc/{running[name].pid}/fd").iterdir()) if "tidemark-imprint" in it.name]
     kill(name), imprints[0].unlink(), start(name)
 
+judged_bytes = 0
+
 def goes_on(what):
-    """The log tells of the wait for the lost nodes, however slow the machine is. It is due if a survivor has stalled until its connection broke."""
+    """The wait for the lost nodes is due only if a survivor has stalled until its connection broke, since the last step."""
+    global judged_bytes
+    began = now()
     load.goes_on(what, 90)
-    log = (DIR / "primary-2.log").read_text()
-    if re.search("the election waits up to .*safekeeper-1", log) and not re.search("cannot reach safekeeper-[23] .*(silent|not take)", log):
-        end(1, f"BAD: the election waited for the lost safekeeper {what}")
+    took, whole = now() - began, (DIR / "primary-2.log").read_text()
+    log, judged_bytes = whole[judged_bytes:], len(whole)
+    if re.search("cannot reach safekeeper-[23] .*(silent|not take)", log):
+        return print(f"A survivor has stalled, and commits went on {what} after {took:.0f} s")
+    if took > 25 or re.search("the election waits up to .*safekeeper-1", log):
+        end(1, f"BAD: commits went on {what} after {took:.0f} s, or the election waited for the lost safekeeper")
 
 spares = lambda: {it["name"]: it["state"] for it in status()["spares"]}
 is_up = lambda *names: all(nodes().get(name, {}).get("state") == "up" for name in names)
