@@ -76,6 +76,8 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [320](320-cheap-moves.md) Of five ways to make a move cheaper, one is kept
 - [345](345-a-sleeping-backend-lends-its-turn.md) A backend that sleeps lends its turn, and the crowds' turns grow
 - [347](347-custom-settings-keep-plans.md) A custom setting's change keeps the plans that cannot hold its value
+- [340](340-a-write-has-no-large-item-left.md) A write has no large item left, so five small ones go
+- [341](341-a-backend-changes-to-a-unix-socket.md) A busy backend changes to a Unix socket after its login
 
 ## The log
 
