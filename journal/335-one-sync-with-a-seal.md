@@ -99,3 +99,12 @@ It now writes a group too large for a seal, and a second test has the timer's sy
 ## Wrong guesses
 
 That `two_members_mend_each_others_last_group_after_a_loss_of_power` would try the seal. A term's first groups take two syncs, so it passed without reading one. A second case commits three groups first.
+
+## Checked independently
+
+217 random losses of power on the real programs, with about 115,000 acknowledged commits. A preloaded library took back unsynced sectors and `progress`, beside damaged records and seals, missing segments, lagging peers and failovers. No commit was lost.
+
+**One outage was new (C331).** The seal landed and the group's first sector did not, and a bit had flipped in the acknowledged log of that sector. The sum covered the whole sector, so it no longer passed for unwritten, and the safekeeper waited for records that nobody had.
+The first sum now begins where the write does. All the bytes that tell lie there, so it proves as much. Damage to the replaced bytes themselves still looks like a half-written sector.
+
+*Seen once, and not traced:* a flip inside a scar, another near it on a second disk, and a lagging third left both damaged safekeepers stuck. That code is older than seals.

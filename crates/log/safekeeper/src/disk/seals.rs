@@ -48,8 +48,8 @@ pub struct Claim {
 #[derive(Serialize, Deserialize)]
 struct Seal {
     claim: Claim,
-    first_sector: Lsn,
-    /// Of each sector that the write changes, as it was.
+    start: Lsn,
+    /// Of each sector that the write changes, as it was from `start` on. Damage to the log before that must not hide a tear.
     old_sums: Vec<[u8; 4]>,
 }
 
@@ -79,8 +79,8 @@ pub fn trailer(claim: Claim, segment: &NamedFile, start: Lsn, bytes: &[u8]) -> O
         (replaced, length) = (&replaced[piece.len()..], SECTOR_BYTES);
     }
 
-    let old_sums = old.chunks(SECTOR_BYTES).map(sum).collect();
-    let mut block = files::seal(&Seal { claim, first_sector, old_sums });
+    let old_sums = sums(start, &old).collect();
+    let mut block = files::seal(&Seal { claim, start, old_sums });
     assert!(block.len() <= SECTOR_BYTES);
     block.resize(BLOCK_BYTES as usize, 0);
     Some(block.repeat((TRAILER_BYTES / BLOCK_BYTES) as usize))
@@ -91,15 +91,14 @@ pub fn reach(segments: &Segments, place: Place) -> io::Result<Option<Reach>> {
     let mut found: Option<Reach> = None;
     for block in segments.trailer(place.segment)?.chunks(BLOCK_BYTES as usize) {
         // One from the segment's earlier use, or from before a cut, shows that the disk has lost a write.
-        let is_current = |it: &Seal| {
-            (it.claim.series, segment_start(it.first_sector)) == (place.series, place.segment)
-        };
+        let is_current =
+            |it: &Seal| (it.claim.series, segment_start(it.start)) == (place.series, place.segment);
         let Some(seal) = files::unseal::<Seal>(block).ok().flatten().filter(is_current) else {
             continue;
         };
         let mut sectors = vec![0; seal.old_sums.len() * SECTOR_BYTES];
-        segments.read(seal.first_sector, &mut sectors)?;
-        let is_torn = sectors.chunks(SECTOR_BYTES).map(sum).zip(seal.old_sums).any(|(a, b)| a == b);
+        segments.read(Lsn(seal.start.0 - seal.start.0 % SECTOR_BYTES as u64), &mut sectors)?;
+        let is_torn = sums(seal.start, &sectors).zip(seal.old_sums).any(|(a, b)| a == b);
         let flushed = if is_torn { seal.claim.before } else { seal.claim.after };
         // A loss of power may have left one copy a write behind the other.
         if found.as_ref().is_none_or(|other| other.flushed.end < flushed.end) {
@@ -109,6 +108,10 @@ pub fn reach(segments: &Segments, place: Place) -> io::Result<Option<Reach>> {
     Ok(found)
 }
 
-fn sum(sector: &[u8]) -> [u8; 4] {
-    crc32c(sector).to_le_bytes()
+/// `sectors` begin with the one that has `start`.
+fn sums(start: Lsn, sectors: &[u8]) -> impl Iterator<Item = [u8; 4]> {
+    let mut kept = start.0 as usize % SECTOR_BYTES;
+    sectors
+        .chunks(SECTOR_BYTES)
+        .map(move |it| crc32c(&it[std::mem::take(&mut kept)..]).to_le_bytes())
 }
