@@ -231,6 +231,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [352](352-bulk-work-gives-way.md) Bulk work runs at full speed alone, and gives way to a crowd
 - [353](353-a-pageserver-fills-its-own-volume.md) A pageserver fills a volume of its own
 - [331](331-ten-minutes-after-one-sync.md) Ten minutes after one sync
+- [332](332-the-peak-after-one-sync-and-a-unix-socket.md) The peak after one sync and a Unix socket
 
 ## Moving in, deploying and versions of PostgreSQL
 
