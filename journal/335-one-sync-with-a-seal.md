@@ -105,6 +105,6 @@ That `two_members_mend_each_others_last_group_after_a_loss_of_power` would try t
 217 random losses of power on the real programs, with about 115,000 acknowledged commits. A preloaded library took back unsynced sectors and `progress`, beside damaged records and seals, missing segments, lagging peers and failovers. No commit was lost.
 
 **One outage was new (C331).** The seal landed and the group's first sector did not, and a bit had flipped in the acknowledged log of that sector. The sum covered the whole sector, so it no longer passed for unwritten, and the safekeeper waited for records that nobody had.
-The first sum now begins where the write does. All the bytes that tell lie there, so it proves as much. Damage to the replaced bytes themselves still looks like a half-written sector.
+The first sum now begins where the write does. All the bytes that tell lie there, so it proves as much. The mended build came through 108 more such trials. Damage to the replaced bytes themselves still looks like a half-written sector.
 
 *Seen once, and not traced:* a flip inside a scar, another near it on a second disk, and a lagging third left both damaged safekeepers stuck. That code is older than seals.
