@@ -16,11 +16,12 @@ sys.excepthook = lambda *it: (sys.__excepthook__(*it), os._exit(2))
 def attempt(how, hands_over, cancels):
     app, other = Client(E["OLTP"], timeout=30), Client(E["OLTP"], timeout=30)
     if hands_over:
-        # Somebody's transaction of 2.5 s is waited for. The pause has begun once a third session gets no answer.
+        # Somebody's transaction is waited for. It ends 1.5 s after the pause has begun, which it has once a third session gets no answer.
         probe = Client(E["OLTP"], timeout=0.4)
-        other.send(query("SELECT pg_sleep(2.5)"))
+        other.ask(query("BEGIN; SELECT 1"))
         handover = subprocess.Popen([E["BIN"], "handover", "--dir", E["C"]], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         while "HANGS" not in probe.ask(query("SELECT 1")): assert handover.poll() is None, "no pause was seen"
+        other.send(query("SELECT pg_sleep(1.5); COMMIT"))
     app.send(query("BEGIN") + run(f"INSERT INTO never_committed SELECT '{how}' FROM pg_sleep(1)") + SYNC)
     time.sleep(0.5)
     if cancels: app.cancel()
