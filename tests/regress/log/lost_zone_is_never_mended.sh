@@ -6,7 +6,7 @@
 # AFTER=5m is the default time until a spare is used.
 . "$(dirname "$0")/../lib.sh"
 BIN=$BIN DIR=$DIR AFTER=${AFTER:-20s} PYTHONPATH=$HERE/lib "$PY" - <<'PYTHON'
-import re, shutil
+import shutil
 from ailing import *
 FILES, running = deploy(f"""
 replace_after = "{os.environ['AFTER']}"
@@ -36,19 +36,11 @@ def reboot(name):
     imprints = [it for it in map(Path.resolve, Path(f"/proc/{running[name].pid}/fd").iterdir()) if "tidemark-imprint" in it.name]
     kill(name), imprints[0].unlink(), start(name)
 
-judged_bytes = 0
-
 def goes_on(what):
-    """The wait for the lost nodes is due only if a survivor has stalled until its connection broke, since the last step."""
-    global judged_bytes
-    began = now()
-    load.goes_on(what, 90)
-    took, whole = now() - began, (DIR / "primary-2.log").read_text()
-    log, judged_bytes = whole[judged_bytes:], len(whole)
-    if re.search("cannot reach safekeeper-[23] .*(silent|not take)", log):
-        return print(f"A survivor has stalled, and commits went on {what} after {took:.0f} s")
-    if took > 25 or re.search("the election waits up to .*safekeeper-1", log):
-        end(1, f"BAD: commits went on {what} after {took:.0f} s, or the election waited for the lost safekeeper")
+    """The log tells of the wait for the lost nodes, however slow the machine is."""
+    load.goes_on(what, 25)
+    if "the election waits up to" in "".join(line for line in (DIR / "primary-2.log").open() if "safekeeper-1" in line):
+        end(1, f"BAD: the election waited for the lost safekeeper {what}")
 
 spares = lambda: {it["name"]: it["state"] for it in status()["spares"]}
 is_up = lambda *names: all(nodes().get(name, {}).get("state") == "up" for name in names)
