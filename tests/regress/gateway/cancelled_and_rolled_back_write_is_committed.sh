@@ -9,21 +9,25 @@
 up ${UP:-}
 q "$OLTP" -c 'CREATE TABLE never_committed(how text)' || exit 2
 OLTP=$OLTP BIN=$BIN C=$DIR/c timeout 100 python3 - <<'P'
-import os, subprocess, sys, time
+import os, select, subprocess, sys, time
 from wire import *
 E = os.environ
 sys.excepthook = lambda *it: (sys.__excepthook__(*it), os._exit(2))
 def attempt(how, hands_over, cancels):
-    app, other = Client(E["OLTP"], timeout=30), Client(E["OLTP"], timeout=30)
+    app = Client(E["OLTP"], timeout=30)
     if hands_over:
         # Somebody's transaction is waited for. It ends 1.5 s after the pause has begun, which it has once a third session gets no answer.
-        probe = Client(E["OLTP"], timeout=0.4)
+        other, probe = Client(E["OLTP"], timeout=0.4), Client(E["OLTP"], timeout=0.4)
         other.ask(query("BEGIN; SELECT 1"))
         handover = subprocess.Popen([E["BIN"], "handover", "--dir", E["C"]], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        while "HANGS" not in probe.ask(query("SELECT 1")): assert handover.poll() is None, "no pause was seen"
+        # A drain waits only for a transaction's first 3 s, and may begin late. So the two take turns to have a new one.
+        while "HANGS" not in probe.ask(query("BEGIN; SELECT 1")):
+            assert handover.poll() is None, "no pause was seen"
+            other.socket.settimeout(30); other.ask(query("COMMIT")); other.socket.settimeout(0.4); other, probe = probe, other
         other.send(query("SELECT pg_sleep(1.5); COMMIT"))
     app.send(query("BEGIN") + run(f"INSERT INTO never_committed SELECT '{how}' FROM pg_sleep(1)") + SYNC)
     time.sleep(0.5)
+    assert not (hands_over and cancels and select.select([app.socket, probe.socket], [], [], 0)[0]), "the pause is over"
     if cancels: app.cancel()
     answers = app.until(times=2) + app.ask(query("ROLLBACK"))
     if hands_over: assert handover.wait() == 0

@@ -76,11 +76,9 @@ expect "the lost commit is not in the table" 0 sql "SELECT count(*) FROM t WHERE
 expect "nor was it streamed" 14 eval "grep public.t '$DIR/first' | rows_in"
 expect "and what was confirmed does not come again" 16 eval "sql \"SELECT data FROM pg_logical_slot_peek_changes('first', NULL, NULL)\" | grep public.t | rows_in"
 
-# A slot can restart at the first record of a segment. 15 has no function that logs such a record at once.
-restarts_there() { must "SELECT pg_switch_wal()" "SELECT pg_log_standby_snapshot()"
+# A slot can restart at the first record of a segment. On 15 the background writer logs such a record within 15 s.
+restarts_there() { must "SELECT pg_switch_wal()" "$([ "${PG:-15}" = 15 ] && echo "SELECT pg_sleep(16)" || echo "SELECT pg_log_standby_snapshot()")"
     must "INSERT INTO other VALUES (0)"; take second >/dev/null; sql "SELECT (restart_lsn - '0/0') % (1 << 24) FROM pg_replication_slots WHERE slot_name = 'second'"; }
-if [ "${PG:-15}" != 15 ]; then
-    eventually "it restarts just after the header" 40 restarts_there; must "INSERT INTO t VALUES (17)"; expect "and goes on from there" 17 peek second
-fi
+eventually "it restarts just after the header" 40 restarts_there; must "INSERT INTO t VALUES (17)"; expect "and goes on from there" 17 peek second
 expect "both views are equal" "" eval "tm verify >'$DIR/verify' 2>&1 || cat '$DIR/verify'"
 exit $FAILED
