@@ -137,7 +137,7 @@ impl UpOptions {
         if self.set.is_empty() {
             return Ok(());
         }
-        primary::check_settings(&self.set.iter().cloned().collect())?;
+        postmaster::settings::check(&self.set.iter().cloned().collect())?;
         let mut show_port = postgres.server_command("postgres");
         show_port.args(["-C", "port", "-D", "/", "--config-file=/dev/null"]);
         show_port.args(self.set.iter().map(|(name, value)| format!("--{name}={value}")));

@@ -134,7 +134,7 @@ pub async fn rows_at(dir: &ClusterDir, position: Lsn) -> Result<()> {
     let mut rows = tokio::select! {
         biased;
         () = &mut interrupted => return Ok(()),
-        rows = primary::rows_at(&cluster, scratch.path(), position) => rows?,
+        rows = postmaster::rows_at(&cluster, scratch.path(), position) => rows?,
         never = explain_wait(&cluster, position) => match never {},
     };
     tokio::select! {

@@ -44,9 +44,11 @@ fn the_manual_has_every_command() {
 
 #[test]
 fn the_manual_has_the_changed_defaults_and_the_fixed_settings() {
-    let rows = primary::DEFAULTS.iter().map(|(name, value)| format!("| `{name}` | `{value}` |\n"));
+    let rows = postmaster::settings::DEFAULTS
+        .iter()
+        .map(|(name, value)| format!("| `{name}` | `{value}` |\n"));
     let table = "| Setting | Default |\n|---|---|\n".to_owned() + &String::from_iter(rows);
     assert_section("settings.md", "Other defaults than PostgreSQL's", &table);
-    let fixed = primary::fixed_settings().map(|name| format!("`{name}`\n"));
+    let fixed = postmaster::settings::fixed().map(|name| format!("`{name}`\n"));
     assert_section("settings.md", "Fixed", &String::from_iter(fixed));
 }

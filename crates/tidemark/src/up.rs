@@ -158,7 +158,7 @@ pub async fn await_endpoints(cluster: &ClusterConfig, started: &mut [Started]) -
 fn adjust(dir: &ClusterDir, options: &UpOptions, cluster: &mut ClusterConfig) -> Result<bool> {
     let but_for_stream = |cluster: &ClusterConfig| {
         let mut rest = cluster.clone();
-        rest.postgres.settings.retain(|name, _| !primary::is_stream_setting(name));
+        rest.postgres.settings.retain(|name, _| !postmaster::stream::is_setting(name));
         toml::to_string(&rest)
     };
     let (before, rest_before) = (toml::to_string(cluster)?, but_for_stream(cluster)?);

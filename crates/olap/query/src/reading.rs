@@ -7,7 +7,7 @@ use anyhow::Result;
 use base::Lsn;
 use feed::{Known, ReadAt, Request, Target};
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
-use pageclient::{Hold, Holder};
+use pageclient::{Held, Hold, Holder};
 use parking_lot::Mutex;
 use rows::{Catalog, TableId};
 use tokio::sync::OnceCell;
@@ -224,6 +224,10 @@ impl View {
 impl Reading {
     pub fn new(view: Arc<View>, holder: &Holder) -> Reading {
         Reading { hold: holder.lasting(view.needed()), view }
+    }
+
+    pub fn held(&self) -> Held<'_> {
+        self.hold.covering(self.position())
     }
 
     /// Keeps the position readable, and its tails counted, until the stream is dropped.

@@ -69,7 +69,7 @@ struct Following {
 impl Follower {
     pub fn start(config: &NodeConfig, pages: PageClient, memory: ReadyMemory) -> Result<Follower> {
         // The memory that is made ready for shared buffers takes the other half.
-        let bytes_max = crate::settings::shared_buffers_bytes_max()? / 2;
+        let bytes_max = postmaster::settings::shared_buffers_bytes_max()? / 2;
         let pages_max = bytes_max.min(config.cluster.postgres.cache_bytes) as usize / PAGE_BYTES;
         let ((wanted, lists), (elected, boot)) =
             (watch::channel(Arc::default()), oneshot::channel());

@@ -30,7 +30,7 @@ impl Hindrances {
         let hindrances = Hindrances::default();
         waits::follow_commits(metrics::COMMITS.clone());
         waits::follow_histogram(Cause::Safekeepers, metrics::COMMIT_SECONDS.clone());
-        waits::follow_histogram(Cause::Pages, metrics::FETCH_SECONDS.clone());
+        waits::follow_histogram(Cause::Pages, postmaster::FETCH_SECONDS.clone());
         for (cause, lack) in [(Cause::Disk, Lack::Disk), (Cause::Network, Lack::RoundTrips)] {
             let pace = pace.clone();
             waits::follow(cause, move |_| pace.mean_wait(lack));

@@ -12,22 +12,19 @@ use node::postgres::Postgres;
 use node::{NodeConfig, State, Status};
 use pageclient::{PageClient, ReadAt};
 use pgformat::boot::Mode;
+use postmaster::{Directory, Server, Settings, Standby, stored, stream};
 use shim::Channel;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::directory::Directory;
 use crate::follower::Follower;
 use crate::herald::Herald;
 use crate::hindrances::Hindrances;
 use crate::leases::Leases;
 use crate::room::Rooms;
-use crate::rows_at::Standby;
-use crate::server::Server;
-use crate::settings::Settings;
-use crate::stored::{self, Trials};
-use crate::stream::{self, Archive, Source, Stream};
+use crate::stored::{Trials, check_login};
+use crate::stream::{Archive, Source, Stream};
 use crate::succession::Succession;
 use crate::throttle::Throttle;
 use crate::unlogged::Unlogged;
@@ -85,7 +82,7 @@ impl Supervisor {
         status: watch::Sender<Status>,
         archive: Archive,
     ) -> Result<Supervisor> {
-        crate::settings::check(&config.cluster.postgres.settings)?;
+        postmaster::settings::check(&config.cluster.postgres.settings)?;
         let postgres = Postgres::of(config.cluster.id)?;
         shim::check_imports(&postgres)?;
         Directory::discard_leftovers(&config.dir);
@@ -201,11 +198,11 @@ impl Supervisor {
         let held = follower.finish(&state).await;
         let mut skipped = state.clone();
         let skip = skipped.skip_xids(shim::UNLOGGED_XIDS_MAX);
-        let abort = skipped.abort_lost(crate::server::unix_seconds());
+        let abort = skipped.abort_lost(postmaster::unix_seconds());
         let loaded = skipped.load_settings();
         let overwritten = skipped.declare_overwritten();
         let safe = skipped.declare_safe();
-        let mut boot = skipped.boot(Mode::Primary, crate::server::unix_seconds());
+        let mut boot = skipped.boot(Mode::Primary, postmaster::unix_seconds());
         let slots = state.state.slots().clone();
         slots.add_to(&mut boot.directory, state.state.version(), cluster.epoch);
         let stream_plan = stream::Plan::of(&cluster.postgres.settings, &slots)?;
@@ -302,7 +299,7 @@ impl Supervisor {
         self.doubts_stored_settings = true;
         server.ready().await?;
         if is_untried && problem.is_none() {
-            stored::check_login(cluster, &self.config.me()?.address).await?;
+            check_login(cluster, &self.config.me()?.address).await?;
         }
         self.doubts_stored_settings = problem.is_some();
         incarnation.has_served = true;

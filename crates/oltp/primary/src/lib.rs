@@ -4,7 +4,6 @@
 //! from nothing at the log's end and thrown away when the term is over. Then it waits again.
 
 mod alarm;
-mod directory;
 mod drain;
 mod fitness;
 mod follower;
@@ -17,12 +16,8 @@ mod incarnation;
 mod leases;
 mod metrics;
 mod pace;
-mod pages;
 mod pump;
 mod room;
-mod rows_at;
-mod server;
-mod settings;
 mod slowness;
 mod stored;
 mod stream;
@@ -40,10 +35,6 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
 use incarnation::Supervisor;
-pub use rows_at::{PrivateRows, RowsAt, rows_at};
-pub use settings::{DEFAULTS, check as check_settings, fixed as fixed_settings};
-pub use stored::are_all_ignored as ignores_stored_settings;
-pub use stream::is_setting as is_stream_setting;
 pub use succession::ask_for_handover;
 pub use unlogged::{
     UNLOGGED_BAR_PATH, UNLOGGED_CONSENT_PATH, UNLOGGED_ROWS_PATH, consent_to_discard,

@@ -48,10 +48,6 @@ metric!(CACHE_PINNED_BYTES: IntGauge = register_int_gauge(
     "tidemark_primary_cache_pinned_bytes",
     "Pages in the local cache that cannot be evicted, and may exceed its bound"
 ));
-metric!(FETCHED_PAGES: IntCounter = register_int_counter(
-    "tidemark_primary_fetched_pages_total",
-    "Pages read from the pageservers for statements"
-));
 metric!(HOT_PAGES: IntGauge = register_int_gauge(
     "tidemark_primary_hot_pages",
     "The leader's pages that this waiting primary wants to hold"
@@ -59,11 +55,6 @@ metric!(HOT_PAGES: IntGauge = register_int_gauge(
 metric!(HELD_PAGES: IntGauge = register_int_gauge(
     "tidemark_primary_held_pages",
     "The pages that this waiting primary would begin with if it were elected"
-));
-metric!(FETCH_SECONDS: Histogram = register_histogram(
-    "tidemark_primary_fetch_seconds",
-    "Time for one request to the pageservers",
-    exponential_buckets(62.5e-6, 2.0, 18).expect("the buckets grow")
 ));
 metric!(SLOTS_AT_RISK: IntGauge = register_int_gauge(
     "tidemark_primary_slots_at_risk",

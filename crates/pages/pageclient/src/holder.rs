@@ -34,6 +34,13 @@ pub struct Holder {
 #[derive(Clone)]
 pub struct Hold(Arc<Claim>);
 
+/// A position that a hold keeps readable. Whatever is started at a position asks for this.
+#[derive(Clone, Copy)]
+pub struct Held<'a> {
+    position: Lsn,
+    _hold: &'a Hold,
+}
+
 struct Claim {
     position: Lsn,
     kind: Kind,
@@ -129,6 +136,18 @@ impl Holder {
 impl Hold {
     pub fn position(&self) -> Lsn {
         self.0.position
+    }
+
+    /// A hold keeps its own position, and all later ones.
+    pub fn covering(&self, position: Lsn) -> Held<'_> {
+        debug_assert!(self.position() <= position, "{position} is not held");
+        Held { position, _hold: self }
+    }
+}
+
+impl Held<'_> {
+    pub fn position(self) -> Lsn {
+        self.position
     }
 }
 

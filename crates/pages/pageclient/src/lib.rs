@@ -21,7 +21,7 @@ use pgformat::boot::BootState;
 use pgformat::relation::{BlockNumber, RelFile, RelFork};
 use pgformat::state::Timestamp;
 
-pub use holder::{Hold, Holder};
+pub use holder::{Held, Hold, Holder};
 use protocol::{Answer, PAGES_PER_REQUEST_MAX, Question};
 pub use protocol::{Error, ReadAt};
 use replicas::Replicas;

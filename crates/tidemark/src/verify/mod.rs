@@ -23,7 +23,7 @@ use node::{ClusterConfig, Role};
 use pageserver::{BucketLoss, Headway};
 use pgformat::relation::RelFile;
 use pgformat::view::Unsupported;
-use primary::RowsAt;
+use postmaster::RowsAt;
 use rows::{Catalog, Database, TableKind};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::{Client, Row};
@@ -138,7 +138,7 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
     let interruption = || anyhow!("interrupted before all tables were compared");
     let rows = tokio::select! {
         () = &mut interrupted => return Err(interruption()),
-        rows = primary::rows_at(&cluster, scratch.path(), position) => rows?,
+        rows = postmaster::rows_at(&cluster, scratch.path(), position) => rows?,
     };
     let findings = Mutex::default();
     let verification = async {

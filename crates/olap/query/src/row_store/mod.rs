@@ -21,7 +21,7 @@ use itertools::Itertools;
 use node::ClusterConfig;
 use parking_lot::Mutex;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
-use primary::PrivateRows;
+use postmaster::PrivateRows;
 use quota::Holder;
 use rows::Catalog;
 use sql::{Description, Query, Readings};
@@ -326,7 +326,7 @@ impl Request {
     async fn connect(&self, server: &Server, turn: Arc<Stay>) -> Result<Connection> {
         let (store, position) = (&self.store, self.tables.reading.position());
         let mut parameters = Vec::from(self.tables.login_at_position()?);
-        let start = || PrivateRows::start(&store.cluster, &store.dir, position);
+        let start = || PrivateRows::start(&store.cluster, &store.dir, self.tables.reading.held());
         let rows = server.get_or_try_init(start).await.map_err(|error| {
             SqlState::IO_ERROR.error(format!("cannot open the row store at {position}: {error:#}"))
         })?;

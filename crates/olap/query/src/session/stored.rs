@@ -27,7 +27,7 @@ impl Stored {
     ) -> Result<Stored> {
         let unreadable = |why| SqlState::PROGRAM_LIMIT_EXCEEDED.error(format!("{why}"));
         let [mut system, session] = catalog.roles.settings(role, database).map_err(unreadable)?;
-        if primary::ignores_stored_settings(cluster) {
+        if postmaster::stored::are_all_ignored(cluster) {
             system.clear();
         }
         let configured = cluster.postgres.settings.iter().map(|(name, value)| (&**name, &**value));

@@ -8,13 +8,12 @@ use base::Lsn;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use pageclient::{Error, PageClient, ReadAt};
+use prometheus::{Histogram, IntCounter};
 use shim::{PageRequest, REQUESTS_IN_FLIGHT_MAX};
 use tokio::io::BufReader;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinSet;
-
-use crate::metrics;
 
 /// After this a statement gets an error, and no longer waits for a pageserver to come back.
 const READ_WAIT_MAX: Duration = Duration::from_secs(60);
@@ -22,6 +21,18 @@ const READ_WAIT_MAX: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 const CORES_PER_LANE: usize = 4;
+
+static FETCHED_PAGES: LazyLock<IntCounter> = LazyLock::new(|| {
+    let help = "Pages read from the pageservers for statements";
+    prometheus::register_int_counter!("tidemark_primary_fetched_pages_total", help)
+        .expect("its name is its own")
+});
+pub static FETCH_SECONDS: LazyLock<Histogram> = LazyLock::new(|| {
+    let help = "Time for one request to the pageservers";
+    let buckets = prometheus::exponential_buckets(62.5e-6, 2.0, 18).expect("the buckets grow");
+    prometheus::register_histogram!("tidemark_primary_fetch_seconds", help, buckets)
+        .expect("its name is its own")
+});
 
 /// Each takes its backends' requests to the pageservers and back on one thread, with connections of its own. On
 /// shared threads, waking one another would cost more than the rest. See journal 317.
@@ -88,8 +99,8 @@ impl<P: Positions> PageService<P> {
             Ok(outcome) => outcome.map_err(|error| error.to_string()),
             Err(_) => Err(format!("no pageserver has answered for {READ_WAIT_MAX:?}")),
         };
-        metrics::FETCH_SECONDS.observe(started.elapsed().as_secs_f64());
-        metrics::FETCHED_PAGES.inc_by(outcome.as_ref().map_or(0, Vec::len) as u64);
+        FETCH_SECONDS.observe(started.elapsed().as_secs_f64());
+        FETCHED_PAGES.inc_by(outcome.as_ref().map_or(0, Vec::len) as u64);
         outcome.map_err(|why| {
             format!("could not fetch {}: {why}", request.relation.page(request.first_block))
         })

@@ -2,25 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use base::Lsn;
-use node::postgres::Postgres;
 use node::{ClusterConfig, Secret};
-use pageclient::{Error, Hold, Holder, PageClient, ReadAt};
-use pgformat::boot::{BootState, Mode};
+use pageclient::{Error, Held, Hold, Holder};
 use pgformat::relation::{BlockNumber, Fork, RelFile, RelFork};
-use shim::Channel;
 use shim::pooling::GATEWAY_KEY_PURPOSE;
 use tokio::net::TcpSocket;
 
-use crate::directory::{Directory, SocketDir};
-use crate::server::{self, Server, StartError};
+use crate::directory::SocketDir;
+use crate::server::{Server, StartError};
 use crate::settings::Settings;
+use crate::standby::Standby;
 use crate::stored;
-
-const POSITION_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// Another program may ask for that very port before PostgreSQL has bound it.
 const START_ATTEMPTS: u32 = 3;
@@ -41,7 +36,7 @@ pub async fn rows_at(cluster: &ClusterConfig, scratch_dir: &Path, position: Lsn)
     let holder = Holder::start(cluster);
     let (_hold, oldest) = (holder.lasting(position), holder.confirm().await);
     anyhow::ensure!(position >= oldest, Error::OutsideRetention { at: position, oldest });
-    let standby = Standby::at(cluster, position).await?;
+    let standby = Standby::at(cluster, _hold.covering(position)).await?;
     // The passwords of then may have been withdrawn. It takes only this one, which ends with it.
     let (secret, mut login) = (Secret::generate(), cluster.postgres.clone());
     login.password = secret.derive(GATEWAY_KEY_PURPOSE);
@@ -97,6 +92,7 @@ impl RowsAt {
 }
 
 /// A small row store for this process alone, which may connect to it as any role.
+/// Each query holds the position for as long as it uses the server.
 pub struct PrivateRows {
     /// `None` only while it is dropped.
     server: Option<Server>,
@@ -107,7 +103,7 @@ impl PrivateRows {
     pub async fn start(
         cluster: &ClusterConfig,
         scratch_dir: &Path,
-        position: Lsn,
+        position: Held<'_>,
     ) -> Result<PrivateRows> {
         let standby = Standby::at(cluster, position).await?;
         let mut settings = Settings::for_private_standby(&cluster.postgres)?;
@@ -126,46 +122,5 @@ impl PrivateRows {
 impl Drop for PrivateRows {
     fn drop(&mut self) {
         self.server.take().map(|server| tokio::spawn(server.stop()));
-    }
-}
-
-/// What a boot at a position needs.
-pub(crate) struct Standby {
-    pub postgres: Postgres,
-    pub pages: PageClient,
-    pub state: BootState,
-    pub position: Lsn,
-}
-
-impl Standby {
-    async fn at(cluster: &ClusterConfig, position: Lsn) -> Result<Standby> {
-        let (postgres, pages) = (Postgres::of(cluster.id)?, PageClient::new(cluster));
-        let mut state = tokio::time::timeout(POSITION_WAIT_MAX, pages.boot_state(position))
-            .await
-            .map_err(|_| anyhow!("no pageserver has reached {position}; either it is not committed yet or they are down"))??;
-        state.state.set_auto_conf(state.state.settings_in_force());
-        Ok(Standby { postgres, pages, state, position })
-    }
-
-    pub async fn directory(&self, parent: &Path, settings: &Settings) -> Result<Directory> {
-        let contents = self.state.boot(Mode::Standby, server::unix_seconds()).directory;
-        Directory::write(parent, contents, settings).await
-    }
-
-    pub fn spawn(
-        &self,
-        directory: Directory,
-        settings: &Settings,
-        cache_bytes: u64,
-    ) -> Result<Server> {
-        let (channel, at) = (Channel::read_only(cache_bytes)?, ReadAt::exactly(self.position));
-        Server::spawn(
-            &self.postgres,
-            directory,
-            settings,
-            &channel,
-            self.pages.clone(),
-            move |_| at,
-        )
     }
 }
