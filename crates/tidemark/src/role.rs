@@ -43,11 +43,13 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
     if matches!(role, Role::Primary | Role::Pageserver | Role::Query) {
         node::disk::write_behind(config.dir.clone())?;
     }
+    // Each caller's frame would hold copies of so large a future, and together they overflow the stack.
+    let serving = Box::pin(serve(role, config.clone(), options.take_over));
     if role == Role::Store {
-        return serve(role, config, false).await;
+        return serving.await;
     }
     tokio::select! {
-        outcome = crate::preflight::guard(&config, serve(role, config.clone(), options.take_over)) => outcome,
+        outcome = crate::preflight::guard(&config, serving) => outcome,
         superseded = epoch::until_superseded(&config.cluster, role) => Err(superseded),
     }
 }
