@@ -1,5 +1,7 @@
 # A literal that PostgreSQL keeps is proven the same, or refused
 
+**The clock and extensions' types have since been mended: [journal 430](430-a-prepared-clock-stands-while-the-catalogs-do.md).**
+
 ## The problem
 
 PostgreSQL reads `'2024-01-01'` or `'now'` once, and keeps the value with a prepared statement, with its plan, or with a function. It reads it anew after an invalidation.

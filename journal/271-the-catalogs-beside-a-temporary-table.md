@@ -31,7 +31,8 @@ SQLAlchemy's `get_sequence_names` was refused because each name was tried as a s
 JDBC's `getTypeInfo` stays refused there. It lists all types, and in PostgreSQL the table's array type `_work` is among them, so e56d42f9's answer was short and no proof can pass it.
 So does `get_sequence_names` with no schema, if a temporary table has a sequence.
 
-**Left.** A list of schemas alone is answered, and has none for the session. Which `pg_temp_N` exist is chance in PostgreSQL too.
+A list of schemas alone was at first answered, without the session's own, since which `pg_temp_N` exist is chance in PostgreSQL too. But the session's own is no chance (W397), so it now needs the same proof.
+`\dn` and SQLAlchemy's list leave out `pg_%`, and pass. JDBC's `getSchemas` asks for the session's own, and is refused beside a temporary table.
 
 **Tests.** `query/catalogs_are_read_beside_a_temporary_table` has queries that must not be short, and queries of psql, dbt and `information_schema` that must be answered. It fails at e56d42f9.
 `analytic tools::` now runs SQLAlchemy, pandas and JDBC beside a temporary table. `query/asyncpg_cannot_look_types_up_beside_a_temporary_table` runs asyncpg. dbt itself was not run.

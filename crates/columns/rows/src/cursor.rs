@@ -29,6 +29,9 @@ pub struct Cursor {
     /// Whether the log up to the position is enough to show that it is safe for a serializable reader.
     #[serde(skip)]
     pub is_known_safe: bool,
+    /// [Their count](pgformat::state::ClusterState::catalog_changes) at the position, if known.
+    #[serde(skip)]
+    pub catalog_changes: Option<u64>,
 }
 
 /// Where a table was left, and why.
@@ -111,8 +114,8 @@ impl Cursor {
 
     /// Begins to move to the far end of a difference. It is there once every piece is recorded.
     pub fn begin(&mut self, outline: &Outline, catalog: &Catalog) {
-        (self.position, self.fingerprint, self.is_known_safe) =
-            (Some(outline.position), None, false);
+        (self.position, self.fingerprint, self.is_known_safe, self.catalog_changes) =
+            (Some(outline.position), None, false, None);
         let exists = |id: &TableId| catalog.table(*id).is_some_and(|it| it.file().is_some());
         self.behind.retain(|table, _| exists(table));
         self.unsettled.retain(|table, unsettled| {

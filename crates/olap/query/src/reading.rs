@@ -27,6 +27,8 @@ pub struct View {
     pub catalog: Arc<Catalog>,
     /// For a serializable transaction. If not, the pageservers can tell.
     pub is_known_safe: bool,
+    /// See [`rows::Cursor::catalog_changes`].
+    pub catalog_changes: Option<u64>,
     /// At the position or before it.
     pub start: Arc<Snapshot>,
     /// Those that `start` has behind. If one is not here, it is as the cut has it.
@@ -51,12 +53,13 @@ impl View {
         laggards: BTreeMap<TableId, Laggard>,
         holder: &Holder,
     ) -> View {
-        View::at(start.target(), start.cursor.is_known_safe, start, laggards, holder)
+        let known = (start.cursor.is_known_safe, start.cursor.catalog_changes);
+        View::at(start.target(), known, start, laggards, holder)
     }
 
     fn at(
         Target { position, catalog }: Target,
-        is_known_safe: bool,
+        (is_known_safe, catalog_changes): (bool, Option<u64>),
         start: Arc<Snapshot>,
         laggards: BTreeMap<TableId, Laggard>,
         holder: &Holder,
@@ -65,7 +68,17 @@ impl View {
         let oldest = snapshots.filter_map(|snapshot| snapshot.oldest_cut()).min();
         let hold = holder.passing(oldest.unwrap_or(position));
         let (loaded, proven) = Default::default();
-        View { position, catalog, is_known_safe, start, laggards, loaded, proven, hold }
+        View {
+            position,
+            catalog,
+            is_known_safe,
+            catalog_changes,
+            start,
+            laggards,
+            loaded,
+            proven,
+            hold,
+        }
     }
 
     /// A later position, reached from where this one's tables are.
@@ -76,8 +89,9 @@ impl View {
             (Some([].into()), Known::AtStart(start.catalog.clone()));
         let mut diff = positions.feed.diff(request).await?;
         while diff.next().await?.is_some() {}
-        let (target, is_safe) = (diff.target(), diff.into_cursor().is_known_safe);
-        Ok(View::at(target, is_safe, start.clone(), self.laggards.clone(), &positions.holder))
+        let (target, cursor) = (diff.target(), diff.into_cursor());
+        let known = (cursor.is_known_safe, cursor.catalog_changes);
+        Ok(View::at(target, known, start.clone(), self.laggards.clone(), &positions.holder))
     }
 
     /// The same, but that tables whose files are lost, or disowned by the `newest` cut, are read from their
@@ -107,7 +121,8 @@ impl View {
         let from_nothing = |table| (table, Laggard::new(Snapshot::of_one(Arc::default(), table)));
         let mut laggards = self.laggards.clone();
         laggards.extend(hit.copied().map(from_nothing));
-        Some(View::at(self.target(), self.is_known_safe, self.start.clone(), laggards, holder))
+        let known = (self.is_known_safe, self.catalog_changes);
+        Some(View::at(self.target(), known, self.start.clone(), laggards, holder))
     }
 
     /// The oldest position that must be retained to read from here.

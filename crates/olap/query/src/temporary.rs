@@ -131,6 +131,10 @@ impl Temporaries {
         self.tables = Arc::default();
     }
 
+    pub fn changes_at_commit(&self) -> bool {
+        self.tables.values().any(|it| !matches!(it.shape.on_commit, OnCommit::Preserve))
+    }
+
     pub fn commit(&mut self) {
         for (name, table) in self.tables.clone().iter() {
             match table.shape.on_commit {

@@ -39,10 +39,11 @@ pub use functions::signature::{Signature, signatures};
 pub use introspection::Introspection;
 pub use literals::{
     FunctionLiteral, FunctionLiterals, Occasion, Readings, changed_meaning, is_changed_meaning,
+    may_name_the_clock,
 };
 pub use parser::{constants, without_constants};
 pub use physical::{EXACT_CONSUMER, Sieve, explained, passing, planner, with_nulls};
-pub use prepared::Revision;
+pub use prepared::{Invalidations, Revision};
 pub use query::{Description, Field, Plan, Query, Resolved};
 pub use scatter::{Errand, Helpers, Scatter, Share};
 pub use session::{Backends, Session};

@@ -123,7 +123,7 @@ pub(crate) fn goes_by_occasion(ty: &PgType) -> bool {
     })
 }
 
-pub(crate) fn may_name_the_clock(literal: &str) -> bool {
+pub fn may_name_the_clock(literal: &str) -> bool {
     let literal = literal.to_ascii_lowercase().replace(['"', '\\'], "");
     CLOCK_WORDS.iter().any(|word| literal.contains(word))
 }

@@ -4,8 +4,8 @@
 //! those leave no trace here, so any run may be such a one. A statement therefore keeps the occasion of each run since
 //! the last change that *surely* had it analysed, and is answered only if they all read it alike.
 //!
-//! Most drivers prepare a statement in one transaction and run it in the next. So the first run keeps the clock
-//! that the statement was prepared by, or no query with `'now'` would ever be answered.
+//! The clock differs at every run. So that a query with `'now'` is answered, a run keeps the clock of the last
+//! occasion while *nothing* has happened that could have had the statement analysed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -23,6 +23,17 @@ pub type Labels = BTreeMap<(u32, String), String>;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Revision(pub u64);
 
+/// While these stay the same, PostgreSQL analyses none of a session's statements anew.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Invalidations {
+    /// How often the catalogs of any database have changed.
+    pub of_catalogs: u64,
+    /// How often the session has made, changed or analysed a temporary table, or undone that.
+    pub of_session: u64,
+    /// Policies go by the role and by `row_security`.
+    pub reader: (u32, bool),
+}
+
 /// The schemas that are searched, and whether the session has one for temporary tables.
 type Path = (Vec<String>, bool);
 
@@ -34,8 +45,8 @@ pub struct LastAnalysis(Arc<Mutex<Analysis>>);
 pub struct Analysis {
     /// The first and the last under each set of settings, since those between read no literal in a third way.
     occasions: Vec<Occasion>,
-    /// When the transaction of its first run began.
-    first_run: Option<i64>,
+    /// The clock of the last occasion, and what was known then.
+    last: Option<(i64, Invalidations)>,
     /// `extra_float_digits` and `bytea_output` at its runs. A plan keeps the constants that it has printed by them.
     styles: BTreeSet<(Option<i8>, bool)>,
     /// Those of the functions that PostgreSQL may have put into its plan.
@@ -79,12 +90,12 @@ impl LastAnalysis {
             renew(&mut it.target, target);
         }
         if is_sure {
-            (it.occasions, it.first_run, it.styles, it.inlined) = Default::default();
+            (it.occasions, it.last, it.styles, it.inlined) = Default::default();
         }
         let Style { extra_float_digits, escapes_bytes, .. } = session.zone.style;
         it.styles.extend(is_run.then_some((extra_float_digits, escapes_bytes)));
-        it.first_run = it.first_run.or(is_run.then_some(session.transaction_start));
         let present = it.present(session);
+        it.last = session.invalidations.map(|known| (present.clock, known));
         let is_known = it.occasions.contains(&present);
         let mut alike = it.occasions.iter_mut().filter(|it| it.has_settings_of(&present));
         match alike.nth(1) {
@@ -102,9 +113,8 @@ impl LastAnalysis {
 
 impl Analysis {
     fn present(&self, session: &Session) -> Occasion {
-        let now = session.transaction_start;
-        let prepared = self.occasions.first().filter(|_| self.first_run.is_none_or(|it| it == now));
-        Occasion::new(session, prepared.map_or(now, |it| it.clock))
+        let kept = self.last.filter(|(_, then)| session.invalidations == Some(*then));
+        Occasion::new(session, kept.map_or(session.transaction_start, |(clock, _)| clock))
     }
 
     pub fn readings(&self, session: &Session) -> Readings {

@@ -37,6 +37,8 @@ pub struct Session {
     pub falls_back: bool,
     /// For `current_setting`, by lower-case name.
     pub settings: BTreeMap<String, String>,
+    /// `None` if they are not known.
+    pub invalidations: Option<crate::Invalidations>,
     /// Those that PostgreSQL would have kept with the session's functions.
     pub function_literals: crate::FunctionLiterals,
     /// Set once a kernel has looked at [the whole](Circumstances::whole).

@@ -143,7 +143,9 @@ impl FeedClient {
         };
         let (opened, mut question) = self.shards.cluster.with_shard_count(open).await;
         let (link, reply) = opened?;
-        let Reply::Opening { outline, catalog, fingerprint, is_known_safe, age } = reply else {
+        let Reply::Opening { outline, catalog, fingerprint, is_known_safe, catalog_changes, age } =
+            reply
+        else {
             return Err(out_of_turn());
         };
         let catalog = catalog.apply(known.unwrap_or_default());
@@ -154,6 +156,7 @@ impl FeedClient {
         let mut cursor = Cursor::clone(&question.from);
         cursor.begin(&outline, &catalog);
         (cursor.fingerprint, cursor.is_known_safe) = (Some(fingerprint), is_known_safe);
+        cursor.catalog_changes = Some(catalog_changes);
         let Outline { position, reset, fulfilled, .. } = outline;
         let Question { from: start, scope, .. } = question;
         Ok(Diff { position, age, catalog, reset, fulfilled, scope, start, cursor, streams })

@@ -17,7 +17,7 @@ use crate::born;
 
 /// A piece holds at least one row, and a row can have several values of a gigabyte.
 pub const PROTOCOL: wire::Protocol =
-    wire::Protocol { name: "feed", version: 17, frame_bytes_max: u32::MAX as usize };
+    wire::Protocol { name: "feed", version: 18, frame_bytes_max: u32::MAX as usize };
 
 /// How often a pageserver shows that it is still at work.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -59,6 +59,7 @@ pub enum Reply {
         catalog: CatalogUpdate,
         fingerprint: Fingerprint,
         is_known_safe: bool,
+        catalog_changes: u64,
         age: Duration,
     },
     Piece(EncodedPiece),

@@ -186,14 +186,16 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
 static bool on_function_lookup(Oid function)
 {
     check_users_function(function, false);
-    return false;
+    return literals_are_read_by(function);
 }
 
 /* PostgreSQL calls this in that hook's place for a function that is SECURITY DEFINER or has a SET clause. */
 static void on_call(FmgrHookEventType event, FmgrInfo *function, Datum *private)
 {
-    if (event == FHET_START)
+    if (event == FHET_START) {
         check_users_function(function->fn_oid, false);
+        literals_note_call(function);
+    }
     if (next_call_hook)
         next_call_hook(event, function, private);
 }

@@ -1,5 +1,6 @@
 /*
- * Tells a query node of each date, time, interval or amount of money that its PostgreSQL reads in a function's text.
+ * Tells a query node of each date, time, interval, amount of money or value of an extension's type that its PostgreSQL
+ * reads in a function's text.
  *
  * Such a literal's value may go by the clock or by a setting. The client's own backend would keep the first value, with
  * the function or with a prepared statement's plan, but here each query has a new backend. So the node remembers the
@@ -9,11 +10,14 @@
 
 #include "catalog/pg_language.h"
 #include "catalog/pg_type.h"
+#include "common/hashfn.h"
 #include "parser/parse_node.h"
 #include "tcop/pquery.h"
 #include "utils/date.h"
+#include "utils/datum.h"
 #include "utils/fmgroids.h"
 #include "utils/fmgrprotos.h"
+#include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/timestamp.h"
 
@@ -57,6 +61,13 @@ static char *numbers_of(Oid type, Datum value)
     const Interval *interval = (const Interval *) value;
     const TimeTzADT *time = (const TimeTzADT *) value;
 
+    /* PostgreSQL too compares such constants by their bytes. */
+    if (type >= FirstNormalObjectId && !get_typbyval(type)) {
+        const int16 length = get_typlen(type);
+        const void *bytes = length == -1 ? (void *) PG_DETOAST_DATUM(value) : DatumGetPointer(value);
+
+        return psprintf(UINT64_FORMAT, hash_bytes_extended(bytes, datumGetSize(PointerGetDatum(bytes), false, length), 0));
+    }
     switch (type) {
     case DATEOID:
         return psprintf("%d", DatumGetInt32(value));
@@ -74,11 +85,11 @@ static Datum read_and_tell(PGFunction input, Oid type, FunctionCallInfo fcinfo)
 {
     const Datum value = input(fcinfo);
     const char *hint = keeper();
+    const bool has_modifier = type == INTERVALOID || type >= FirstNormalObjectId;
 
-    if (hint != NULL) {
+    if (hint != NULL && !fcinfo->isnull) {
         ereport(INFO, errhint("%s", hint),
-                errmsg("%s %u %d %s", numbers_of(type, value), type, type == INTERVALOID ? PG_GETARG_INT32(2) : -1,
-                       PG_GETARG_CSTRING(0)));
+                errmsg("%s %u %d %s", numbers_of(type, value), type, has_modifier ? PG_GETARG_INT32(2) : -1, PG_GETARG_CSTRING(0)));
     }
     return value;
 }
@@ -91,6 +102,34 @@ TELLING(time_in, TIMEOID)
 TELLING(timestamp_in, TIMESTAMPOID)
 TELLING(timestamptz_in, TIMESTAMPTZOID)
 TELLING(timetz_in, TIMETZOID)
+
+/* Whether it is the input function of an extension's type, for a literal that is kept. Any may read dates, however it is declared. */
+bool literals_are_read_by(Oid function)
+{
+    Oid type, input, parameter;
+
+    if (keeper() == NULL || (type = get_func_rettype(function)) < FirstNormalObjectId || !get_typisdefined(type))
+        return false;
+    getTypeInputInfo(type, &input, &parameter);
+    return input == function;
+}
+
+static PGFunction extensions_input;
+
+static Datum telling_extensions_input(PG_FUNCTION_ARGS)
+{
+    fcinfo->flinfo->fn_addr = extensions_input;
+    return read_and_tell(extensions_input, get_func_rettype(fcinfo->flinfo->fn_oid), fcinfo);
+}
+
+/* Just before a function is called. */
+void literals_note_call(FmgrInfo *function)
+{
+    if (literals_are_read_by(function->fn_oid)) {
+        extensions_input = function->fn_addr;
+        function->fn_addr = telling_extensions_input;
+    }
+}
 
 /* These replace the watchers of pooling, since no session is pooled here. */
 void literals_init(void)

@@ -94,6 +94,7 @@ void _PG_init(void)
     courtesy_init();
     pacing_init();
     withdrawals_init();
+    overwrites_init();
     stops_init();
     stamps_init();
     serial_init();

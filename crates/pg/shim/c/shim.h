@@ -372,6 +372,9 @@ void visitors_leave_time_to_node(void);
 /* literals.c */
 void literals_init(void);
 void literals_note_language(Oid language);
+bool literals_are_read_by(Oid function);
+struct FmgrInfo;
+void literals_note_call(struct FmgrInfo *function);
 
 /* readings.c */
 struct ParseState *readings_parser_of_constant(void);
@@ -380,7 +383,7 @@ void visitors_init(void);
 /* unlisted.c */
 struct PlannerInfo;
 bool unlisted_would_be_in(Oid catalog);
-bool unlisted_may_count(struct PlannerInfo *root, struct List *names, bool counts_schemas);
+bool unlisted_may_count(struct PlannerInfo *root, struct List *names);
 
 /* chains.c */
 void chains_init(void);
@@ -413,6 +416,12 @@ void rewrites_note_utility(struct Node *statement);
 
 /* definitions.c */
 void definitions_init(void);
+
+/* overwrites.c */
+void overwrites_init(void);
+void overwrites_announce(void);
+void overwrites_note_utility(struct Node *statement);
+void overwrites_note_utility_end(struct Node *statement, bool is_subcommand);
 
 /* withdrawals.c */
 void withdrawals_init(void);

@@ -340,14 +340,14 @@ static bool gather_conditions(Node *from, int relation, List **conditions)
     return false;
 }
 
-static bool is_cleared(Proof *proof, List *rows, bool counts_schemas)
+static bool is_cleared(Proof *proof, List *rows)
 {
     RelOptInfo *planned = proof->root->simple_rel_array[proof->relation];
     Oid catalog = proof->root->simple_rte_array[proof->relation]->relid;
     List *conditions = list_make1(planned->baserestrictinfo);
     ListCell *cell;
 
-    if (IS_DUMMY_REL(planned) || (catalog == NamespaceRelationId && !counts_schemas))
+    if (IS_DUMMY_REL(planned))
         return true;
     gather_conditions((Node *) proof->root->parse->jointree, proof->relation, &conditions);
     foreach (cell, rows) {
@@ -379,8 +379,8 @@ bool unlisted_would_be_in(Oid catalog)
            catalog == ConstraintRelationId || catalog == AttrDefaultRelationId || catalog == SequenceRelationId || catalog == DependRelationId;
 }
 
-/* `names` are those of the tables, their indexes and their sequences. A list of schemas alone need not have theirs. */
-bool unlisted_may_count(PlannerInfo *root, List *names, bool counts_schemas)
+/* `names` are those of the tables, their indexes and their sequences. */
+bool unlisted_may_count(PlannerInfo *root, List *names)
 {
     if (is_second_try(root))
         return false;
@@ -396,7 +396,7 @@ bool unlisted_may_count(PlannerInfo *root, List *names, bool counts_schemas)
         do {
             before = bms_num_members(proof.doubted);
             for (proof.relation = -1; (proof.relation = bms_next_member(proof.doubted, proof.relation)) >= 0;) {
-                if (is_cleared(&proof, rows, counts_schemas))
+                if (is_cleared(&proof, rows))
                     proof.doubted = bms_del_member(proof.doubted, proof.relation);
             }
         } while (bms_num_members(proof.doubted) < before);

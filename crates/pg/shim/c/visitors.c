@@ -30,8 +30,6 @@ static create_upper_paths_hook_type next_paths_hook;
 /* The names of the session's temporary tables, their indexes and their sequences, as the arguments of SET. */
 static List *temporaries;
 static bool makes_table, reads_twice;
-/* The query that is being planned reads a catalog that would have rows for them. */
-static bool describes_tables;
 static Query *first_reading;
 
 typedef struct Search {
@@ -248,7 +246,7 @@ static void pg_attribute_noreturn() tell_modifiers(PlannedStmt *plan)
 /* Hears of each level of a query. */
 static void on_paths(PlannerInfo *root, UpperRelationKind stage, RelOptInfo *input, RelOptInfo *output, void *extra)
 {
-    if (stage == UPPERREL_FINAL && temporaries != NIL && unlisted_may_count(root, temporaries, describes_tables))
+    if (stage == UPPERREL_FINAL && temporaries != NIL && unlisted_may_count(root, temporaries))
         refuse_lookup();
     if (next_paths_hook)
         next_paths_hook(root, stage, input, output, extra);
@@ -258,7 +256,7 @@ static PlannedStmt *on_plan(Query *query, const char *text, int options, ParamLi
 {
     Search search = {.parameters = parameters};
     /* The client's query is the first. Those of its functions make no table. */
-    bool is_for_table = makes_table, of_outer_query = describes_tables;
+    bool is_for_table = makes_table;
     PlannedStmt *plan;
 
     makes_table = false;
@@ -269,9 +267,7 @@ static PlannedStmt *on_plan(Query *query, const char *text, int options, ParamLi
         refuse_lookup();
     if (search.describes_tables)
         check_nothing_is_hidden();
-    describes_tables = search.describes_tables;
     plan = (next_planner_hook ? next_planner_hook : standard_planner)(query, text, options, parameters);
-    describes_tables = of_outer_query;
     if (is_for_table)
         tell_modifiers(plan);
     return plan;

@@ -13,12 +13,10 @@
 #include "access/htup_details.h"
 #include "access/xact.h"
 #include "access/xlog.h"
-#include "access/xloginsert.h"
 #include "catalog/dependency.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_authid.h"
 #include "catalog/pg_class.h"
-#include "catalog/pg_control.h"
 #include "catalog/pg_database.h"
 #include "catalog/pg_policy.h"
 #include "catalog/pg_proc.h"
@@ -36,8 +34,6 @@
 
 static ExecutorCheckPerms_hook_type next_permissions_hook;
 static object_access_hook_type next_access_hook;
-
-static const char OVERWRITTEN_TAG[] = "tidemark.overwritten";
 
 static bool withdraws, drops_database, has_logged_mark;
 static XLogRecPtr awaited;
@@ -227,17 +223,14 @@ static bool on_permissions(PERMISSIONS_PARAMETERS)
     return next_permissions_hook == NULL || next_permissions_hook(PERMISSIONS_ARGUMENTS);
 }
 
-/* DROP DATABASE first closes the database in place, which no abort undoes and no commit announces. */
+/* DROP DATABASE first closes the database in place. */
 static void log_mark_if_set(void)
 {
     /* Deleting its row, which is the next step, gives it an id. A drop that is refused has none. */
     if (!drops_database || has_logged_mark || GetTopTransactionIdIfAny() == InvalidTransactionId)
         return;
     has_logged_mark = true;
-    XLogBeginInsert();
-    XLogRegisterData((char *) OVERWRITTEN_TAG, sizeof(OVERWRITTEN_TAG));
-    XLogFlush(XLogInsert(RM_XLOG_ID, XLOG_NOOP));
-    ring_publish();
+    overwrites_announce();
 }
 
 /* No hook follows the mark. But the drop's first sleep after it is for a checkpoint, with none of PostgreSQL's inner locks. */

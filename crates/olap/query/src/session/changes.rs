@@ -88,6 +88,7 @@ impl Session {
             return Err(SqlState::READ_ONLY
                 .error(format!("cannot execute {tag} in a read-only transaction")));
         }
+        self.invalidations += u64::from(is_definition || matches!(action, Action::Analyze));
         if let Action::Create(creation) = action
             && let Some(count) = self.create(creation, parameters).await?
         {

@@ -83,6 +83,7 @@ impl Session {
         });
         let (parameters, columns) = self.describe_statement(statement.as_ref(), types).await?;
         let text = self.record.as_ref().map(|it| it.request.text.clone()).unwrap_or_default();
+        self.may_keep_clock |= sql::may_name_the_clock(&text);
         let (statement, prepared_at) =
             (statement.map(Arc::new), self.statement_start.map(|(at, _)| at));
         let prepared = Prepared { statement, text, parameters, columns, prepared_at };

@@ -80,6 +80,10 @@ pub struct Session {
     transaction: Option<Transaction>,
     statements: HashMap<String, Arc<Prepared>>,
     function_literals: sql::FunctionLiterals,
+    /// See [`sql::Invalidations::of_session`].
+    invalidations: u64,
+    /// It has prepared a statement that may have `'now'` in it.
+    may_keep_clock: bool,
     /// Cursors too.
     portals: HashMap<String, Portal>,
     temporaries: Temporaries,
@@ -123,6 +127,8 @@ impl Session {
             transaction: None,
             statements: HashMap::new(),
             function_literals: Default::default(),
+            invalidations: 0,
+            may_keep_clock: false,
             portals: HashMap::new(),
             statement_start: None,
             last_read: None,

@@ -371,6 +371,7 @@ impl Session {
         let (occupant, deadline) = (&self.seat.occupant, Instant::now() + max_wait);
         let fixed = self.kept_reading();
         let (is_fixed, has_own_role) = (fixed.is_some(), self.settings.role().is_none());
+        let may_keep_clock = self.may_keep_clock;
         let reading = async {
             match fixed {
                 Some(fixed) => Ok(fixed),
@@ -389,6 +390,10 @@ impl Session {
             let is_founder =
                 known.catalog.roles.get(occupant.identity.role).is_some_and(Identity::is_founder);
             match choice {
+                // PostgreSQL reads `'now'` anew after a change that the transaction's snapshot lacks.
+                Choice::Latest if is_fixed && may_keep_clock => {
+                    positions.latest(deadline).await.map(drop)
+                }
                 _ if is_founder && has_own_role && occupant.identity.has_secret => Ok(()),
                 Choice::Latest if !is_fixed => Ok(()),
                 Choice::Available => positions.check_rights(deadline).await,
@@ -449,8 +454,18 @@ impl Session {
         self.check_stored_settings()?;
         self.settings.require_honoured()?;
         let (server, who) = (&self.server, &self.seat.occupant.identity);
-        let catalog = server.positions.available()?.catalog.clone();
-        let neighbours = Neighbours::new(Some(server.clone()), who, self.settings.role(), catalog)?;
+        let newest = server.positions.available()?;
+        let neighbours = Neighbours::new(
+            Some(server.clone()),
+            who,
+            self.settings.role(),
+            newest.catalog.clone(),
+        )?;
+        let invalidations = newest.catalog_changes.map(|of_catalogs| sql::Invalidations {
+            of_catalogs,
+            of_session: self.invalidations,
+            reader: (neighbours.role, self.settings.applies_policies()),
+        });
         let mut tables =
             Tables::new(server.files.clone(), reading, neighbours.clone(), &self.settings)?;
         let (login, database) = who.names(&neighbours.catalog);
@@ -472,6 +487,7 @@ impl Session {
             falls_back: self.settings.falls_back(),
             settings: self.all_settings(),
             function_literals: self.function_literals.clone(),
+            invalidations,
             ..Default::default()
         };
         let session =

@@ -250,6 +250,9 @@ impl Session {
         let Some(ended) = self.transaction.take() else { return };
         self.portals.retain(|_, portal| portal.outlives_transaction(commit));
         self.settings.restore(if commit { ended.settings_after } else { ended.settings_before });
+        let redefines =
+            if commit { self.temporaries.changes_at_commit() } else { self.temporaries.has_schema };
+        self.invalidations += u64::from(redefines);
         match commit {
             true => self.temporaries.commit(),
             false => self.temporaries = ended.temporaries_before,
@@ -296,6 +299,7 @@ impl Session {
         block.settings_after = savepoint.settings_after.clone();
         block.status = TransactionStatus::InBlock;
         self.settings.restore(settings);
+        self.invalidations += u64::from(self.temporaries.has_schema);
         self.temporaries = temporaries;
         self.portals.retain(|_, portal| portal.opened_at <= set_at);
         Ok(())

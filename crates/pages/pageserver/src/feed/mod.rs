@@ -14,7 +14,7 @@ mod work;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Fingerprint, Lsn, OtherHistory};
+use base::{Lsn, OtherHistory};
 use feed::protocol::{HEARTBEAT_INTERVAL, Opening, Question, Reply};
 use itertools::Either;
 use pageclient::Stripe;
@@ -58,8 +58,8 @@ pub struct Feed {
     yielding_tasks: chores::Turns,
 }
 
-/// What an opening tells of where a difference ends. The last is whether that is known to be safe.
-type FarEnd = (CatalogUpdate, Fingerprint, bool);
+/// What an opening tells of where a difference ends.
+type FarEnd = (CatalogUpdate, Arc<Ledger>);
 
 impl Feed {
     pub fn new(shard: &Shard) -> Feed {
@@ -137,9 +137,8 @@ impl Feed {
             Opening::CatalogChanges => before.map(|before| before.catalog).unwrap_or_default(),
             Opening::NoCatalog => after.catalog.clone(),
         };
-        let (ledger, update) =
-            (self.ledger(position, reader)?, CatalogUpdate::new(&after.catalog, &known));
-        Ok((plan, begun, Some((update, ledger.fingerprint(), !ledger.is_contested))))
+        let update = CatalogUpdate::new(&after.catalog, &known);
+        Ok((plan, begun, Some((update, self.ledger(position, reader)?))))
     }
 }
 
@@ -232,11 +231,12 @@ async fn stream(
         early.into_iter().chain(jobs.map(|job| (job, None)))
     };
     let jobs = Vec::from_iter(plan.tables.into_iter().map(begin)).into_iter().flatten();
-    let opening = catalog.map(|(catalog, fingerprint, is_known_safe)| Reply::Opening {
+    let opening = catalog.map(|(catalog, ledger)| Reply::Opening {
         outline: plan.outline,
         catalog,
-        fingerprint,
-        is_known_safe,
+        fingerprint: ledger.fingerprint(),
+        is_known_safe: !ledger.is_contested,
+        catalog_changes: rows::Ledger::state(&*ledger).catalog_changes(),
         age,
     });
     work.send(opening, jobs, first, replies).await

@@ -56,6 +56,10 @@ impl CatalogVersions {
         self.versions.get(&database).copied().unwrap_or_default()
     }
 
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
     /// A transaction in any database may also have changed the shared catalogs.
     pub fn changed(&mut self, database: Oid) {
         self.changes += 1;

@@ -282,6 +282,11 @@ impl ClusterState {
         self.databases.keys().copied().filter(|&database| database != 0)
     }
 
+    /// Moves whenever a backend of any database may have been told to forget what it has cached of the catalogs.
+    pub fn catalog_changes(&self) -> u64 {
+        self.catalogs.changes()
+    }
+
     /// Of a database's own catalogs, or for 0 of the shared ones.
     pub fn catalog_version(&self, database: Oid) -> CatalogVersion {
         self.catalogs.get(database)
