@@ -65,6 +65,7 @@ test-programs: test-dependencies
 test-dependencies:
 	@scripts/install-dependencies --linters
 	@scripts/python -c ""
+	@TIDEMARK_PACKAGES=dbt scripts/python -c ""
 	@scripts/node -e ""
 	@scripts/nextest --version >/dev/null
 	@! command -v micromamba >/dev/null || scripts/seaweedfs version >/dev/null

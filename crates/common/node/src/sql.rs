@@ -1,7 +1,7 @@
 //! Connecting to an endpoint as an ordinary client of PostgreSQL's.
 
 use tokio_postgres::config::{Host, SslMode};
-use tokio_postgres::{Client, Config, Error, NoTls};
+use tokio_postgres::{CancelToken, Client, Config, Error, NoTls};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use wire::Tls;
 
@@ -31,4 +31,12 @@ pub async fn connect(config: &Config, tls: &Tls) -> Result<Client, Error> {
     let (client, connection) = config.connect(NoTls).await?;
     tokio::spawn(connection);
     Ok(client)
+}
+
+/// Of what a client from [`connect`] is running.
+pub async fn cancel(token: CancelToken, tls: Tls) -> Result<(), Error> {
+    match tls.client_config() {
+        Some(trust) => token.cancel_query(MakeRustlsConnect::new(trust.clone())).await,
+        None => token.cancel_query(NoTls).await,
+    }
 }

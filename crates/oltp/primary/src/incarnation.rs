@@ -278,6 +278,7 @@ impl Supervisor {
         };
         let stream =
             stream_plan.settings.map(|_| Stream::start(directory.path(), source)).transpose()?;
+        let _offload = crate::offload::start(directory.path(), cluster.clone())?;
         // A page that the cache lacks is the same at every position since it was evicted. The upper
         // limit keeps a deposed primary from being handed its successor's pages.
         let (booted_at, progress) = (inherited.end, leader.progress());

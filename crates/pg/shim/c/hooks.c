@@ -380,6 +380,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     rewrites_note_utility(plan->utilityStmt);
     withdrawals_note_utility(plan->utilityStmt);
     overwrites_note_utility(plan->utilityStmt);
+    offload_note_utility(plan->utilityStmt, text);
     stamps_note_utility(plan->utilityStmt);
     if (IsA(plan->utilityStmt, CreatedbStmt))
         plan = with_file_copy(plan);
@@ -395,6 +396,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     (commits_prepared(plan->utilityStmt) ? commit_prepared : next_utility_hook)(plan, text, read_only_tree, context, parameters,
                                                                                 environment, destination, completion);
     session_note_utility_end(plan->utilityStmt);
+    offload_note_utility_end(text, context == PROCESS_UTILITY_SUBCOMMAND);
     overwrites_note_utility_end(plan->utilityStmt, context == PROCESS_UTILITY_SUBCOMMAND);
     if (resets_sequences)
         sequences_discard();

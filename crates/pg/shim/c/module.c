@@ -95,6 +95,7 @@ void _PG_init(void)
     pacing_init();
     withdrawals_init();
     overwrites_init();
+    offload_init();
     stops_init();
     stamps_init();
     serial_init();

@@ -417,6 +417,18 @@ void rewrites_note_utility(struct Node *statement);
 /* definitions.c */
 void definitions_init(void);
 
+/* offload.c, portable.c and errand.c */
+struct EState;
+struct Query;
+struct TupleDescData;
+struct Tuplestorestate;
+void offload_init(void);
+void offload_note_utility(struct Node *statement, const char *text);
+void offload_note_utility_end(const char *text, bool is_subcommand);
+const char *portable_objection(struct Query *query);
+char *portable_text(struct Query *query, struct EState *state);
+const char *errand_run(const char *sql, struct TupleDescData *columns, int count, struct Tuplestorestate *rows);
+
 /* overwrites.c */
 void overwrites_init(void);
 void overwrites_announce(void);

@@ -323,6 +323,16 @@ channel_words! {
 
 const _: () = assert!(size_of::<Words>() <= RING_OFFSET && cfg!(target_endian = "little"));
 
+/// The socket on which a backend has a query run by a query node, and the marks that stand for a value's length there.
+pub mod offload {
+    pub const OFFLOAD_SOCKET: &str = "tidemark.offload";
+    pub const OFFLOAD_NULL: i32 = -1;
+    /// All rows have come.
+    pub const OFFLOAD_END: i32 = -2;
+    /// The next value says why no more will.
+    pub const OFFLOAD_REFUSAL: i32 = -3;
+}
+
 /// A request on the page socket is these fields, 64 bits each. The answer is the length of an error
 /// message in 32 bits, then that message, or the pages if the length is 0.
 pub const REQUEST_FIELDS: [&str; 6] =
@@ -330,6 +340,7 @@ pub const REQUEST_FIELDS: [&str; 6] =
 
 #[allow(dead_code, reason = "the build script calls it")]
 pub fn c_header() -> String {
+    use offload::*;
     use pooling::*;
     macro_rules! defines {
         ($($name:ident),*) => { [$(format!("#define {} {:?}\n", stringify!($name), $name)),*].concat() };
@@ -366,69 +377,72 @@ pub fn c_header() -> String {
         HOLDER_PREPARED,
         HOLDER_SHIFT,
         PINNED_VARIABLE
-    ) + &defines!(
-        POOLING_VERSION,
-        GATEWAY_PARAMETER,
-        GATEWAY_FOR_POOL,
-        GATEWAY_CHALLENGE,
-        GATEWAY_KEY_FILE,
-        MESSAGE_SESSION,
-        MESSAGE_CANCELLED,
-        FLAG_MAY_LEAVE,
-        FLAG_WORN,
-        FLAG_MIXED,
-        SECTION_IDENTITY,
-        SECTION_SETTINGS,
-        SECTION_LIKENESS,
-        SECTION_DEFINITION,
-        SECTION_STATEMENTS,
-        SECTION_SEQUENCES,
-        DEFINITION_ID_BYTES
-    ) + &defines!(
-        SECTION_UNNAMED,
-        SECTION_PARAMETERS,
-        SECTION_TIMEOUTS,
-        SECTION_NEWCOMER,
-        SECTION_OLD_PASSWORD,
-        GATEWAY_FOR_CONTROL,
-        GATEWAY_CORE_PARAMETER,
-        LOGIN_SEED_BYTES,
-        FLAG_CONTENDED,
-        FLAG_HOLDS_LOCKS,
-        FRAME_HEADER_BYTES,
-        FRAME_ASLEEP,
-        FRAME_LENDS,
-        FRAME_PAYLOAD_BYTES_MAX,
-        POOLED_ID_MIN,
-        CONTROL_BACKEND,
-        CONTROL_END_BACKEND,
-        CONTROL_END_HOLDER,
-        CONTROL_SESSION,
-        VERB_FIND,
-        VERB_RELEASE,
-        VERB_LIST,
-        LISTED_SESSION_BYTES_MAX,
-        GATEWAY_SESSIONS_MAX,
-        SECTION_ID,
-        SECTION_FUNCTIONS,
-        SECTION_CURSORS,
-        SECTION_ORIGIN,
-        ORIGIN_BYTES,
-        VERB_COUNT_ROLE,
-        VERB_COUNT_DATABASE,
-        VERB_CANCEL,
-        VERB_TERMINATE
-    ) + &defines!(
-        REPORT_VERSION,
-        SECTION_POOLING_VERSION,
-        SECTION_ENVELOPE,
-        SECTION_SHORTCUT,
-        SHORTCUT_TOKEN_BYTES,
-        FRAME_SESSION_LEFT,
-        FRAME_BATCH_OVER,
-        FRAME_BATCH_STOPPED,
-        BATCH_REPLY_BYTES_MAX
-    );
+    ) + &defines!(OFFLOAD_SOCKET, OFFLOAD_NULL, OFFLOAD_END, OFFLOAD_REFUSAL)
+        + &defines!(
+            POOLING_VERSION,
+            GATEWAY_PARAMETER,
+            GATEWAY_FOR_POOL,
+            GATEWAY_CHALLENGE,
+            GATEWAY_KEY_FILE,
+            MESSAGE_SESSION,
+            MESSAGE_CANCELLED,
+            FLAG_MAY_LEAVE,
+            FLAG_WORN,
+            FLAG_MIXED,
+            SECTION_IDENTITY,
+            SECTION_SETTINGS,
+            SECTION_LIKENESS,
+            SECTION_DEFINITION,
+            SECTION_STATEMENTS,
+            SECTION_SEQUENCES,
+            DEFINITION_ID_BYTES
+        )
+        + &defines!(
+            SECTION_UNNAMED,
+            SECTION_PARAMETERS,
+            SECTION_TIMEOUTS,
+            SECTION_NEWCOMER,
+            SECTION_OLD_PASSWORD,
+            GATEWAY_FOR_CONTROL,
+            GATEWAY_CORE_PARAMETER,
+            LOGIN_SEED_BYTES,
+            FLAG_CONTENDED,
+            FLAG_HOLDS_LOCKS,
+            FRAME_HEADER_BYTES,
+            FRAME_ASLEEP,
+            FRAME_LENDS,
+            FRAME_PAYLOAD_BYTES_MAX,
+            POOLED_ID_MIN,
+            CONTROL_BACKEND,
+            CONTROL_END_BACKEND,
+            CONTROL_END_HOLDER,
+            CONTROL_SESSION,
+            VERB_FIND,
+            VERB_RELEASE,
+            VERB_LIST,
+            LISTED_SESSION_BYTES_MAX,
+            GATEWAY_SESSIONS_MAX,
+            SECTION_ID,
+            SECTION_FUNCTIONS,
+            SECTION_CURSORS,
+            SECTION_ORIGIN,
+            ORIGIN_BYTES,
+            VERB_COUNT_ROLE,
+            VERB_COUNT_DATABASE,
+            VERB_CANCEL,
+            VERB_TERMINATE
+        )
+        + &defines!(
+            REPORT_VERSION,
+            SECTION_POOLING_VERSION,
+            SECTION_ENVELOPE,
+            SECTION_SHORTCUT,
+            SHORTCUT_TOKEN_BYTES,
+            FRAME_SESSION_LEFT,
+            FRAME_BATCH_OVER,
+            FRAME_BATCH_STOPPED,
+            BATCH_REPLY_BYTES_MAX
+        );
     let words: String =
         WORD_NAMES.iter().map(|name| format!("_Alignas(64) _Atomic uint64 {name}; ")).collect();
     let fields = REQUEST_FIELDS.join(", ");

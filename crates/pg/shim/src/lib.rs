@@ -18,6 +18,7 @@ pub use channel::{CacheUse, Channel, Doorbell};
 pub use culprits::Culprits;
 pub use imports::check_imports;
 pub use launch::ShimDirectory;
+pub use layout::offload;
 pub use layout::pooling;
 pub use layout::{LEFT_OUT_FILE, OPERATOR_APPLICATION, REQUESTS_IN_FLIGHT_MAX, UNLOGGED_XIDS_MAX};
 pub use layout::{LOG_SOCKET, SLOTS_FILE};

@@ -11,6 +11,7 @@ mod large_transactions;
 mod leases;
 mod levels;
 mod load;
+mod offload;
 mod outages;
 mod oversight;
 mod past_privileges;

@@ -157,21 +157,3 @@ async fn hundreds_of_tables_are_read_from_the_tail_and_from_files() {
     assert_eq!(cluster.olap(&sums).await, cluster.psql(&sums).await);
     assert!(cluster.tidemark(&["verify"]).await.ends_with("1200 rows in 400 tables."));
 }
-
-#[tokio::test]
-async fn the_manuals_recipe_keeps_a_result_in_a_lasting_table() {
-    let cluster = Cluster::start().await;
-    let manual =
-        include_str!("../../../../docs/sql.md").split_once("## Keeping a result").unwrap().1;
-    let recipe = manual.split("```").nth(1).unwrap().strip_prefix("sql").unwrap();
-    let port = cluster.olap_url().parse::<tokio_postgres::Config>().unwrap().get_ports()[0];
-    let setup = "CREATE ROLE jobs LOGIN PASSWORD 'secret'; GRANT ALL ON SCHEMA public TO jobs;
-        CREATE TABLE booking AS SELECT n % 100 AS lane, n / 7.0 AS amount FROM generate_series(1, 50000) n;
-        GRANT SELECT ON booking TO jobs;";
-    let before = crate::query_metric(&cluster, "rows_sent_total").await;
-    cluster.psql(&(setup.to_owned() + &recipe.replace("PORT", &port.to_string()))).await;
-    assert_eq!(crate::query_metric(&cluster, "rows_sent_total").await - before, 100.0);
-    let expected =
-        cluster.psql("SELECT lane, sum(amount) FROM booking GROUP BY 1 ORDER BY 1").await;
-    assert_eq!(cluster.olap("TABLE revenue ORDER BY 1").await, expected);
-}

@@ -4,12 +4,10 @@ mod source;
 mod watch;
 
 use std::convert::Infallible;
-use std::os::fd::AsRawFd;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use node::slots::SlotStatus;
-use tokio::net::UnixListener;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use source::{Archive, Source};
@@ -25,10 +23,7 @@ pub struct Stream {
 impl Stream {
     /// Before the directory is given to PostgreSQL's user.
     pub fn start(data_dir: &Path, source: Source) -> Result<Stream> {
-        // By descriptor, since a socket's path must be short.
-        let opened = std::fs::File::open(data_dir)?;
-        let path = format!("/proc/self/fd/{}/{}", opened.as_raw_fd(), shim::LOG_SOCKET);
-        let listener = UnixListener::bind(path).context("cannot make the decoders' socket")?;
+        let listener = crate::sockets::listen(data_dir, shim::LOG_SOCKET)?;
         let _source = AbortOnDropHandle::new(tokio::spawn(source.serve(listener)));
         Ok(Stream { watch: SlotWatch::start(data_dir.to_owned()), _source })
     }

@@ -1,0 +1,163 @@
+/*
+ * Says whether a query means the same in another session of the same role with the same settings, and writes it as SQL for one.
+ *
+ * It must read only lasting tables that have no policies, and call only PostgreSQL's own functions that go by nothing but
+ * their arguments and those settings. The clock and the parameters are written into it as constants.
+ */
+#include "shim.h"
+
+#include "catalog/pg_class.h"
+#include "catalog/pg_proc.h"
+#include "catalog/pg_type.h"
+#include "executor/executor.h"
+#include "nodes/makefuncs.h"
+#include "nodes/nodeFuncs.h"
+#include "utils/datum.h"
+#include "utils/fmgroids.h"
+#include "utils/guc.h"
+#include "utils/lsyscache.h"
+#include "utils/ruleutils.h"
+#include "utils/syscache.h"
+
+/* Stable only for the sake of settings. So are the functions of dates, timestamps and intervals. */
+static const char *const BY_SETTINGS[] = {
+    "anytextcat", "array_out", "array_to_json", "array_to_string", "concat", "concat_ws", "enum_out", "format", "json_agg",
+    "json_build_array", "json_build_object", "json_object_agg", "jsonb_agg", "jsonb_build_array", "jsonb_build_object",
+    "jsonb_object_agg", "make_timestamptz", "quote_literal", "quote_nullable", "row_to_json", "textanycat", "to_char", "to_date",
+    "to_json", "to_jsonb", "to_number", "to_timestamp",
+};
+
+typedef struct Verdict {
+    const char *objection;
+    bool reads_table;
+} Verdict;
+
+static bool object(Verdict *verdict, const char *objection)
+{
+    verdict->objection = objection;
+    return true;
+}
+
+static bool goes_by_settings(Oid function)
+{
+    const char *name = get_func_name(function);
+    bool takes_moment = false;
+    Oid *types;
+    int count;
+
+    for (size_t at = 0; at < lengthof(BY_SETTINGS); at++) {
+        if (strcmp(name, BY_SETTINGS[at]) == 0)
+            return true;
+    }
+    get_func_signature(function, &types, &count);
+    for (int at = 0; at < count; at++)
+        takes_moment |= types[at] == DATEOID || types[at] == TIMESTAMPOID || types[at] == TIMESTAMPTZOID || types[at] == INTERVALOID;
+    /* With one argument, that counts from today. */
+    return takes_moment && !(count == 1 && strcmp(name, "age") == 0);
+}
+
+static bool objects_to_function(Oid function, void *verdict)
+{
+    const char volatility = func_volatile(function);
+
+    if (function < FirstNormalObjectId && (volatility == PROVOLATILE_IMMUTABLE || (volatility == PROVOLATILE_STABLE && goes_by_settings(function))))
+        return false;
+    return object(verdict, psprintf("it calls %s", get_func_name(function)));
+}
+
+static bool objects_to_source(RangeTblEntry *source, Verdict *verdict)
+{
+    HeapTuple row;
+    bool has_policies;
+
+    if (source->rtekind == RTE_NAMEDTUPLESTORE || source->tablesample != NULL || source->security_barrier)
+        return object(verdict, "it reads a transition table, a sample or a security barrier");
+    if (source->rtekind != RTE_RELATION)
+        return false;
+    row = SearchSysCache1(RELOID, ObjectIdGetDatum(source->relid));
+    has_policies = ((Form_pg_class) GETSTRUCT(row))->relrowsecurity;
+    ReleaseSysCache(row);
+    verdict->reads_table = true;
+    if (source->relid >= FirstNormalObjectId && !has_policies && get_rel_persistence(source->relid) == RELPERSISTENCE_PERMANENT)
+        return false;
+    return object(verdict, psprintf("%s is a catalog, is not logged, or has row security", get_rel_name(source->relid)));
+}
+
+static bool becomes_constant(Node *node)
+{
+    const Oid function = IsA(node, FuncExpr) ? ((FuncExpr *) node)->funcid : InvalidOid;
+
+    return IsA(node, SQLValueFunction) || (IsA(node, Param) && ((Param *) node)->paramkind == PARAM_EXTERN) || function == F_NOW ||
+           function == F_TRANSACTION_TIMESTAMP || function == F_STATEMENT_TIMESTAMP;
+}
+
+static bool objects_to(Node *node, void *verdict)
+{
+    if (node == NULL || becomes_constant(node))
+        return false;
+    if (IsA(node, RangeTblEntry))
+        return objects_to_source((RangeTblEntry *) node, verdict);
+    if (IsA(node, Query)) {
+        Query *query = (Query *) node;
+
+        if (query->commandType != CMD_SELECT || query->rowMarks != NIL)
+            return object(verdict, "it changes or locks rows");
+        return query_tree_walker(query, objects_to, verdict, QTW_EXAMINE_RTES_BEFORE);
+    }
+    /* Its constraints may call anything. */
+    if (IsA(node, CoerceToDomain))
+        return object(verdict, "it casts to a domain");
+    return check_functions_in_node(node, objects_to_function, verdict) || expression_tree_walker(node, objects_to, verdict);
+}
+
+/* NULL if there is none, and empty for a query that reads no table. The query has been rewritten. */
+const char *portable_objection(Query *query)
+{
+    Verdict verdict = {0};
+
+    objects_to((Node *) query, &verdict);
+    return verdict.objection != NULL || verdict.reads_table ? verdict.objection : "";
+}
+
+static Node *with_constants(Node *node, void *state)
+{
+    ListCell *cell;
+
+    if (node == NULL)
+        return NULL;
+    if (becomes_constant(node)) {
+        const Oid type = exprType(node);
+        const int16 length = get_typlen(type);
+        bool is_null;
+        Datum value = ExecEvalExpr(ExecInitExpr((Expr *) node, NULL), GetPerTupleExprContext((EState *) state), &is_null);
+
+        return (Node *) makeConst(type, exprTypmod(node), exprCollation(node), length,
+                                  is_null ? 0 : datumCopy(value, get_typbyval(type), length), is_null, get_typbyval(type));
+    }
+    if (!IsA(node, Query))
+        return expression_tree_mutator(node, with_constants, state);
+    node = (Node *) query_tree_mutator((Query *) node, with_constants, state, 0);
+    /* A view has become a subquery, which has no name, and whose own columns may have other names than the view's. */
+    foreach (cell, ((Query *) node)->rtable) {
+        RangeTblEntry *source = lfirst(cell);
+
+        if (source->rtekind == RTE_SUBQUERY)
+            source->alias = source->eref;
+    }
+    return node;
+}
+
+/* For a search path of `pg_catalog` alone. Its constants read the same in any style. */
+char *portable_text(Query *query, EState *state)
+{
+    const char *const settings[][2] = {{"search_path", "pg_catalog"}, {"DateStyle", "ISO"}, {"IntervalStyle", "iso_8601"}, {"extra_float_digits", "3"}};
+    Query *whole = (Query *) with_constants((Node *) copyObject(query), state);
+    const int level = NewGUCNestLevel();
+    char *text;
+
+    for (size_t at = 0; at < lengthof(settings); at++)
+        set_config_option(settings[at][0], settings[at][1], PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
+    text = pg_get_querydef(whole, false);
+    AtEOXact_GUC(false, level);
+    return text;
+}
