@@ -301,3 +301,51 @@ Both misses came in the first minute, while the host took a core. [Journal 223](
 | `7f11d97`, in turn with the above | 2 million, 20 | 40,012 · 34,683 · 39,981 | 69 · 2,748 · 66 | 0.1 · 1.6 · 0.0 |
 | `c95c544`, on a shared machine | From 1 million, 15 | 16,715 · 16,712 · 17,554 | 8,757 · 8,765 · 8,454 | 0.5 · 0.3 · 0.1 |
 | `5f178e56`, in turn with that | From 1 million, 15 | 40,042 · 39,991 · 39,925 | 136 · 197 · 91 | 0.6 · 0.1 · 0.2 |
+
+## Other figures of earlier builds
+
+As the manual had them at `9a38e50d`. † marks those from before `e56d42f9`.
+
+### On separate machines
+
+† Ten VMs in three zones, all 2 ms apart, with 8 cores for each primary. Flat out, Kestrel's writers made 12,178 to 13,233 a second through the gateway beside the leader, and 5,120 to 6,726
+through the other. At 9,700 a second their p99 was **91 · 49 · 83 ms**.
+
+### What faults cost †
+
+The longest time in seconds in which no client got a commit, or an answer at `latest`: the median, and the worst. They are from `make chaos`, with a development build on an overloaded machine.
+[The journal](runs-under-faults.md) has all 40 kinds, and losses of power on separate machines.
+
+| Fault | No commit | No `latest` |
+|---|--:|--:|
+| The leader is killed | 1.6, 2.1 | 1.1, 1.1 |
+| The leader is cut off | 1.9, 2.3 | 1.1, 1.1 |
+| A handover | 1.1, 1.1 | 0.2, 0.3 |
+| A safekeeper is killed | 0.06, 0.12 | 0.5, 0.6 |
+| A pageserver is killed | 0.04, 0.08 | 0.2, 1.4 |
+| The store stalls | 0.03, 0.05 | 0.1, 0.5 |
+| Everything is killed and started | 3.0, 5.5 | 2.2, 14 |
+
+### Large jobs
+
+† `make bench-beside`, in single, shortened runs at 7,500 writes a second. Alone, the commits' p99 was 11 to 19 ms. The wait for freshness stayed under 0.4 s beside each job.
+
+| Job | Commits' p99, ms |
+|---|--:|
+| An open `pg_dump` | 15 |
+| `CREATE INDEX CONCURRENTLY` | 18 |
+| Loading 20 million rows | 21 · 26 |
+| Updating 5 million | 152 · 42 |
+| `VACUUM FULL` of 20 million | 98 |
+| 3 million subtransactions, which slow stock PostgreSQL too | 31,916, as a backlog |
+
+### PostgreSQL 15 and 18
+
+`tidemark bench --bookings 2000000 --time 20s`, three runs of each in turn, with no link-time optimisation. None had an error or a wrong answer. The runs cannot tell the versions apart.
+
+| Writes' p99 in ms, at 40,000 a second | 15 | 18 |
+|---|--:|--:|
+| Kestrel's schema | 620‡ · 79 · 48 | 53 · 131 · 40 |
+| With two foreign keys | 2,497‡ · 121 · 106 | 216‡ · 106 · 228 |
+
+‡ The host took 1.8 to 4.3 cores. The slowest run made only 35,495 writes a second.

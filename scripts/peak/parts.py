@@ -1,4 +1,4 @@
-"""The report. A pair a/b is of the typical seconds and of the slowest. docs/benchmarks.md explains the rest."""
+"""The report. A pair a/b is of the typical seconds and of the slowest. README.md explains the rest."""
 
 from collections.abc import Callable, Iterable
 from itertools import pairwise

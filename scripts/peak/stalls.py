@@ -1,4 +1,4 @@
-"""Names what was unusual in the worst moments of a run, from the tracer's looks. docs/benchmarks.md explains it."""
+"""Names what was unusual in the worst moments of a run, from the tracer's looks. README.md explains it."""
 
 import json
 import re
