@@ -6,10 +6,11 @@ from judge import Judge, by_kind
 
 OF_THE_LOAD = {1, 2, 3, 4, 5, 6, 7, 14, 15, 21, 22, 23, 27, 29, 31, 32, 33, 35, 36, 41, 54, 58, 59, 60, 62, 66, 71, 86, 91, 93, 94, 178}
 OF_THE_PLAIN_FAULTS = {8, 42, 72, 85, 89, 95}
-OF_MORE_LOAD = {"old_disks": {77}, "wide": {34}, "further": {34}, "shares": {106, 108, 112, 119}, "stream": {230, 231, 232}}
+OF_MORE_LOAD = {"old_disks": {77}, "wide": {34}, "further": {34}, "shares": {106, 108, 112, 119}, "stream": {230, 231, 232}, "replicas": {260, 261}}
 OF_MORE_FAULTS = {
     "harsh": {68, 69, 78, 81, 92}, "harsher": {61, 68, 74, 79, 81, 82, 97}, "further": {24, 48, 55, 73, 78, 80, 82, 92}, "reboots": {99, 100, 101},
     "growth": {98, 102, 103, 104, 105}, "shares": {107, 109, 114}, "follow": {121, 122, 124, 125}, "lasting": {240, 241, 242, 243, 244},
+    "replicas": {262, 263, 264},
 }
 
 

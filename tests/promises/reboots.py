@@ -55,7 +55,7 @@ def go_back(run, rng, empty, rebooted):
     for _ in stopped(run, [name]):
         subprocess.run(["cp", "-a", "--sparse=always", folder, old], check=True)
     time.sleep(rng.uniform(2, 4))
-    forgetful = cluster.named("primary", "pageserver", "query", "gateway")
+    forgetful = cluster.named("primary", "pageserver", "query", "gateway", "read_replica")
     run.struck.update(cluster.nodes)
     cluster.kill(name, *others, *forgetful)
     cluster.kill(name, *forgetful, wipe=True)

@@ -15,7 +15,7 @@ mod options;
 mod password;
 mod positions;
 mod preflight;
-mod query_nodes;
+mod readers;
 #[cfg(test)]
 mod reference;
 mod reshard;
@@ -167,6 +167,8 @@ enum Command {
     Primary(RoleOptions),
     /// Run a query node in the foreground
     Query(RoleOptions),
+    /// Run a read replica in the foreground
+    ReadReplica(RoleOptions),
     /// Run a gateway in the foreground
     Gateway(RoleOptions),
     /// Run the local object store in the foreground
@@ -305,6 +307,7 @@ async fn run(arguments: Arguments) -> Result<()> {
         Command::Pageserver(options) => role::run(Role::Pageserver, options).await,
         Command::Primary(options) => role::run(Role::Primary, options).await,
         Command::Query(options) => role::run(Role::Query, options).await,
+        Command::ReadReplica(options) => role::run(Role::ReadReplica, options).await,
         Command::Gateway(options) => role::run(Role::Gateway, options).await,
         Command::Publisher => {
             start_logging("info");

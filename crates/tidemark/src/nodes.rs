@@ -37,7 +37,7 @@ impl Started {
         member: &Member,
     ) -> Result<Started> {
         let name = &member.name;
-        if member.role == Role::Primary {
+        if member.role.has_postmaster() {
             // A PostgreSQL may have outlived its node, and be holding the port.
             processes::end(&dir.homes_of(name)).await?;
         }
@@ -144,7 +144,7 @@ pub async fn abandon(dir: &ClusterDir, nodes: &mut Vec<Started>) -> Result<()> {
 
 pub fn ensure_node_dir(dir: &ClusterDir, member: &Member) -> Result<()> {
     ensure_dir(&dir.nodes(), PASSABLE)?;
-    let mode = if member.role == Role::Primary { PASSABLE } else { PRIVATE };
+    let mode = if member.role.has_postmaster() { PASSABLE } else { PRIVATE };
     ensure_dir(&dir.node_dir(&member.name), mode)
 }
 

@@ -54,6 +54,9 @@ pub struct UpOptions {
     /// How many query nodes serve the analytic endpoint. It can be changed while the cluster runs [default: 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(0..=32))]
     pub query_nodes: Option<u32>,
+    /// How many read replicas there are. It can be changed while the cluster runs [default: 0]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(0..=32))]
+    pub read_replicas: Option<u32>,
     /// Use this bucket, with credentials from the AWS_ variables [default: a local store]
     #[arg(long, value_name = "s3://BUCKET/PREFIX")]
     store: Option<BucketUrl>,
@@ -158,8 +161,14 @@ impl UpOptions {
     }
 
     pub fn counts_nodes(&self) -> bool {
-        let counts =
-            [self.safekeepers, self.shards, self.query_nodes, self.primaries, self.replicas];
+        let counts = [
+            self.safekeepers,
+            self.shards,
+            self.query_nodes,
+            self.read_replicas,
+            self.primaries,
+            self.replicas,
+        ];
         counts.iter().any(Option::is_some)
     }
 
@@ -418,8 +427,9 @@ pub fn replicas_in(cluster: &ClusterConfig) -> u32 {
 /// For a new member.
 pub fn free_addresses(cluster: &ClusterConfig) -> Result<(String, String)> {
     let mut pairs = (port_base(cluster)?..).take(PORTS).step_by(2).map(addresses);
-    let for_analysts = cluster.analysts_address(&cluster.members[0]);
-    let taken = || cluster.members.iter().map(|it| &it.address).chain(&for_analysts);
+    let for_readers = [Role::Query, Role::ReadReplica]
+        .map(|role| cluster.readers_address(&cluster.members[0], role));
+    let taken = || cluster.members.iter().map(|it| &it.address).chain(for_readers.iter().flatten());
     let free = pairs.find(|(address, _)| taken().all(|it| it != address));
     free.with_context(|| format!("another node does not fit in the cluster's {PORTS} ports"))
 }

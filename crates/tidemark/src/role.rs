@@ -40,7 +40,7 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
     tracing::info!("{name} starts, version {}", env!("CARGO_PKG_VERSION"));
     node::roster::follow(std::path::absolute(options.config)?, &config.cluster);
     node::cores::follow_claims(&config)?;
-    if matches!(role, Role::Primary | Role::Pageserver | Role::Query) {
+    if matches!(role, Role::Primary | Role::Pageserver | Role::Query | Role::ReadReplica) {
         node::disk::write_behind(config.dir.clone())?;
     }
     // Each caller's frame would hold copies of so large a future, and together they overflow the stack.
@@ -81,6 +81,7 @@ async fn serve(role: Role, config: NodeConfig, takes_over: bool) -> Result<()> {
             let predecessor = takes_over.then(|| gateway::Predecessor::find(&config)).flatten();
             gateway::run(config, dashboard, predecessor, crate::interruption()?).await
         }
+        Role::ReadReplica => replica::run(config, pageserver::archive::tail).await,
         Role::Query => query::run(config).await,
     }
 }

@@ -24,6 +24,9 @@ struct Report {
     olap_url: Option<String>,
     /// By way of the gateway, to any query node.
     analysts_url: Option<String>,
+    /// Likewise, to any read replica.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    replica_url: Option<String>,
     catalog_url: Option<String>,
     catalog_token: String,
     /// For status and metrics.
@@ -73,6 +76,13 @@ pub fn oltp_url(cluster: &ClusterConfig) -> Result<String> {
     Ok(cluster.postgres.url(&gateway.address))
 }
 
+pub fn replica_url(cluster: &ClusterConfig) -> Option<String> {
+    let (replica, gateway) =
+        (cluster.with_role(Role::ReadReplica).next()?, cluster.with_role(Role::Gateway).next()?);
+    let address = cluster.readers_address(gateway, Role::ReadReplica);
+    Some(cluster.postgres.url(address.as_ref().unwrap_or(&replica.address)))
+}
+
 pub async fn ask(cluster: &ClusterConfig, member: &Member) -> Option<Status> {
     node::admin::status_of(cluster, member, ANSWER_WITHIN).await.ok()
 }
@@ -108,7 +118,7 @@ impl Report {
                 return NodeReport { sighting, pids, dir, log, metrics_url, url };
             };
             let process = processes.started_with(&dir.config_file(&member.name));
-            let primary = process.filter(|_| member.role == Role::Primary);
+            let primary = process.filter(|_| member.role.has_postmaster());
             let postmaster = primary.and_then(|process| processes.postmaster_of(process));
             let status = &mut sighting.status;
             if process.is_some() && status.state == State::Down {
@@ -120,7 +130,7 @@ impl Report {
                 dir: dir.node_dir(&member.name),
                 log: dir.log_file(&member.name),
                 metrics_url: node::http::url(&cluster.tls, &member.admin_address, "/metrics"),
-                url: matches!(member.role, Role::Primary | Role::Query)
+                url: matches!(member.role, Role::Primary | Role::Query | Role::ReadReplica)
                     .then(|| cluster.postgres.url(&member.address)),
             }
         };
@@ -136,6 +146,7 @@ impl Report {
             olap_url: analytic.map(|member| cluster.postgres.url(&member.address)),
             analysts_url: analytic
                 .and_then(|_| Some(cluster.postgres.url(&cluster.analysts_address(gateway?)?))),
+            replica_url: replica_url(cluster),
             catalog_url: analytic.map(|member| query::catalog_url(cluster, member)),
             catalog_token: query::catalog_token(cluster),
             admin_token: node::admin::token(cluster).reveal().to_owned(),
@@ -171,6 +182,7 @@ impl fmt::Display for Report {
                 "Analytics",
                 self.analysts_url.clone().filter(|_| has_several).or(self.olap_url.clone()),
             ),
+            ("Replicas", self.replica_url.clone()),
             ("Dashboard", self.dashboard_url.clone()),
             ("Leader", survey.leader().and_then(leads)),
             ("Committed", survey.commit_lsn.map(|position| position.to_string())),
@@ -207,7 +219,12 @@ impl fmt::Display for Report {
 impl Report {
     /// Of what is printed as text, which ends up in logs and tickets.
     fn hide_secrets(&mut self) {
-        let urls = [&mut self.olap_url, &mut self.analysts_url, &mut self.dashboard_url];
+        let urls = [
+            &mut self.olap_url,
+            &mut self.analysts_url,
+            &mut self.replica_url,
+            &mut self.dashboard_url,
+        ];
         for text in urls.into_iter().flatten().chain([&mut self.oltp_url]) {
             let bare = url::Url::parse(text).map(|mut url| {
                 let _ = url.set_password(None);

@@ -97,8 +97,12 @@ async fn bring_up(
         }
     };
     remove_dir(&dir.creating())?;
-    if let Some(count) = options.query_nodes {
-        crate::query_nodes::resize(dir, &mut cluster, count as usize).await?;
+    for (role, count) in
+        [(Role::Query, options.query_nodes), (Role::ReadReplica, options.read_replicas)]
+    {
+        if let Some(count) = count {
+            crate::readers::resize(dir, &mut cluster, role, count as usize).await?;
+        }
     }
 
     // A command that is interrupted while it stops the nodes leaves them paused.
@@ -139,15 +143,18 @@ async fn bring_up(
 /// Returns the URL for applications.
 pub async fn await_endpoints(cluster: &ClusterConfig, started: &mut [Started]) -> Result<String> {
     let url = status::oltp_url(cluster)?;
-    let both_answer = async {
+    let all_answer = async {
         await_answer(&url, &cluster.tls).await;
         let urls = cluster.with_role(Role::Query).map(|node| cluster.postgres.url(&node.address));
         let answers: FuturesUnordered<_> =
             urls.map(async |url| await_answer(&url, &cluster.tls).await).collect();
         let _ = answers.into_future().await;
+        if let Some(url) = status::replica_url(cluster) {
+            await_answer(&url, &cluster.tls).await;
+        }
     };
     tokio::select! {
-        () = both_answer => {}
+        () = all_answer => {}
         error = await_failure(cluster, started) => return Err(error),
     }
     let _ = timeout(SETTLE_MAX, settle(cluster, started)).await;

@@ -68,7 +68,7 @@ async fn seed_312() {
 async fn a_client_whose_login_is_refused_records_that() {
     let cluster = Cluster::start().await;
     let olap = vec![cluster.url_of("query-1").replacen('@', "wrong@", 1)];
-    let endpoints = Endpoints { oltp: cluster.url(), primaries: vec![], olap };
+    let endpoints = Endpoints { oltp: cluster.url(), primaries: vec![], olap, replicas: vec![] };
     let clients = Clients::start(endpoints, Load { rate: 10, writers: 1 }, 0).await.unwrap();
     wait_until("the refusal to be recorded", async || {
         let history = clients.shared.recorder.take();

@@ -306,6 +306,7 @@ pub enum Role {
     Primary,
     Gateway,
     Query,
+    ReadReplica,
 }
 
 impl fmt::Display for Role {
@@ -317,6 +318,7 @@ impl fmt::Display for Role {
             Role::Primary => "primary",
             Role::Gateway => "gateway",
             Role::Query => "query",
+            Role::ReadReplica => "read-replica",
         })
     }
 }
@@ -426,7 +428,12 @@ impl StoreConfig {
 impl Role {
     /// Whether it learns what is committed, and so can tell that safekeepers have forgotten some.
     pub fn is_witness(self) -> bool {
-        matches!(self, Role::Pageserver | Role::Query | Role::Gateway)
+        matches!(self, Role::Pageserver | Role::Query | Role::Gateway | Role::ReadReplica)
+    }
+
+    /// Whether it has a PostgreSQL that clients connect to.
+    pub fn has_postmaster(self) -> bool {
+        matches!(self, Role::Primary | Role::ReadReplica)
     }
 }
 

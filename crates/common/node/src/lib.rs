@@ -8,6 +8,7 @@ pub mod container;
 pub mod cores;
 pub mod deed;
 pub mod disk;
+pub mod feedback;
 pub mod genesis;
 pub mod holders;
 pub mod http;

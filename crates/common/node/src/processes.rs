@@ -19,8 +19,15 @@ use nix::unistd::{Pid, Uid, setfsgid, setfsuid};
 
 use crate::Role;
 
-const ROLES: [Role; 6] =
-    [Role::Store, Role::Safekeeper, Role::Pageserver, Role::Primary, Role::Gateway, Role::Query];
+const ROLES: [Role; 7] = [
+    Role::Store,
+    Role::Safekeeper,
+    Role::Pageserver,
+    Role::Primary,
+    Role::Gateway,
+    Role::Query,
+    Role::ReadReplica,
+];
 
 /// PostgreSQL gets this long to give back its shared memory, which outlives a killed process.
 const QUIT_WITHIN: Duration = Duration::from_secs(2);

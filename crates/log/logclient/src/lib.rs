@@ -13,7 +13,9 @@ mod proposer;
 pub mod protocol;
 mod reader;
 mod replacing;
+mod roles;
 pub mod signpost;
+mod source;
 mod witnesses;
 
 pub use change::Change;
@@ -25,4 +27,6 @@ pub use messenger::Messenger;
 pub use quorum::{Note, Time};
 pub use reader::{ArchiveReporter, Chunk, LogReader, Trimmed};
 pub use replacing::replace_absent;
+pub use roles::RolesLease;
+pub use source::{Archive, LogSource};
 pub use witnesses::{Witnesses, rollback_found, waiting_for};

@@ -12,7 +12,6 @@ mod engine;
 mod follower;
 #[doc(hidden)]
 pub mod fuzz;
-mod lease;
 mod metrics;
 mod neighbours;
 mod positions;
@@ -114,13 +113,14 @@ pub async fn run(config: NodeConfig) -> Result<()> {
         }
     };
 
+    let catch_up = async |deadline| Ok(positions.latest(deadline).await?.position);
     let serving = threads.sessions.spawn(server.clone().serve(listener));
     tokio::select! {
         outcome = serving => outcome,
         outcome = tokio::spawn(follower::follow(positions.clone())) => outcome,
         outcome = watch => outcome,
         never = server.peers.watch(&config) => match never {},
-        never = positions.lease.keep(&config, &positions) => match never {},
+        never = positions.lease.keep(&config, catch_up) => match never {},
     }?
 }
 

@@ -1,4 +1,4 @@
-//! One address for analysts. Each session goes to the fit query node that has the fewest from here.
+//! One address for analysts, and one for the read replicas' clients. Each session goes to the fit node that has the fewest from here.
 //!
 //! Only the opening is read, so that a cancel request finds its node. That node checks the login.
 
@@ -12,12 +12,12 @@ use futures::future::join_all;
 use node::guesses::{CLIENT_PARAMETER, vouch_for};
 use node::lobby::{self, Visitor};
 use node::roster::{self, Roll};
-use node::{ClusterConfig, NodeConfig, Stream};
+use node::{ClusterConfig, NodeConfig, Role, Stream};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional_with_sizes};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::backend::Dialer;
 use crate::heir::HAS_HEIR;
@@ -28,6 +28,9 @@ const LOGIN_WITHIN: Duration = Duration::from_secs(60);
 const CANCEL_WITHIN: Duration = Duration::from_secs(2);
 /// A node that has answered no roll call for this long loses its sessions.
 const ABSENCE_MAX: Duration = Duration::from_secs(10);
+const FIRST_REPLICA_LOOK_EVERY: Duration = Duration::from_millis(500);
+const PORT_RETRY: Duration = Duration::from_millis(1);
+const QUIET_ATTEMPTS: u64 = 1000;
 const AUTHENTICATION_OK: &[u8] = b"R\0\0\0\x08\0\0\0\0";
 const QUERY_BUFFER_BYTES: usize = 8 << 10;
 const RESULT_BUFFER_BYTES: usize = 64 << 10;
@@ -41,6 +44,7 @@ pub fn are_connected() -> bool {
 
 struct Analysts {
     cluster: ClusterConfig,
+    role: Role,
     dialer: Arc<Dialer>,
     roll: watch::Sender<Roll>,
     /// By a node's address. Each of its sessions has a clone.
@@ -54,20 +58,53 @@ pub async fn listen(config: &NodeConfig) -> Option<std::net::TcpListener> {
     listener.inspect_err(|it| tracing::warn!("cannot listen for analysts on {address}: {it}")).ok()
 }
 
+/// The port is taken only once there is a read replica. A predecessor lets go of it as soon as it has an heir.
+pub async fn serve_replicas(config: NodeConfig, dialer: Arc<Dialer>) -> Option<()> {
+    let (cluster, role) = (&config.cluster, Role::ReadReplica);
+    let address = cluster.readers_address(config.me().ok()?, role)?;
+    let take_port = async {
+        for attempt in 0.. {
+            while roster::with_role(cluster, role).is_empty() {
+                sleep(FIRST_REPLICA_LOOK_EVERY).await;
+            }
+            match crate::listen(&address).await.and_then(TcpListener::into_std) {
+                Ok(listener) => return Some(listener),
+                Err(error) if attempt == QUIET_ATTEMPTS => {
+                    tracing::warn!("cannot listen for the read replicas on {address}: {error}")
+                }
+                Err(_) => {}
+            }
+            sleep(if attempt < QUIET_ATTEMPTS { PORT_RETRY } else { FIRST_REPLICA_LOOK_EVERY })
+                .await;
+        }
+        None
+    };
+    let listener = HAS_HEIR.run_until_cancelled(take_port).await??;
+    // Its sessions outlast this runtime, if the gateway gets an heir.
+    let thread = crate::workers::start_thread("replicas").ok()?;
+    thread.spawn(serve(listener, config.cluster, role, dialer)).await.ok()?.ok()
+}
+
 /// Once the gateway has an heir, that takes the new sessions, and this process keeps those that it has.
 pub async fn serve(
     listener: std::net::TcpListener,
     cluster: ClusterConfig,
+    role: Role,
     dialer: Arc<Dialer>,
 ) -> io::Result<()> {
     let listener = TcpListener::from_std(listener)?;
     let roll =
-        watch::Sender::new(Roll { members: roster::query_nodes(&cluster), ..Roll::default() });
-    let analysts =
-        Arc::new(Analysts { cluster: cluster.clone(), dialer, roll, sessions: Mutex::default() });
+        watch::Sender::new(Roll { members: roster::with_role(&cluster, role), ..Roll::default() });
+    let analysts = Arc::new(Analysts {
+        cluster: cluster.clone(),
+        role,
+        dialer,
+        roll,
+        sessions: Mutex::default(),
+    });
     let serving =
         lobby::serve(listener, |socket, visitor| analysts.clone().attend(socket, visitor));
-    let watching = roster::watch(&cluster, |roll| drop(analysts.roll.send_replace(roll)));
+    let watching = roster::watch(&cluster, role, |roll| drop(analysts.roll.send_replace(roll)));
     match tokio::join!(HAS_HEIR.run_until_cancelled(serving), watching).1 {}
 }
 
@@ -125,7 +162,8 @@ impl Analysts {
                 let mut session = Session { client, node, address, _counted };
                 return session.log_in(reply).await.map(|is_in| is_in.then_some(session));
             }
-            fatal(protocol::CANNOT_CONNECT_NOW, "no query node answers")
+            let node = if self.role == Role::Query { "query node" } else { "read replica" };
+            fatal(protocol::CANNOT_CONNECT_NOW, &format!("no {node} answers"))
         };
         client.write_all(&refusal).await?;
         client.shutdown().await.map(|()| None)

@@ -137,10 +137,15 @@ pub async fn run(
     let gate_thread = workers::start_thread("gate").context(no_threads)?;
     let leader = leader::follow(config.cluster.clone(), gate_thread);
     if let Some(listener) = &for_analysts {
-        let serving =
-            analysts::serve(listener.try_clone()?, config.cluster.clone(), dialer.clone());
+        let serving = analysts::serve(
+            listener.try_clone()?,
+            config.cluster.clone(),
+            Role::Query,
+            dialer.clone(),
+        );
         workers::start_thread("analysts").context(no_threads)?.spawn(serving);
     }
+    tokio::spawn(analysts::serve_replicas(config.clone(), dialer.clone()));
 
     let known = leader.clone();
     let status = move || {

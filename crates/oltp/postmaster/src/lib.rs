@@ -15,6 +15,6 @@ pub mod stream;
 pub use directory::Directory;
 pub use pages::FETCH_SECONDS;
 pub use rows_at::{PrivateRows, RowsAt, rows_at};
-pub use server::{Server, unix_seconds};
+pub use server::{Server, StartError, unix_seconds};
 pub use settings::Settings;
 pub use standby::Standby;

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use node::config::PostgresConfig;
-use node::{Secret, Tls};
+use node::{ClusterConfig, Secret, Tls};
 use pgformat::Version;
+use pgformat::control::Limits;
 use shim::ShimDirectory;
 use shim::pooling::{GATEWAY_KEY_FILE, GATEWAY_KEY_PURPOSE};
 
@@ -142,6 +143,24 @@ const TRIAL: &[(&str, &str)] = &[
     (PROMOTE_TRIGGER_FILE, ""),
 ];
 
+/// A read replica's log comes from the shim alone, which also decides how long the replay waits for a query.
+const PINNED_IN_REPLICA: &[(&str, &str)] = &[
+    ("hot_standby", "on"),
+    ("primary_conninfo", ""),
+    ("restore_command", ""),
+    ("archive_cleanup_command", ""),
+    (PROMOTE_TRIGGER_FILE, ""),
+    ("recovery_prefetch", "off"),
+    ("recovery_min_apply_delay", "0"),
+    ("max_standby_archive_delay", "0"),
+];
+
+/// Every read at `latest` waits while the replay does.
+const REPLICA_DELAY: (&str, &str) = ("max_standby_streaming_delay", "100ms");
+
+/// A standby can know of so many running transactions for each that may be prepared.
+const XIDS_PER_PROCESS: usize = 64;
+
 const ANYONE: &[&str] = &["host all all all"];
 const ENCRYPTED: &[&str] = &["hostssl all all all"];
 const ENCRYPTED_OR_LOCAL: &[&str] =
@@ -248,6 +267,41 @@ impl Settings {
         settings.set(MAX_PREPARED_TRANSACTIONS, 0);
         // It would say, rightly, that it has nowhere to get more log from. Clients get their errors.
         settings.set("log_min_messages", "fatal");
+        Ok(settings)
+    }
+
+    /// For a read replica that has at least the primary's `limits`, and room for the transactions that are open at its boot.
+    pub fn for_replica(
+        cluster: &ClusterConfig,
+        address: &str,
+        limits: Limits,
+        open_xids: usize,
+    ) -> Result<Settings> {
+        let version = Version::of(cluster.id)?;
+        let mut settings = Settings::for_primary(&cluster.postgres, address)?
+            .with_status_caches(version)?
+            .with_tls(&cluster.tls);
+        settings.adjustable.insert(0, (REPLICA_DELAY.0.into(), REPLICA_DELAY.1.into()));
+        settings.pinned.extend(PINNED_IN_REPLICA.iter().map(|&(name, it)| (name, it.to_owned())));
+        if version == Version::V18 {
+            // A read of several blocks could wait for a record that skips one of them, and needs another.
+            settings.pinned.push(("io_max_combine_limit", "1".into()));
+        }
+        for (name, least, more) in [
+            ("max_connections", limits.max_connections, 0),
+            ("max_worker_processes", limits.max_worker_processes, 0),
+            ("max_locks_per_transaction", limits.max_locks_per_transaction, 0),
+            (
+                MAX_PREPARED_TRANSACTIONS,
+                limits.max_prepared_transactions,
+                open_xids / XIDS_PER_PROCESS,
+            ),
+        ] {
+            let line = settings.adjustable.iter().rfind(|(it, _)| it.eq_ignore_ascii_case(name));
+            let own = line.and_then(|(_, value)| value.parse().ok()).unwrap_or(0);
+            settings.adjustable.retain(|(it, _)| !it.eq_ignore_ascii_case(name));
+            settings.pinned.push((name, (least.max(own) as usize + more).to_string()));
+        }
         Ok(settings)
     }
 

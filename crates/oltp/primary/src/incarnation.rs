@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use logclient::{Leader, Progress, Witnesses};
+use logclient::{Archive, Leader, Progress, Witnesses};
 use node::clock::BootTime;
 use node::holders::Holders;
 use node::postgres::Postgres;
@@ -22,9 +22,10 @@ use crate::follower::Follower;
 use crate::herald::Herald;
 use crate::hindrances::Hindrances;
 use crate::leases::Leases;
+use crate::replicas::Replicas;
 use crate::room::Rooms;
 use crate::stored::{Trials, check_login};
-use crate::stream::{Archive, Source, Stream};
+use crate::stream::{Source, Stream};
 use crate::succession::Succession;
 use crate::throttle::Throttle;
 use crate::unlogged::Unlogged;
@@ -55,6 +56,7 @@ pub struct Supervisor {
     hindrances: Hindrances,
     leases: Leases,
     holders: Holders,
+    replicas: Replicas,
     rooms: Rooms,
     warmth: Warmth,
     pub unlogged: Unlogged,
@@ -102,6 +104,7 @@ impl Supervisor {
             config,
             herald: Herald::default(),
             leases: Leases::default(),
+            replicas: Replicas::default(),
             warmth: Warmth::new()?,
             commit_thread,
             archive,
@@ -115,6 +118,7 @@ impl Supervisor {
         self.succession
             .routes(self.config.cluster.epoch)
             .merge(self.leases.routes())
+            .merge(self.replicas.routes())
             .merge(self.warmth.routes())
             .merge(self.unlogged.routes())
             .merge(self.herald.routes(self.config.cluster.epoch, self.commit_thread.clone()))
@@ -252,6 +256,7 @@ impl Supervisor {
             crate::holders::recall(cluster.clone(), self.holders.list()),
         );
         let _leasing = AbortOnDropHandle::new(tokio::spawn(leasing));
+        let _replicas = self.replicas.begin(channel.clone(), leader.progress());
 
         let mut settings = Settings::for_primary(&cluster.postgres, &self.config.me()?.address)?
             .with_status_caches(self.postgres.version())?

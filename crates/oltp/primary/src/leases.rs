@@ -124,7 +124,7 @@ impl Leases {
             led_until,
         });
         let meet = |nodes| term.meet(nodes).into_iter().map(|it| term.look_after(it));
-        let newcomers = || meet(node::roster::query_nodes(&term.cluster));
+        let newcomers = || meet(node::roster::readers(&term.cluster));
         let mut looked_after = FuturesUnordered::from_iter(newcomers());
         looked_after.extend(meet(earlier.into_iter().map(|it| it.node).collect()));
         *self.0.lock() = Arc::downgrade(&term);
@@ -190,7 +190,7 @@ impl OfTerm {
 
     fn renew(&self, renewal: &Renewal) -> Option<Grant> {
         let Renewal { name, address, .. } = renewal;
-        let is_listed = node::roster::query_nodes(&self.cluster).iter().any(|it| it.name == *name);
+        let is_listed = node::roster::readers(&self.cluster).iter().any(|it| it.name == *name);
         let mut nodes = self.nodes.lock();
         if !self.leads()
             || renewal.epoch != self.cluster.epoch
@@ -307,7 +307,7 @@ fn end_of(length: Duration) -> BootTime {
 
 /// A node that the file now has elsewhere, or lacks, may have been stopped since the last leader named it.
 async fn without_the_gone(cluster: &ClusterConfig, earlier: Vec<Holder>) -> Vec<Holder> {
-    let listed = node::roster::query_nodes(cluster);
+    let listed = node::roster::readers(cluster);
     let unless_gone = async |holder: Holder| {
         let Holder { node, asked_from } = &holder;
         let has_moved = asked_from.as_ref().is_some_and(|it| *it != node.address);

@@ -18,6 +18,7 @@ mod metrics;
 mod offload;
 mod pace;
 mod pump;
+mod replicas;
 mod room;
 mod slowness;
 mod sockets;
@@ -48,7 +49,7 @@ pub use warmth::until_warm;
 pub async fn run<F: Future<Output = Result<()>> + Send + 'static>(
     config: NodeConfig,
     check_bucket: fn(ClusterConfig) -> F,
-    archive: stream::Archive,
+    archive: logclient::Archive,
 ) -> Result<()> {
     // Opened here, so that its work stays off the commit thread.
     let safekeepers = Directory::of(&config.cluster);

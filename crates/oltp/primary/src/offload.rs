@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::TryStreamExt;
-use node::{ClusterConfig, Member};
+use node::{ClusterConfig, Member, Role};
 use shim::offload::{OFFLOAD_END, OFFLOAD_NULL, OFFLOAD_REFUSAL, OFFLOAD_SOCKET};
 use shim::pooling::GATEWAY_KEY_PURPOSE;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
@@ -97,7 +97,7 @@ impl Errand {
 
     async fn connect_to_any(&self, cluster: &ClusterConfig, turn: usize) -> Result<Client> {
         let (nodes, mut failure) =
-            (node::roster::query_nodes(cluster), anyhow!("there is no query node"));
+            (node::roster::with_role(cluster, Role::Query), anyhow!("there is no query node"));
         for node in nodes.iter().cycle().skip(turn % nodes.len().max(1)).take(nodes.len()) {
             match self.connect(cluster, node).await {
                 Ok(client) => return Ok(client),

@@ -4,7 +4,7 @@
  * pg_hba.conf cannot choose a method by who is asking, so it says "trust" and leaves the choice to
  * this hook. That is safe only because PostgreSQL does not start without the shim.
  */
-#include "pooling.h"
+#include "replica.h"
 
 #include <fcntl.h>
 
@@ -134,7 +134,7 @@ static bool is_operators(const Port *port)
 static char *verifier_for(Port *port, const char **detail)
 {
     /* At an old position the roles' own passwords are old too. */
-    if (gateway_key_bytes > 0 && (is_operators(port) || channel->read_only))
+    if (gateway_key_bytes > 0 && (is_operators(port) || (channel->read_only && !channel->replica)))
         return seeded_verifier(pnstrdup((const char *) gateway_key, gateway_key_bytes));
     return get_role_password(port->user_name, detail);
 }
@@ -197,12 +197,14 @@ static void on_authentication(Port *port, int status)
             control_note_pooled();
         control_serve();
     }
+    freshness_await_roles();
     verifier = verifier_for(port, &detail);
     /* Only a private row store has a socket file, and whoever can reach that can read its pages. */
     if (!is_for_pool && port->raddr.addr.ss_family != AF_UNIX)
         check_password(port, verifier, detail, purpose == NULL);
     lobby_admit();
     finish_login(port);
+    freshness_admit();
     if (!is_for_pool)
         limits_check(port, purpose != NULL);
     if (core != NULL)

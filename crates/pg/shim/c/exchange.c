@@ -4,7 +4,7 @@
  * PostgreSQL is handed one message at a time. So when it asks for more it has finished with the
  * last, and what it sends is the answer to the one that it was handed.
  */
-#include "pooling.h"
+#include "replica.h"
 
 #include <sys/socket.h>
 
@@ -253,17 +253,23 @@ ssize_t recv(int socket, void *bytes, size_t room, int flags)
     if (is_from_client && count > 0) {
         gate_note_request();
         peer_note_work();
+        if (!MyProcPort->ssl_in_use)
+            freshness_note_input(bytes, count);
     }
     return count;
 }
 
 int SSL_read(SSL *tls, void *bytes, int room)
 {
+    int count;
+
     if (client_tls == NULL && MyProcPort != NULL && MyProcPort->ssl_in_use)
         client_tls = tls;
     if (stage == SHARED && tls == client_tls)
         return hand_over(bytes, room);
-    return REAL(SSL_read)(tls, bytes, room);
+    if ((count = REAL(SSL_read)(tls, bytes, room)) > 0 && tls == client_tls)
+        freshness_note_input(bytes, count);
+    return count;
 }
 
 SSL *exchange_tls(void)

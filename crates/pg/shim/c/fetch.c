@@ -1,5 +1,5 @@
 /* Asks the supervisor for the pages that the cache lacks, and for those that will be read next. */
-#include "shim.h"
+#include "replica.h"
 
 #include <poll.h>
 #include <setjmp.h>
@@ -88,7 +88,7 @@ static void heed_cancel(void)
     /* For the same reason 18 holds all off: once in smgr.c, and for a read once more in aio.c. Both allow an error. */
     const uint32 own_holds = IS_18 + postponed.is_needed, holds = InterruptHoldoffCount;
 
-    if (!QueryCancelPending && !ProcDiePending && !TransactionTimeoutPending)
+    if (!QueryCancelPending && !ProcDiePending && !TransactionTimeoutPending && !conflicts_blame_me())
         return;
     if (QueryCancelHoldoffCount > 0 || InterruptHoldoffCount > own_holds)
         return;
@@ -189,13 +189,14 @@ static uint32 request_missing(PageKey first, uint32 count_max)
     Request request = find_missing(first, count_max);
     PageRequest message = {first.database, first.number, first.fork, first.block, request.count, 0};
 
-    if (request.count == 0)
+    /* Only read-ahead can meet a skip, and it must not wait. */
+    if (request.count == 0 || skips_include(first, request.count))
         return 0;
     /* An unlogged relation starts each incarnation as a copy of its init fork. What is written later stays in the cache. */
     if (first.fork == MAIN_FORKNUM && is_unlogged(first))
         message.fork = INIT_FORKNUM;
     /* Read after the cache was searched, so that it covers the eviction of each of these pages. */
-    message.not_before = cache_evicted_through();
+    message.not_before = channel->replica ? skips_last_change(first, request.count) : cache_evicted_through();
 
     if (sent_count - answered_count == REQUESTS_IN_FLIGHT_MAX)
         collect_answer(NULL);
@@ -282,6 +283,18 @@ bool fetch_page(ReadAhead *ahead, PageKey key, uint32 end_block, char *page)
     fetch_or_give_up(ahead, key, end_block, page);
     postponed.is_needed = false;
     return true;
+}
+
+/* For a read that must make way for a replica's replay. It returns only if the error is postponed. */
+int fetch_abandon(void)
+{
+    postponed.is_needed = IS_18 && CritSectionCount == 1;
+    if (postponed.is_needed) {
+        if (setjmp(postponed.way_out) != 0)
+            return fail(EIO);
+    }
+    heed_cancel();
+    give_up(ERROR, ERRCODE_T_R_SERIALIZATION_FAILURE, "canceling statement due to conflict with recovery");
 }
 
 void prefetch_pages(PageKey first, uint32 count)

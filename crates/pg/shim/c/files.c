@@ -2,7 +2,7 @@
  * Replaces the C library's file calls, to send log segments to the ring and relations to the cache,
  * and to check the rest.
  */
-#include "stream.h"
+#include "replica.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -141,7 +141,7 @@ int open(const char *path, int flags, ...)
 {
     OpenFile file = {.kind = ORDINARY_FILE};
     mode_t mode = 0;
-    Oid relation;
+    Oid database, relation;
     int fd = open_later_segment(path, flags);
 
     if (fd >= 0)
@@ -169,6 +169,9 @@ int open(const char *path, int flags, ...)
         if (channel->read_only)
             return fail(EROFS);
         fd = open_log_segment(path, flags);
+    } else if (replay_has_begun() && is_log_segment(path, &file.log_start)) {
+        file.kind = REPLAYED_SEGMENT;
+        fd = dup(DIRECTORY_FD);
     } else if (decoding_has_slot() && is_log_segment(path, &file.log_start)) {
         file.kind = DECODED_SEGMENT;
         fd = decoding_open(file.log_start);
@@ -202,8 +205,8 @@ int open(const char *path, int flags, ...)
     /* Only a decoder appends, and to files of its own. */
     if ((flags & O_APPEND) && file.kind == SCRATCH_FILE)
         lseek(fd, 0, SEEK_END);
-    if ((flags & O_EXCL) && is_own_free_space_map(path, &relation))
-        size_free_space_map(fd, path, relation);
+    if ((flags & O_EXCL) && is_own_free_space_map(path, &database, &relation))
+        size_free_space_map(fd, path, database, relation);
     return fd;
 }
 
@@ -236,11 +239,15 @@ static ssize_t read_pages(int fd, char *pages, size_t length, off_t offset)
 
     if (length % BLCKSZ != 0 || offset % BLCKSZ != 0)
         return fail(EINVAL);
+    if (replay_is_copying())
+        return Min((off_t) length, Max(inventory_size(file->id) - offset, 0));
     for (done = 0; done < length; done += BLCKSZ) {
         PageKey key = page_at(file->first_page, offset + done);
         off_t size;
 
         read_ahead_note(&file->ahead, key);
+        if (!skips_await(key))
+            return fetch_abandon();
         if (cache_read(key, pages + done))
             continue;
         size = inventory_size(file->id);
@@ -277,6 +284,8 @@ static ssize_t write_pages(int fd, const char *pages, size_t length, off_t offse
 
     if (length % BLCKSZ != 0 || offset % BLCKSZ != 0)
         return fail(EINVAL);
+    if (is_copy && replay_is_copying())
+        return resize_placeholder(fd, end) ?: (ssize_t) length;
     /* An extension can be refused with no harm, where a changed page has to go somewhere. */
     if (end > size && !disk_admits_pages(length))
         return fail(ENOSPC);
@@ -323,6 +332,8 @@ ssize_t pread(int fd, void *bytes, size_t length, off_t offset)
         return read_pages(fd, bytes, length, offset);
     if (file_of_kind(fd, DECODED_SEGMENT))
         return decoding_read(bytes, length, open_files[fd].log_start + offset);
+    if (file_of_kind(fd, REPLAYED_SEGMENT))
+        return replay_read(bytes, length, open_files[fd].log_start + offset);
     return REAL(pread)(fd, bytes, length, offset);
 }
 

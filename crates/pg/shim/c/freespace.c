@@ -26,7 +26,7 @@
 #define MAP_LEVELS 3
 
 /* 0 for a relation of one segment. */
-static uint64 blocks_if_large(Oid number)
+static uint64 blocks_if_large(Oid database, Oid number)
 {
     uint64 blocks = 0;
 
@@ -34,7 +34,7 @@ static uint64 blocks_if_large(Oid number)
         char path[MAXPGPATH];
         struct stat file;
 
-        snprintf(path, sizeof(path), "base/%u/%u." UINT64_FORMAT, MyDatabaseId, number, segment);
+        snprintf(path, sizeof(path), "base/%u/%u." UINT64_FORMAT, database, number, segment);
         if (stat(path, &file) < 0 || file.st_size == 0)
             return blocks;
         blocks = segment * RELSEG_SIZE + file.st_size / BLCKSZ;
@@ -46,9 +46,9 @@ static uint64 blocks_if_large(Oid number)
  * page of it, 256 MB for each TB, while all inserts wait. It takes zeros for an empty page, and asks for the size
  * first. A map that is left too short is still a map, which it extends.
  */
-void size_free_space_map(int fd, const char *path, Oid number)
+void size_free_space_map(int fd, const char *path, Oid database, Oid number)
 {
-    uint64 pages = 0, below = blocks_if_large(number);
+    uint64 pages = 0, below = blocks_if_large(database, number);
 
     for (int level = 0; level < MAP_LEVELS; level++)
         pages += below = (below + SlotsPerFSMPage - 1) / SlotsPerFSMPage;

@@ -49,6 +49,11 @@ void wait_for_change(_Atomic uint64 *word, uint64 seen, uint32 bits)
     syscall(SYS_futex, word, FUTEX_WAIT_BITSET, (uint32) seen, &deadline, NULL, bits);
 }
 
+void wait_for_change_within(_Atomic uint64 *word, uint64 seen, uint64 wait_ns)
+{
+    syscall(SYS_futex, word, FUTEX_WAIT, (uint32) seen, &(struct timespec) {wait_ns / NS_PER_SECOND, wait_ns % NS_PER_SECOND});
+}
+
 /* Says nothing that depends on the database, and so needs no gate. */
 static void say_farewell(void)
 {

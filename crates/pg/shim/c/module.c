@@ -1,5 +1,5 @@
 /* Loading: joins the supervisor's channel, and pins the settings that safety rests on. */
-#include "stream.h"
+#include "replica.h"
 
 #include <sys/mman.h>
 #include <sys/shm.h>
@@ -107,6 +107,7 @@ void _PG_init(void)
     admit_init();
     operator_init();
     confinement_init();
+    replay_init();
     for (const char *name; (name = strsep(&pinned_names, ",")) != NULL;)
         pin(name);
     unpinner_init();

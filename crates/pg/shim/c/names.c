@@ -1,5 +1,5 @@
 /* Replaces the C library's calls that ask which files there are. The inventory answers for the disk. */
-#include "stream.h"
+#include "replica.h"
 
 #include <dirent.h>
 #include <sys/stat.h>
@@ -93,7 +93,7 @@ DIR *opendir(const char *path)
 {
     Oid database;
     /* A start looks there only for temporary and unlogged files to remove, and the boot has left none. */
-    const bool lists_relations = IsUnderPostmaster && !AmStartupProcess() && is_database_directory(path, &database);
+    const bool lists_relations = IsUnderPostmaster && (!AmStartupProcess() || replay_has_begun()) && is_database_directory(path, &database);
     const bool lists_template = lists_relations && is_copying_database();
     DIR *listing;
 

@@ -1,5 +1,5 @@
 /* Tells what kind of file a path in the data directory names. */
-#include "shim.h"
+#include "replica.h"
 
 #include <fnmatch.h>
 
@@ -94,12 +94,11 @@ bool is_placeholder(const char *path, PageKey *first_page)
     return *path == '\0';
 }
 
-/* The first segment of one in this process's database, and so not a part of a database's copy. */
-bool is_own_free_space_map(const char *path, Oid *number)
+/* The first segment of one that this process makes for a relation, and not as a part of a database's copy. */
+bool is_own_free_space_map(const char *path, Oid *database, Oid *number)
 {
-    Oid database;
-
-    return skip_text(&path, "base/") && skip_number(&path, &database) && database == MyDatabaseId &&
+    return skip_text(&path, "base/") && skip_number(&path, database) &&
+           (*database == MyDatabaseId || (replay_has_begun() && !replay_is_copying())) &&
            skip_text(&path, "/") && skip_number(&path, number) && strcmp(path, "_fsm") == 0;
 }
 

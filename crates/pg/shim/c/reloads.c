@@ -5,6 +5,8 @@
  */
 #include "shim.h"
 
+#include <signal.h>
+
 #include "access/xact.h"
 #include "access/xlog.h"
 #include "access/xloginsert.h"
@@ -35,7 +37,7 @@ static struct {
 /* `file` is NULL if there is none. */
 void reloads_note_reading(FILE *file)
 {
-    if (IsUnderPostmaster || channel->read_only)
+    if (IsUnderPostmaster || (channel->read_only && !channel->replica))
         return;
     if (loaded == NULL)
         loaded = map_zeros(sizeof(*loaded));
@@ -127,19 +129,52 @@ void reloads_watch(void)
         log_settings();
 }
 
+static uint64 next_reading(void)
+{
+    return TYPEALIGN64(2, loaded->readings) + 2;
+}
+
+static void await_reading(uint64 reading)
+{
+    for (int waited_ms = 0; loaded->readings < reading && waited_ms < RELOAD_WAIT_MS_MAX; waited_ms++) {
+        CHECK_FOR_INTERRUPTS();
+        pg_usleep(1000);
+    }
+}
+
+/* For a read replica's replay, with any no-op record. It loads what the primary has loaded. */
+void reloads_follow(const char *record, size_t length)
+{
+    const char *text = record + sizeof(AUTO_CONF_TAG), *end = record + length, *staged;
+    uint64 reading;
+    FILE *file;
+
+    if (length < sizeof(AUTO_CONF_TAG) || memcmp(record, AUTO_CONF_TAG, sizeof(AUTO_CONF_TAG)) != 0)
+        return;
+    if ((staged = memmem(text, end - text, IN_FORCE, strlen(IN_FORCE))) != NULL)
+        text = staged + strlen(IN_FORCE);
+    file = fopen(PG_AUTOCONF_FILENAME ".tmp", "w");
+    for (const char *at = text; file != NULL && at < end; at++) {
+        if (staged == NULL || at[-1] != '\n')
+            fputc(*at, file);
+    }
+    if (file == NULL || ferror(file) || fclose(file) != 0 || rename(PG_AUTOCONF_FILENAME ".tmp", PG_AUTOCONF_FILENAME) < 0)
+        end_incarnation("it cannot save the settings from ALTER SYSTEM");
+    reading = next_reading();
+    kill(PostmasterPid, SIGHUP);
+    await_reading(reading);
+}
+
 /* Each later login has the new settings, on either endpoint. */
 static Datum reload(PG_FUNCTION_ARGS)
 {
     const bool was_staged = loaded->staged_at != 0;
-    const uint64 next_reading = TYPEALIGN64(2, loaded->readings) + 2;
+    const uint64 reading = next_reading();
     const Datum is_signalled = pg_reload_conf(fcinfo);
 
     if (!was_staged || !DatumGetBool(is_signalled))
         return is_signalled;
-    for (int waited_ms = 0; loaded->readings < next_reading && waited_ms < RELOAD_WAIT_MS_MAX; waited_ms++) {
-        CHECK_FOR_INTERRUPTS();
-        pg_usleep(1000);
-    }
+    await_reading(reading);
     log_settings();
     vouch_for_record();
     return is_signalled;

@@ -39,6 +39,7 @@ typedef enum {
     ORDINARY_FILE,
     LOG_SEGMENT,
     DECODED_SEGMENT,
+    REPLAYED_SEGMENT,
     PLACEHOLDER,
     VITAL_FILE,   /* has checksums, and the incarnation cannot go on without it */
     SCRATCH_FILE, /* has checksums, and matters to one session */
@@ -118,6 +119,7 @@ XLogRecPtr ring_flush(void);
 
 /* gate.c */
 void wait_for_change(_Atomic uint64 *word, uint64 seen, uint32 bits);
+void wait_for_change_within(_Atomic uint64 *word, uint64 seen, uint64 wait_ns);
 void gate_note_sequence(void);
 void gate_note_request(void);
 XLogRecPtr gate_mark_line(void);
@@ -210,6 +212,7 @@ typedef struct {
 
 void read_ahead_note(ReadAhead *ahead, PageKey key);
 bool fetch_page(ReadAhead *ahead, PageKey key, uint32 end_block, char *page);
+int fetch_abandon(void);
 void prefetch_pages(PageKey first, uint32 count);
 
 /* vacuum.c */
@@ -301,7 +304,7 @@ int checked_require_size(int fd, FileId file);
 /* paths.c */
 const char *within_directory(const char *path);
 bool is_placeholder(const char *path, PageKey *first_page);
-bool is_own_free_space_map(const char *path, Oid *number);
+bool is_own_free_space_map(const char *path, Oid *database, Oid *number);
 bool is_log_segment(const char *path, XLogRecPtr *start);
 FileKind kind_of_own_file(const char *path);
 FileKind kind_of_file(const char *path);
@@ -309,7 +312,7 @@ bool is_rationed(const char *path);
 bool is_unlogged(PageKey key);
 
 /* freespace.c */
-void size_free_space_map(int fd, const char *path, Oid number);
+void size_free_space_map(int fd, const char *path, Oid database, Oid number);
 void recover_free_space(void);
 
 /* hooks.c */
@@ -337,6 +340,7 @@ void reloads_init(void);
 void reloads_note_reading(FILE *file);
 void reloads_note_alter_system(void);
 void reloads_watch(void);
+void reloads_follow(const char *record, size_t length);
 
 /* methods.c */
 void methods_init(void);

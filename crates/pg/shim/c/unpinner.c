@@ -1,5 +1,5 @@
 /* The background worker that decides when written pages may be evicted, trims the cache, and watches the rations and the lag. */
-#include "stream.h"
+#include "replica.h"
 
 #include "access/transam.h"
 #include "postmaster/bgworker.h"
@@ -29,7 +29,11 @@ static void tick(void)
         hugepages_watch();
         codepages_watch();
         warmth_watch();
+        feedback_watch();
         cache_move_inherited();
+    } else if (channel->replica) {
+        rations_watch();
+        conflicts_watch();
     }
     WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, cache_trim() ? 0 : TICK_MS, PG_WAIT_EXTENSION);
     ResetLatch(MyLatch);
@@ -54,6 +58,9 @@ void tidemark_unpinner(Datum unused pg_attribute_unused())
             continue;
         if (!channel->read_only)
             pins_look_at_running();
+        /* A fetch would lack what the record that is under way has done to a page. */
+        for (XLogRecPtr end = channel->replica ? replay_under_way() : InvalidXLogRecPtr; channel->replayed < end;)
+            tick();
         cache_unpin(epoch, channel->read_only ? InvalidXLogRecPtr : ring_flush());
     }
 }

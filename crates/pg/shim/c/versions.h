@@ -37,6 +37,8 @@
 #define pq_buffer_has_data() (pq_buffer_remaining_data() > 0)
 
 #define RELFILE_MAP_HEADER "utils/relfilenumbermap.h"
+#define file_of_block(block) ((block)->rlocator)
+#define name_buffer(tag, file, fork, block) InitBufferTag(tag, &(file), fork, block)
 #define file_in_tag(tag) BufTagGetRelFileLocator(&(tag))
 #define number_of_process(process) ((int) GetNumberFromPGProc(process))
 #define signal_slot_of(process) ((process)->vxid.procNumber)
@@ -73,6 +75,8 @@
 
 #define TransactionTimeoutPending false
 #define RELFILE_MAP_HEADER "utils/relfilenodemap.h"
+#define file_of_block(block) ((block)->rnode)
+#define name_buffer(tag, file, fork, block) INIT_BUFFERTAG(*(tag), file, fork, block)
 #define file_in_tag(tag) ((tag).rnode)
 #define number_of_process(process) ((process)->pgprocno)
 #define signal_slot_of(process) ((process)->backendId)

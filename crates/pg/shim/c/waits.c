@@ -1,5 +1,5 @@
 /* Where a backend sleeps: it tries not to, and what it waits for tells the gateway how much work to send. */
-#include "pooling.h"
+#include "replica.h"
 
 #include <semaphore.h>
 #include <sys/epoll.h>
@@ -102,6 +102,7 @@ int epoll_wait(int set, struct epoll_event *events, int room, int timeout_ms)
     int patience = frames_are_on() ? patience_ms(event) : -1;
 
     withdrawals_note_sleep(event);
+    conflicts_note_sleep(event);
     note_sleeps((event & 0xFF000000) == PG_WAIT_LOCK);
     if (patience >= 0 && timeout_ms != 0)
         (is_in_a_queue(event) ? placement_note_sleep : frames_lend_turn)();

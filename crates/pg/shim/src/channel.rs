@@ -27,11 +27,11 @@ use crate::warmth::{HotPages, Inheritance, ReadyMemory, Warmth};
 /// It names the version of the words that another process reads.
 const MEMORY_NAME: &str = "tidemark-channel-2";
 
-const ALL_WAITERS: u32 = u32::MAX;
+pub(crate) const ALL_WAITERS: u32 = u32::MAX;
 const FIRST_WOKEN: i32 = 3;
 
 pub struct Channel {
-    memory: MmapRaw,
+    pub(crate) memory: MmapRaw,
     file: File,
     doorbell: OwnedFd,
     pub(crate) warmth: Warmth,
@@ -358,12 +358,12 @@ impl Word {
         self.0.load(SeqCst)
     }
 
-    fn set(&self, value: u64) {
+    pub(crate) fn set(&self, value: u64) {
         self.0.store(value, SeqCst);
     }
 
     /// Returns how many were woken.
-    fn wake(&self, waiters: u32, at_most: i32) -> i32 {
+    pub(crate) fn wake(&self, waiters: u32, at_most: i32) -> i32 {
         let (address, operation) = (self.0.as_ptr(), libc::FUTEX_WAKE_BITSET);
         // SAFETY: the address is valid, and waking reads and writes no memory.
         unsafe { libc::syscall(libc::SYS_futex, address, operation, at_most, 0, 0, waiters) as i32 }

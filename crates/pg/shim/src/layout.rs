@@ -293,6 +293,24 @@ channel_words! {
     withdrawals_known,
     /// 1 for a row store at an old position, which has no log and no gate.
     read_only,
+    /// 1 for a read replica, which is read-only too. There the supervisor fills the ring up to `written`, which is a futex, and
+    /// the replay needs none of it before `consumed`. A round asks the safekeepers how far the log is committed.
+    replica,
+    /// The end of the last record that it has finished, and 1 while it sleeps for more.
+    replayed,
+    replay_is_idle,
+    /// How many of its rounds are over, a futex, and what the last has found.
+    rounds_over,
+    latest,
+    /// The end of its lease on the roles' rights: on the boot clock, and by the date.
+    rights_until_ns,
+    rights_until_date_ns,
+    /// The oldest xmin that its queries need, and how far it had replayed by then. On a primary, that of all replicas, or 0.
+    replicas_xmin,
+    replicas_xmin_at,
+    /// How often replicas have asked a primary to log its exclusive locks, and how many of those requests it has met.
+    lock_lists_wanted,
+    lock_lists_logged,
     /// 1 while the bucket or a node is of another history, so that a commit might be given up.
     forked,
     /// The longest wait for a lock that is under way, and who is at the end of its chain.

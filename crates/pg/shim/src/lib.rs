@@ -10,6 +10,7 @@ mod imports;
 mod launch;
 mod layout;
 mod lines;
+mod replica;
 mod request;
 mod sums;
 mod warmth;

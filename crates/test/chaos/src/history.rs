@@ -102,6 +102,9 @@ pub enum Source {
     Latest,
     Available,
     AtPosition,
+    /// A read replica, in its two modes.
+    Replica,
+    ReplicaAvailable,
 }
 
 /// One snapshot's worth of reading.

@@ -37,6 +37,9 @@ enum Command {
         /// Add large jobs and hostile clients to the episodes that the seed draws
         #[arg(long)]
         jobs: bool,
+        /// Add read replicas, their readers and their faults
+        #[arg(long)]
+        replicas: bool,
         /// Skip the episodes that lack this fault, such as "OldDisk" or "Pause of Leader"
         #[arg(long, value_name = "FAULT")]
         with: Option<String>,
@@ -103,6 +106,7 @@ async fn main() -> Result<ExitCode> {
             minutes,
             episodes,
             jobs,
+            replicas,
             with,
             without,
             shape,
@@ -120,6 +124,9 @@ async fn main() -> Result<ExitCode> {
                 plan.shape = shape.clone().unwrap_or(plan.shape);
                 if jobs {
                     plan.add_jobs();
+                }
+                if replicas {
+                    plan.add_replicas();
                 }
                 let wanted = with.as_deref().unwrap_or_default();
                 plan.episodes.retain(|_, faults| {

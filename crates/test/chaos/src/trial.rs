@@ -152,6 +152,8 @@ async fn recover(machines: &Machines, clients: &Clients) -> Result<()> {
         machines.ensure_whole(position).await?;
         ensure!(shared.has_served(Source::Gateway, healed), "nothing commits through the gateway");
         ensure!(shared.has_served(Source::Latest, healed), "latest is refused");
+        let has_none = clients.endpoints.replicas.is_empty();
+        ensure!(has_none || shared.has_served(Source::Replica, healed), "no replica answers");
         Ok(())
     })
     .await

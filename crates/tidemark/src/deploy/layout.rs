@@ -17,6 +17,9 @@ use crate::options::{REPLICAS, UpOptions};
 const ROLES: [Role; 6] =
     [Role::Gateway, Role::Query, Role::Primary, Role::Safekeeper, Role::Pageserver, Role::Store];
 
+/// Counted from the first. A machine would need eight safekeepers to reach it.
+const READ_REPLICAS_PORT: u32 = 90;
+
 /// A restart of a node must not use up a spare.
 const REPLACE_AFTER_MIN: Duration = Duration::from_secs(10);
 
@@ -212,8 +215,8 @@ impl Layout {
             }
         }
         for (host, name, role, number, shard) in unplaced {
-            let first =
-                u32::from(base) + 2 * ROLES.iter().take_while(|it| **it != role).count() as u32;
+            let place = ROLES.iter().position(|it| *it == role);
+            let first = u32::from(base) + place.map_or(READ_REPLICAS_PORT, |it| 2 * it as u32);
             let is_free =
                 |port: &u32| members.values().all(|it| it.address != format!("{host}:{port}"));
             let port = (first..u16::MAX.into()).step_by(2 * ROLES.len()).find(is_free);
@@ -245,7 +248,7 @@ fn parse_name(name: &str) -> Result<(Role, u32)> {
         let number = name.strip_prefix(&format!("{role}-"))?.parse().ok().filter(|it| *it > 0)?;
         (name == format!("{role}-{number}")).then_some((role, number))
     };
-    let parsed = ROLES.into_iter().find_map(parse);
+    let parsed = ROLES.into_iter().chain([Role::ReadReplica]).find_map(parse);
     parsed.with_context(|| format!("\"{name}\" is not a role and a number, such as safekeeper-2"))
 }
 

@@ -38,6 +38,9 @@ pub fn weaknesses(members: &[Member], zones: &BTreeMap<String, String>) -> Weakn
         if has_all(Role::Query, 0) {
             lesser("analysts have no query node");
         }
+        if has_all(Role::ReadReplica, 0) {
+            lesser("there is no read replica");
+        }
         if has_all(Role::Store, 0) {
             lesser("the bucket is gone; give the option --store");
         }

@@ -51,6 +51,7 @@ fn duty(role: Role) -> Duty {
         Role::Primary => ("transactions wait for a primary", "No primary leads"),
         Role::Pageserver => ("its pages and fresh queries are unavailable", "A pageserver is down"),
         Role::Query => ("analysts cannot connect", "A query node is down"),
+        Role::ReadReplica => ("replica_url takes no connections", "A read replica is down"),
         Role::Gateway => ("applications cannot connect", "A gateway is down"),
         Role::Store => ("uploads and cold reads wait", "The object store is failing"),
     };

@@ -22,7 +22,6 @@ use tokio::time::{Instant, sleep, timeout_at};
 use types::{Error, Result, SqlState};
 
 use crate::choice::Choice;
-use crate::lease::Lease;
 use crate::metrics::METRICS;
 use crate::proofs::Proofs;
 use crate::reading::{Reading, View};
@@ -63,7 +62,7 @@ pub struct Positions {
     pub feed: FeedClient,
     pub history: Arc<History>,
     pub holder: Holder,
-    pub lease: Lease,
+    pub lease: logclient::RolesLease,
     /// The most that one table can cost the others in a step.
     pub patience: Patience,
     /// See [`rows::Scope::foresees`].
@@ -111,7 +110,7 @@ impl Positions {
             feed,
             history: History::new(cluster.query.totals_bytes()).into(),
             holder: Holder::start(cluster),
-            lease: Lease::default(),
+            lease: logclient::RolesLease::default(),
             patience: Patience { blocks: cluster.query.step_blocks, time: STEP_TIME_MAX },
             large_blocks: cluster.query.step_blocks.div_ceil(4),
             pages: PageClient::new(cluster),

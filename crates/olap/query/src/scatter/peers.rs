@@ -26,7 +26,7 @@ impl Peers {
     }
 
     pub async fn watch(&self, config: &NodeConfig) -> Infallible {
-        roster::watch(&config.cluster, |Roll { members, answering, fit }| {
+        roster::watch(&config.cluster, node::Role::Query, |Roll { members, answering, fit }| {
             let others =
                 answering.iter().map(|it| &members[*it]).filter(|it| it.name != config.name);
             *self.others.lock() = others.cloned().collect();

@@ -10,7 +10,7 @@ use anyhow::Result;
 use node::slots::SlotStatus;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use source::{Archive, Source};
+pub use source::Source;
 use watch::SlotWatch;
 pub use watch::export as export_slots;
 

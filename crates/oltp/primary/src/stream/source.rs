@@ -8,10 +8,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use base::Lsn;
-use futures::TryStreamExt;
-use futures::stream::BoxStream;
-use logclient::{LogReader, Progress};
-use node::{ClusterConfig, NodeConfig};
+use logclient::{Archive, LogSource, Progress};
+use node::NodeConfig;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::unix::WriteHalf;
 use tokio::net::{UnixListener, UnixStream};
@@ -19,15 +17,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-/// Gives the archived log from a position on, as far as it can just now. An error says that some is lost.
-pub type Archive = fn(ClusterConfig, Lsn) -> BoxStream<'static, Result<Vec<u8>>>;
-
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 const COMMIT_LOOK_EVERY: Duration = Duration::from_millis(1);
-const ARCHIVE_RETRY: Duration = Duration::from_secs(1);
-
-/// A safekeeper that has the log may only have been slow to answer.
-const ARCHIVE_ATTEMPTS: usize = 3;
 
 /// After a small read. A call to a safekeeper for each group of commits would cost more than decoding them.
 const READ_PAUSE: Duration = Duration::from_millis(5);
@@ -79,35 +70,14 @@ struct Decoder<'a> {
 
 impl Decoder<'_> {
     async fn follow(&mut self) -> Result<Infallible> {
-        let mut failures = 0;
+        let mut log = LogSource::new(&self.source.config, self.source.archive, self.at);
         loop {
-            let mut log = LogReader::new(&self.source.config, self.at);
-            while let Ok(chunk) = log.next().await {
-                self.send(&chunk.bytes).await?;
-                if chunk.bytes.len() < SMALL_READ_BYTES {
-                    sleep(READ_PAUSE).await;
-                }
-            }
-            drop(log);
-            let before = self.at;
-            let outcome = self.follow_archive().await;
-            failures = if outcome.is_ok() { 0 } else { failures + 1 };
-            match outcome {
-                Err(error) if failures >= ARCHIVE_ATTEMPTS || error.is::<Gone>() => {
-                    return Err(error);
-                }
-                _ if self.at == before => sleep(ARCHIVE_RETRY).await,
-                _ => {}
+            let bytes = log.next().await?;
+            self.send(&bytes).await?;
+            if bytes.len() < SMALL_READ_BYTES {
+                sleep(READ_PAUSE).await;
             }
         }
-    }
-
-    async fn follow_archive(&mut self) -> Result<()> {
-        let mut pieces = (self.source.archive)(self.source.config.cluster.clone(), self.at);
-        while let Some(piece) = pieces.try_next().await? {
-            self.send(&piece).await?;
-        }
-        Ok(())
     }
 
     /// Only what this term has committed. A deposed primary would read its successor's log by its own catalogs.

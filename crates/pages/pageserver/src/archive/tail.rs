@@ -60,7 +60,7 @@ fn may_pass(error: &anyhow::Error) -> bool {
     let may_pass =
         error.downcast_ref().is_some_and(|it| !matches!(it, object_store::Error::NotFound { .. }));
     if may_pass {
-        tracing::warn!("a replication slot waits for the object store: {error:#}");
+        tracing::warn!("a reader of the log waits for the object store: {error:#}");
     }
     may_pass
 }

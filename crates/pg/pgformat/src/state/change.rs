@@ -22,7 +22,7 @@ const CONTESTED_TAG: &[u8] = b"tidemark.contested\0";
 pub(crate) const SAFE_TAG: &[u8] = b"tidemark.safe\0";
 
 pub(crate) const XLOG_CHECKPOINT_SHUTDOWN: u8 = 0x00;
-const XLOG_CHECKPOINT_ONLINE: u8 = 0x10;
+pub(crate) const XLOG_CHECKPOINT_ONLINE: u8 = 0x10;
 const XLOG_NOOP: u8 = 0x20;
 const XLOG_NEXT_OID: u8 = 0x30;
 const XLOG_SWITCH: u8 = 0x40;
@@ -43,7 +43,7 @@ const MULTIXACT_CREATE: u8 = 0x20;
 const MULTIXACT_TRUNCATE: u8 = 0x30;
 
 const STANDBY_LOCKS: u8 = 0x00;
-const STANDBY_RUNNING_XACTS: u8 = 0x10;
+pub(crate) const STANDBY_RUNNING_XACTS: u8 = 0x10;
 const STANDBY_INVALIDATIONS: u8 = 0x20;
 
 const HEAP2_REWRITE: u8 = 0x00;

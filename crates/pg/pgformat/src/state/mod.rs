@@ -33,6 +33,7 @@ pub use timestamp::Timestamp;
 pub use transactions::{Outcome, Xid, XidStatus};
 
 pub(crate) use change::{CLOG_ZERO_PAGE, OVERWRITTEN_TAG, SAFE_TAG, XLOG_CHECKPOINT_SHUTDOWN};
+pub(crate) use change::{STANDBY_RUNNING_XACTS, XLOG_CHECKPOINT_ONLINE};
 pub(crate) use multixacts::{MEMBERS_DIRECTORY, OFFSETS_DIRECTORY};
 pub(crate) use records::abort;
 pub(crate) use transactions::{PREPARED_DIRECTORY, STATUS_DIRECTORY};
@@ -249,6 +250,12 @@ impl ClusterState {
     /// Whether it may still commit.
     pub fn is_open(&self, xid: Xid) -> bool {
         self.status(xid) == XidStatus::Undecided && !self.is_abandoned(xid)
+    }
+
+    /// All transactions and subtransactions that may still commit, oldest first.
+    pub fn open_xids(&self) -> impl Iterator<Item = Xid> {
+        let all = &self.transactions;
+        all.undecided_from(all.abandoned_before.max(all.oldest))
     }
 
     /// Whether any of these may have committed since an earlier position.

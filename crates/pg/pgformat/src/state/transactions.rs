@@ -42,6 +42,14 @@ impl Xid {
         Xid(self.0.saturating_add(1)).or_next_normal()
     }
 
+    pub(crate) fn previous(self) -> Xid {
+        Xid(self.0.saturating_sub(if self.narrow() > FIRST_NORMAL_XID {
+            1
+        } else {
+            u64::from(self.narrow()) + 1
+        }))
+    }
+
     pub(super) fn or_next_normal(self) -> Xid {
         Xid(self.0 + u64::from(FIRST_NORMAL_XID.saturating_sub(self.narrow())))
     }
@@ -147,11 +155,15 @@ impl Transactions {
 
     /// Those that [`Transactions::abandon_running`] would leave open though nobody carries them on, oldest first.
     pub fn lost_behind_prepared(&self) -> impl Iterator<Item = Xid> {
-        const PER_PAGE: u64 = (PAGE_BYTES * STATUSES_PER_BYTE) as u64;
         let subxids = self.prepared.values().flat_map(|body| prepared_subxids(body));
         let subxids = subxids.filter_map(|narrow| self.widen(u32::from_le_bytes(*narrow)));
         let carried: BTreeSet<_> = subxids.chain(self.prepared.keys().copied()).collect();
-        let first = self.prepared.keys().next().unwrap_or(&self.next).0;
+        let first = *self.prepared.keys().next().unwrap_or(&self.next);
+        self.undecided_from(first).filter(move |xid| !carried.contains(xid))
+    }
+
+    pub fn undecided_from(&self, Xid(first): Xid) -> impl Iterator<Item = Xid> {
+        const PER_PAGE: u64 = (PAGE_BYTES * STATUSES_PER_BYTE) as u64;
         let undecided_in = move |page: u64| {
             let bytes = (page * PER_PAGE..)
                 .step_by(STATUSES_PER_BYTE)
@@ -164,7 +176,6 @@ impl Transactions {
             .filter(move |xid| (first..self.next.0).contains(xid))
             .map(Xid)
             .filter(|&xid| xid == xid.or_next_normal() && self.status(xid) == XidStatus::Undecided)
-            .filter(move |xid| !carried.contains(xid))
     }
 
     /// Returns the page that has been entered, if any.

@@ -34,6 +34,8 @@ pub enum Violation {
     StaleRead,
     /// The same for `latest`.
     StaleLatest,
+    /// And for a read replica.
+    StaleReplica,
     NotSerializable,
     /// An answer at a position lacks an earlier commit or has a later one.
     WrongAtPosition,
@@ -176,7 +178,12 @@ fn violation_in(refusal: &Refusal) -> Option<Violation> {
         "08006" | "08007" | "57P01" | "57P02" | "57P03" => None,
         _ if code.starts_with("53") || code.starts_with("58") => None,
         // The position may be from before the tables were made.
-        "42P01" if is_past || refusal.source == Source::Available => None,
+        "42P01"
+            if is_past
+                || matches!(refusal.source, Source::Available | Source::ReplicaAvailable) =>
+        {
+            None
+        }
         // The probe of the past judges its age.
         "72000" if is_past => None,
         // A writer and the one who clears up after writers race to commit it.

@@ -94,6 +94,7 @@ fn check_freshness(history: &History, truth: &Truth, findings: &mut Findings) {
         let (floors, violation) = match read.source {
             source if is_primary(source) => (&known_on_primaries, Violation::StaleRead),
             Source::Latest => (&known_anywhere, Violation::StaleLatest),
+            Source::Replica => (&known_anywhere, Violation::StaleReplica),
             _ => continue,
         };
         // Within one tick of the clock, either may have come first.

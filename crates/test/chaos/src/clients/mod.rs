@@ -58,6 +58,9 @@ pub struct Endpoints {
     /// An analytic endpoint; may be repeated
     #[arg(long, value_name = "URL")]
     pub olap: Vec<String>,
+    /// A read replica, or the gateway's address for them; may be repeated
+    #[arg(long = "replica", value_name = "URL")]
+    pub replicas: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -239,6 +242,11 @@ impl Clients {
                 tasks.spawn(reader::read(session(url, source), rng()));
             }
         }
+        for url in &endpoints.replicas {
+            for source in [Source::Replica, Source::Replica, Source::ReplicaAvailable] {
+                tasks.spawn(reader::read(session(url, source), rng()));
+            }
+        }
         tasks.spawn(keep_house(session(&endpoints.oltp, Source::Gateway)));
         tasks.spawn(vacuum(session(&endpoints.oltp, Source::Gateway)));
         Ok(Clients { shared, endpoints, tasks, has_shelves: false })
@@ -279,6 +287,9 @@ impl Clients {
         let olap = self.endpoints.olap.iter().map(|url| session(url, Source::Latest));
         self.tasks.spawn(bystander::stand_by(oltp(), olap.collect()));
         self.tasks.spawn(shelves::read(oltp()));
+        for url in &self.endpoints.replicas {
+            self.tasks.spawn(shelves::read(session(url, Source::Replica)));
+        }
         for url in &self.endpoints.olap {
             for source in [Source::Latest, Source::Available, Source::AtPosition] {
                 self.tasks.spawn(shelves::read(session(url, source)));
@@ -325,11 +336,14 @@ impl Clients {
         let recorder = &self.shared.recorder;
 
         let keys = 0..self.shared.hot_keys().end;
-        let analytic_reads = self.endpoints.olap.iter().map(async |url| {
-            let mut session = session(url, Source::Latest);
+        let analytic = self.endpoints.olap.iter().map(|url| (url, Source::Latest));
+        let replicas = self.endpoints.replicas.iter().map(|url| (url, Source::Replica));
+        let analytic_reads = analytic.chain(replicas).map(async |(url, source)| {
+            let mut session = session(url, source);
             let everything = reader::Question { keys: keys.clone(), position: None, totals: true };
             let read = persist(async || reader::query(&mut session, everything.clone()).await);
-            recorder.inspect("an analytic endpoint answers in the end", read.await);
+            let who = if source == Source::Latest { "an analytic endpoint" } else { "a replica" };
+            recorder.inspect(&format!("{who} answers in the end"), read.await);
             if self.has_shelves {
                 let read = shelves::await_latest(&mut session);
                 recorder.inspect("it has the bulk table in the end", read.await);

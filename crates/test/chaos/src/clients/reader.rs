@@ -76,7 +76,7 @@ async fn read_the_past(session: &mut Session, landmark: Landmark, totals: bool) 
 pub async fn query(session: &mut Session, question: Question) -> Result<()> {
     let (shared, source) = (session.shared.clone(), session.source);
     let read_at = match (source, question.position) {
-        (Source::Available, _) => Some("available".to_owned()),
+        (Source::Available | Source::ReplicaAvailable, _) => Some("available".to_owned()),
         (Source::AtPosition, Some(position)) => Some(position.to_string()),
         _ => None,
     };
@@ -87,8 +87,10 @@ pub async fn query(session: &mut Session, question: Question) -> Result<()> {
     let results = session.run(&script(source, &question)).await?;
     match interpret(source, question, sent..shared.recorder.now(), results) {
         Ok(query) => {
-            if source == Source::Latest {
+            if matches!(source, Source::Latest | Source::Replica) {
                 shared.note_served(source, sent);
+            }
+            if source == Source::Latest {
                 // Where one query happened to read, others will be sent to read again.
                 let landmark =
                     |position| Landmark { position, keys: query.keys.clone(), new_at: sent };

@@ -47,7 +47,7 @@ impl Session {
 
     pub async fn try_connect(&mut self) -> Result<()> {
         let mut config: tokio_postgres::Config = self.url.parse()?;
-        if matches!(self.source, Source::Gateway | Source::Primary) {
+        if matches!(self.source, Source::Gateway | Source::Primary | Source::Replica) {
             // A scan would lock the whole of a young table against serializable writers.
             config.options("-c enable_seqscan=off -c jit=off");
         }

@@ -162,7 +162,11 @@ pub async fn potter(mut session: Session, mut rng: StdRng, over: &CancellationTo
 pub(super) async fn read(mut session: Session) {
     let shared = session.shared.clone();
     let mut rng = StdRng::from_os_rng();
-    let mut pace = shared.pace(if session.source == Source::Gateway { 0.2 } else { 2.0 });
+    let mut pace = shared.pace(if matches!(session.source, Source::Gateway | Source::Replica) {
+        0.2
+    } else {
+        2.0
+    });
     while pace.next().await {
         let is_at_position = session.source == Source::AtPosition;
         let landmark = shared.some_landmark(&mut rng).filter(|_| is_at_position);

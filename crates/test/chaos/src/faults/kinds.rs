@@ -17,6 +17,7 @@ pub enum Victim {
     Query,
     Gateway,
     Store,
+    Replica,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -189,6 +190,28 @@ pub(super) const KINDS: &[(Kind, u32, &[Victim])] = &[
     (SlowNode, 3, ANY_NODE),
     (VanishedClient, 2, &[Gateway, Leader]),
     (LostZone, 2, &[Leader]),
+];
+
+/// Those that may hit a read replica. They are drawn apart, so that a seed's other faults stay the same.
+pub(super) const OF_REPLICAS: &[Kind] = &[
+    Kill,
+    Restart,
+    Pause,
+    KillProcess,
+    PauseProcess,
+    EmptyDisk,
+    FlippedBitsAnywhere,
+    NoSpace,
+    HungDisk,
+    ClockJump,
+    Isolation,
+    OneWayPartition,
+    PartialPartition,
+    Delay,
+    Loss,
+    Resets,
+    BlackHole,
+    LostReplies,
 ];
 
 /// As [`KINDS`]. While no other fault is in force, these must not keep a bystander waiting.

@@ -149,7 +149,12 @@ impl Machines {
             let members = self.config.with_role(role);
             members.map(|member| self.config.postgres.url(&member.address)).collect::<Vec<_>>()
         };
+        let mut replicas = urls(Role::ReadReplica);
+        let gateway = self.config.with_role(Role::Gateway).next().filter(|_| !replicas.is_empty());
+        let address = gateway.and_then(|it| self.config.readers_address(it, Role::ReadReplica));
+        replicas.extend(address.map(|it| self.config.postgres.url(&it)));
         Endpoints {
+            replicas,
             oltp: urls(Role::Gateway).remove(0),
             primaries: urls(Role::Primary),
             olap: urls(Role::Query),

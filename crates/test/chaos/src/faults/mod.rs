@@ -90,6 +90,7 @@ fn victim_kind(member: &Member, leader: Option<&Member>) -> Victim {
         Role::Gateway => Victim::Gateway,
         Role::Store => Victim::Store,
         Role::Query => Victim::Query,
+        Role::ReadReplica => Victim::Replica,
     }
 }
 

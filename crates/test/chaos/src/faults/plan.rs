@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use super::kinds::{Fault, JOBS, KINDS};
+use super::kinds::{Fault, JOBS, KINDS, OF_REPLICAS, Victim};
 
 const SPARES: u16 = 8;
 const JOB_LEADS_MAX: Duration = Duration::from_secs(4);
@@ -65,6 +65,20 @@ impl Plan {
                     faults.insert(0, job);
                 }
                 _ => {}
+            }
+        }
+    }
+
+    /// Adds two read replicas, and to half of the episodes a fault of one. The rest is as drawn.
+    pub fn add_replicas(&mut self) {
+        self.shape += " --read-replicas 2";
+        for (number, faults) in &mut self.episodes {
+            let rng = &mut StdRng::seed_from_u64(self.seed.rotate_left(16) ^ u64::from(*number));
+            let kind = *OF_REPLICAS.choose(rng).expect("it is not empty");
+            let mut fault = Fault::draw(&(kind, 1, &[Victim::Replica]), rng);
+            fault.after = faults[0].lasts.mul_f64(rng.random());
+            if rng.random() && faults.iter().all(|it| it.tolerates(&fault) && fault.tolerates(it)) {
+                faults.push(fault);
             }
         }
     }

@@ -89,7 +89,8 @@ impl Strike<'_> {
         let machines = self.machines;
         let safekeepers = self.shuffled(|member| member.role == Role::Safekeeper);
         let primaries = self.shuffled(|member| member.role == Role::Primary);
-        let queries = self.shuffled(|member| member.role == Role::Query);
+        let queries =
+            self.shuffled(|member| matches!(member.role, Role::Query | Role::ReadReplica));
         let (a, others) = safekeepers.split_at(1);
         let (b, c) = others.split_at(others.len() / 2);
         let mut ignorant: Vec<_> = machines.config.with_role(Role::Pageserver).collect();

@@ -1,4 +1,4 @@
-//! `tidemark up --query-nodes`: adds and removes query nodes, while the other nodes run.
+//! `tidemark up --query-nodes` and `--read-replicas`: adds and removes those, while the other nodes run.
 
 use anyhow::Result;
 use node::{ClusterConfig, Member, NodeConfig, Role, processes, roster};
@@ -9,10 +9,15 @@ use crate::progress;
 
 /// The caller holds the cluster's lock, and starts the new nodes.
 ///
-/// A primary must know of every query node that may hold a lease. So a node is stopped before it
+/// A primary must know of every node that may hold a lease. So a node is stopped before it
 /// leaves the others' files, and is in all of them before it starts.
-pub async fn resize(dir: &ClusterDir, cluster: &mut ClusterConfig, count: usize) -> Result<()> {
-    let before = roster::query_nodes(cluster);
+pub async fn resize(
+    dir: &ClusterDir,
+    cluster: &mut ClusterConfig,
+    role: Role,
+    count: usize,
+) -> Result<()> {
+    let before = roster::with_role(cluster, role);
     if before.len() == count {
         return Ok(());
     }
@@ -23,19 +28,20 @@ pub async fn resize(dir: &ClusterDir, cluster: &mut ClusterConfig, count: usize)
         cluster.members.retain(|member| member.name != *name);
     }
     for _ in before.len()..count {
-        let mut names = (1..u32::MAX).map(|number| format!("{}-{number}", Role::Query));
+        let mut names = (1..u32::MAX).map(|number| format!("{role}-{number}"));
         let name = names.find(|name| cluster.member(name).is_err()).unwrap_or_default();
         let (address, admin_address) = free_addresses(cluster)?;
-        cluster.members.push(Member { name, role: Role::Query, address, admin_address, shard: 0 });
+        cluster.members.push(Member { name, role, address, admin_address, shard: 0 });
     }
     let files = cluster.members.iter().map(|member| dir.config_file(&member.name));
     for file in files.filter(|file| file.exists()) {
         let mut config = NodeConfig::load(&file)?;
-        config.cluster.members.retain(|member| member.role != Role::Query);
-        config.cluster.members.extend(cluster.with_role(Role::Query).cloned());
+        config.cluster.members.retain(|member| member.role != role);
+        config.cluster.members.extend(cluster.with_role(role).cloned());
         write_private(&file, toml::to_string(&config)?.as_bytes())?;
     }
     dir.save(cluster)?;
-    progress(format_args!("The number of query nodes goes from {} to {count}.", before.len()));
+    let nodes = if role == Role::Query { "query nodes" } else { "read replicas" };
+    progress(format_args!("The number of {nodes} goes from {} to {count}.", before.len()));
     Ok(())
 }

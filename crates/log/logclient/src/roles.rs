@@ -6,35 +6,53 @@
 use std::convert::Infallible;
 use std::time::{Duration, SystemTime};
 
+use base::Lsn;
 use futures::future::select_ok;
-use logclient::Directory;
 use node::clock::BootTime;
 use node::roles_lease::{self, Grant, LAPSE, Renewal, WATCH_TIME};
 use node::{ClusterConfig, NodeConfig, Role};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::positions::Positions;
+use crate::Directory;
 
 const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// It ends by either clock. A machine that was paused may have only its wall clock put right.
 #[derive(Default)]
-pub struct Lease(Mutex<Option<(BootTime, SystemTime)>>);
+pub struct RolesLease {
+    end: Mutex<Option<(BootTime, SystemTime)>>,
+    tell: Option<Box<dyn Fn(BootTime, SystemTime) + Send + Sync>>,
+}
 
-impl Lease {
-    /// If so, a catalog that is taken after this call lacks no withdrawal that was acknowledged before it.
-    pub fn is_held(&self) -> bool {
-        self.0.lock().is_some_and(|(end, date)| BootTime::now() < end && SystemTime::now() < date)
+/// Returns, with a position, once the node has every commit that was acknowledged before the call. It fails at the deadline.
+pub trait CatchUp: AsyncFn(Instant) -> anyhow::Result<Lsn> {}
+impl<F: AsyncFn(Instant) -> anyhow::Result<Lsn>> CatchUp for F {}
+
+impl RolesLease {
+    /// For a node whose sessions are in other processes. It is told each new end.
+    pub fn telling(tell: impl Fn(BootTime, SystemTime) + Send + Sync + 'static) -> RolesLease {
+        RolesLease { end: Mutex::default(), tell: Some(Box::new(tell)) }
     }
 
-    pub async fn keep(&self, config: &NodeConfig, positions: &Positions) -> Infallible {
+    fn set_end(&self, (end, date): (BootTime, SystemTime)) {
+        *self.end.lock() = Some((end, date));
+        self.tell.iter().for_each(|tell| tell(end, date));
+    }
+
+    /// If so, a catalog that is taken after this call lacks no withdrawal that was acknowledged before it.
+    pub fn is_held(&self) -> bool {
+        self.end.lock().is_some_and(|(end, date)| BootTime::now() < end && SystemTime::now() < date)
+    }
+
+    pub async fn keep(&self, config: &NodeConfig, catch_up: impl CatchUp) -> Infallible {
+        let catch_up = &catch_up;
         // A leader assumes no more than it would grant, and nothing of a node that it does not know.
         let last_granted = &Mutex::new(Grant::default());
         loop {
             let renewed = async {
-                while self.renew(config, positions, last_granted).await.is_err() {
+                while self.renew(config, catch_up, last_granted).await.is_err() {
                     sleep(RETRY_INTERVAL).await;
                 }
             };
@@ -43,7 +61,7 @@ impl Lease {
                 loop {
                     sleep(WATCH_TIME).await;
                     let length = last_granted.lock().length;
-                    self.take_if_leaderless(&config.cluster, positions, length).await;
+                    self.take_if_leaderless(&config.cluster, catch_up, length).await;
                 }
             };
             tokio::select! {
@@ -56,7 +74,7 @@ impl Lease {
     async fn take_if_leaderless(
         &self,
         cluster: &ClusterConfig,
-        positions: &Positions,
+        catch_up: &impl CatchUp,
         length: Duration,
     ) {
         // The leader's clock may be a tenth slower.
@@ -64,9 +82,9 @@ impl Lease {
         let length = cluster.lease + lapse + length;
         let end = (BootTime::now() + length, SystemTime::now() + length);
         if Directory::of(cluster).stays_leaderless(lapse).await
-            && positions.latest(Instant::now() + LAPSE).await.is_ok()
+            && catch_up(Instant::now() + LAPSE).await.is_ok()
         {
-            *self.0.lock() = Some(end);
+            self.set_end(end);
         }
     }
 
@@ -74,11 +92,11 @@ impl Lease {
     async fn renew(
         &self,
         config: &NodeConfig,
-        positions: &Positions,
+        catch_up: &impl CatchUp,
         last_granted: &Mutex<Grant>,
     ) -> anyhow::Result<()> {
         let (cluster, current_at) = (&config.cluster, BootTime::now());
-        let position = positions.latest(Instant::now() + CATCH_UP_WAIT_MAX).await?.position;
+        let position = catch_up(Instant::now() + CATCH_UP_WAIT_MAX).await?;
         // Counted from when it was current, so a node that is behind cannot keep a withdrawal waiting.
         let (asked_at, date) = (BootTime::now(), SystemTime::now());
         let length = cluster.query.roles_age_max.saturating_sub(asked_at.since(current_at));
@@ -93,7 +111,7 @@ impl Lease {
         }));
         anyhow::ensure!(!asking.is_empty(), "there is no primary");
         let ((leader, grant), _) = select_ok(asking).await?;
-        *self.0.lock() = Some((asked_at + grant.length, date + grant.length));
+        self.set_end((asked_at + grant.length, date + grant.length));
         *last_granted.lock() = grant;
         roles_lease::watch(cluster, leader, position).await
     }

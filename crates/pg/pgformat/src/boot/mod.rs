@@ -3,6 +3,8 @@
 //! It is what a clean shutdown at that position would have left, had every running transaction been
 //! rolled back: one more checkpoint in the log, and a control file that points at it.
 
+mod replica;
+
 use std::collections::BTreeSet;
 
 use base::{ClusterId, Lsn};
@@ -17,6 +19,8 @@ use crate::sealed::{DecodeError, Seal};
 use crate::state::{self, ClusterState, Slots};
 use crate::wal::{self, Encoder, LOG_PAGE_BYTES, LogEnd, SEGMENT_BYTES};
 use crate::{PAGE_BYTES, Version};
+
+pub use replica::OPEN_XIDS_MAX;
 
 const SEAL: Seal = Seal { what: "boot state", magic: *b"TMbt", format: state::FORMAT };
 
