@@ -286,7 +286,7 @@ bench-queries: build
 	dir=$$(mktemp -d); trap 'target/release/tidemark down --now --dir $$dir/cluster; rm -rf $$dir' EXIT; \
 	scripts/python crates/test/benchmarks/queries.py target/release/tidemark $$dir/cluster $(BOOKINGS)
 
-# TPC-H, TPC-DS and ordinary queries beside DuckDB. About half an hour, and 60 GB of disk.
+# TPC-H, TPC-DS, ordinary and untuned queries beside DuckDB. About half an hour, and 60 GB of disk.
 # ARGS picks suites, scales and queries: ARGS="tpch=1 tpcds=1 --only 1,18".
 .PHONY: bench-suites
 bench-suites: build

@@ -1,4 +1,4 @@
-"""TPC-H, TPC-DS and ordinary queries of Kestrel's tables, on a query node and in DuckDB, in turn.
+"""TPC-H, TPC-DS, ordinary queries of Kestrel's tables and untuned ones of others, on a query node and in DuckDB, in turn.
 
 Each suite gets a cluster in DIR, unless it has one. Its rows are loaded and put in files, and then one in a hundred
 is written anew. DuckDB reads the same rows from plain Parquet, and from its own tables in memory. No totals are kept,
@@ -28,6 +28,8 @@ import psycopg
 
 BENCH = Path(__file__).parents[3] / "bench"
 LOAD_ROWS = 500_000
+OWN_SUITES = ("ordinary", "untuned")
+POSTGRESQL_TYPES = {"DOUBLE": "float8", "JSON": "jsonb"}
 Rows = list[tuple[Any, ...]]
 
 
@@ -60,21 +62,26 @@ class Suite:
 
     def duck(self) -> duckdb.DuckDBPyConnection:
         duck = duckdb.connect(config={"threads": len(os.sched_getaffinity(0))})
-        if self.name != "ordinary":
+        if self.name not in OWN_SUITES:
             package = Path(importlib.import_module(f"duckdb_extension_{self.name}").__path__[0])
             duck.execute(f"LOAD '{next(package.rglob('*.duckdb_extension'))}'")
         return duck.execute("""SET parquet_metadata_cache = true; SET enable_progress_bar = false; SET TimeZone = 'UTC';
                                SET default_null_order = 'nulls_last_on_asc_first_on_desc'""")
 
-    def generate_tpc(self) -> None:
+    def generate(self) -> None:
+        """The scale of the untuned suite is in millions of shipments."""
         with self.duck() as duck:
-            duck.execute(f"CALL {'dbgen' if self.name == 'tpch' else 'dsdgen'}(sf = {self.scale})")
+            if self.name == "untuned":
+                tables = (BENCH / "suites/untuned_tables.sql").read_text()
+                duck.execute(tables.replace(":rows", str(int(float(self.scale) * 1e6))))
+            else:
+                duck.execute(f"CALL {'dbgen' if self.name == 'tpch' else 'dsdgen'}(sf = {self.scale})")
             for (table,) in duck.execute("SHOW TABLES").fetchall():
                 duck.execute(f"COPY {table} TO '{self.home / table}.parquet'")
 
-    def load_tpc(self) -> None:
+    def load_generated(self) -> None:
         if not any(self.home.glob("*.parquet")):
-            self.generate_tpc()
+            self.generate()
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(self.copy_in, sorted(self.home.glob("*.parquet"), key=os.path.getsize, reverse=True)))
 
@@ -82,7 +89,8 @@ class Suite:
         """By one writer, so that the rows keep their order."""
         duck, csv = duckdb.connect(), file.with_suffix(".csv")
         with self.connect("oltp_url") as rows:
-            columns = ", ".join(f"{it[0]} {it[1]}" for it in duck.execute(f"DESCRIBE FROM '{file}'").fetchall())
+            described = duck.execute(f"DESCRIBE FROM '{file}'").fetchall()
+            columns = ", ".join(f"{name} {POSTGRESQL_TYPES.get(kind, kind)}" for name, kind, *_ in described)
             rows.execute(f"CREATE TABLE {file.stem} ({columns})")
             for first in range(0, duck.execute(f"SELECT count(*) FROM '{file}'").fetchall()[0][0], LOAD_ROWS):
                 duck.execute(f"""COPY (SELECT * FROM '{file}' WHERE file_row_number >= {first}
@@ -117,7 +125,7 @@ class Suite:
         self.tidemark("up", "--detach", "--port", self.options.port, *engine, *sizes, *single)
         if not is_new:
             return
-        self.load_kestrel() if self.name == "ordinary" else self.load_tpc()
+        self.load_kestrel() if self.name == "ordinary" else self.load_generated()
         self.tidemark("checkpoint", "--compact")
         with self.connect("oltp_url") as rows:
             for file in self.home.glob("*.parquet"):
@@ -135,8 +143,8 @@ class Suite:
                 shutil.rmtree(self.home)
 
     def queries(self) -> list[tuple[str, str]]:
-        if self.name == "ordinary":
-            found = re.findall(r"-- (\w+)\n(.*?);", (BENCH / "suites/ordinary.sql").read_text(), re.DOTALL)
+        if self.name in OWN_SUITES:
+            found = re.findall(r"-- (\w+)\n(.*?);", (BENCH / f"suites/{self.name}.sql").read_text(), re.DOTALL)
         else:
             found = self.duck().execute(f"SELECT query_nr::text, query FROM {self.name}_queries()").fetchall()
         return [it for it in found if not self.options.only or it[0] in self.options.only.split(",")]
@@ -241,7 +249,7 @@ def arguments(description: str, suites: list[str]) -> argparse.ArgumentParser:
 
 
 def main() -> None:
-    options = arguments(__doc__, ["tpch=10", "tpcds=3", "ordinary=10"]).parse_intermixed_args()
+    options = arguments(__doc__, ["tpch=10", "tpcds=3", "ordinary=10", "untuned=4"]).parse_intermixed_args()
     lines, bad = ["\nTidemark over DuckDB: geometric mean; totals; queries over twice; the worst"], []
     for suite in (Suite(options, spec) for spec in options.suites):
         with suite.running():

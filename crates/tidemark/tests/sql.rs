@@ -57,6 +57,29 @@ async fn scripts_get_the_same_answers() {
     assert!(differences.is_empty(), "{}", differences.join("\n"));
 }
 
+/// Has whatever a script writes put in files before it asks.
+struct FromFiles<'a>(&'a Cluster, &'a Client);
+
+impl Endpoint for FromFiles<'_> {
+    async fn ask(&mut self, sql: &str) -> differential::Answer {
+        self.1.ask(sql).await
+    }
+
+    async fn catch_up(&mut self, _: &Client) {
+        self.0.checkpoint().await;
+    }
+}
+
+/// Only a file has dictionaries, and values that none but dead rows have.
+#[tokio::test]
+async fn shortcuts_get_the_same_answers_from_files() {
+    let cluster = Cluster::start_engine_alone(&[]).await;
+    let (rows, columns) = endpoints(&cluster, "postgres").await;
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../olap/sql/tests/sql/shortcuts.sql");
+    let differences = run_script(script.as_ref(), &rows, &mut FromFiles(&cluster, &columns)).await;
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
 #[tokio::test]
 async fn generated_queries_get_the_same_answers() {
     let cluster = Cluster::start_engine_alone(&[]).await;

@@ -518,6 +518,7 @@ impl Plan {
         session: &Arc<Session>,
     ) -> Result<Plan> {
         optimized.plans().for_each(|plan| totals::push(plan, session));
+        optimized.plans().for_each(crate::plan::finish);
         let mut lowering = Lowering::new(session.clone());
         let logical = lowering.plan(&optimized).map_err(from_planning)?;
         Ok(Plan { columns, logical, rows: lowering.rows })

@@ -21,8 +21,8 @@ use super::withheld::Whole;
 use super::{BATCH_ROWS, Selection, TableScan};
 use crate::tail::Part;
 
-/// With more, a whole row group of them is too much for each thread to hold.
-const WHOLE_COLUMNS_MAX: usize = 24;
+/// With more, a whole row group is too much for each thread to hold.
+const WHOLE_ROW_BYTES_MAX: usize = 384;
 /// A filter tests about so many rows in place, in the time that it takes to pick one out.
 const ROWS_TESTED_FOR_ONE_PICKED: usize = 32;
 
@@ -122,10 +122,17 @@ impl Block {
     ) -> Result<BlockValues> {
         let batches: BlockValues = match &self {
             _ if selected.count_set_bits() == 0 => Box::new(std::iter::empty()),
-            Block::Stored(file, section) if table.columns.len() > WHOLE_COLUMNS_MAX => Box::new(
-                quota::shared(file.read_selected(*section, &table.columns, selected, BATCH_ROWS))
+            Block::Stored(file, section) if row_bytes(&table.columns) > WHOLE_ROW_BYTES_MAX => {
+                Box::new(
+                    quota::shared(file.read_selected(
+                        *section,
+                        &table.columns,
+                        selected,
+                        BATCH_ROWS,
+                    ))
                     .await?,
-            ),
+                )
+            }
             _ => {
                 let loaded = self.load(&table.columns, table).await?;
                 if is_sparse(&selected) {
@@ -167,6 +174,15 @@ impl Block {
     }
 }
 
+/// As they are likely to be held. A short decimal's codes take at most four bytes, unless its values lie far apart.
+fn row_bytes(columns: &[Column]) -> usize {
+    let bytes = |column: &Column| match column.pg_type.decimal() {
+        Some((..=18, _)) => 8,
+        _ => column.pg_type.arrow().primitive_width().unwrap_or(16),
+    };
+    columns.iter().map(bytes).sum()
+}
+
 fn plain(whole: &ArrayRef) -> Arc<Packed> {
     let slice = |at| whole.slice(at, BATCH_ROWS.min(whole.len() - at));
     Packed::Plain((0..whole.len()).step_by(BATCH_ROWS).map(slice).collect()).into()
@@ -185,7 +201,8 @@ fn in_batches(rows: BooleanBuffer) -> impl Iterator<Item = (usize, BooleanBuffer
 
 fn passing(filter: &RowFilter, arrays: Vec<ArrayRef>) -> Result<BooleanBuffer> {
     let rows = RecordBatch::try_new(filter.schema.clone(), arrays)?;
-    let passes = filter.test.evaluate(&rows)?.into_array(rows.num_rows())?;
+    let passes = filter.test.evaluate(&rows).map_err(sql::from_datafusion)?;
+    let passes = passes.into_array(rows.num_rows())?;
     let holds = passes.as_boolean().values();
     Ok(passes.nulls().map_or_else(|| holds.clone(), |known| holds & known.inner()))
 }
@@ -202,7 +219,10 @@ impl Loaded {
         {
             let values = coded.values()?;
             let values = self.conformed(values.len(), |_| Ok(values.clone()))?;
-            return Ok(coded.narrow(selected, &passing(filter, values)?));
+            // A function may refuse a value that only dead rows have.
+            if let Ok(passing) = passing(filter, values) {
+                return Ok(coded.narrow(selected, &passing));
+            }
         }
         let mut narrowed = BooleanBufferBuilder::new(selected.len());
         if selected.count_set_bits() <= selected.len() / ROWS_TESTED_FOR_ONE_PICKED {
@@ -215,8 +235,10 @@ impl Loaded {
                 narrowed.append_buffer(&selected);
                 continue;
             }
-            let arrays = self.arrays(batch, selected.len(), None)?;
-            if arrays.iter().all(|array| Withheld::rows(array).is_empty()) {
+            if (!filter.is_slow || selected.count_set_bits() == selected.len())
+                && let arrays = self.arrays(batch, selected.len(), None)?
+                && arrays.iter().all(|array| Withheld::rows(array).is_empty())
+            {
                 narrowed.append_buffer(&(&selected & &passing(filter, arrays)?));
                 continue;
             }

@@ -21,10 +21,12 @@ pub struct RowFilter {
     pub test: Arc<dyn PhysicalExpr>,
     /// What every row meets that fails it. Where statistics rule that out, it need not be tried.
     pub failing: Conditions,
+    /// It calls a function, and so is worth sparing each row that has been ruled out.
+    pub is_slow: bool,
 }
 
 impl RowFilter {
-    /// It is tried on dead rows too. That does no harm, since comparing cannot fail.
+    /// It may be tried on the values of dead rows too, so it must not be one that can fail.
     pub fn new(filter: &Expr, table: &TableScan) -> Result<RowFilter> {
         let names = filter.column_refs();
         let is_read = |column: &&Column| names.iter().any(|it| it.name == column.name);
@@ -43,7 +45,9 @@ impl RowFilter {
             &ExecutionProps::new(),
             &Default::default(),
         )?;
-        Ok(RowFilter { columns, schema, test, failing: table.conditions(&[failing(filter, &[])]) })
+        let is_slow = filter.exists(|part| Ok(matches!(part, Expr::ScalarFunction(_))))?;
+        let failing = table.conditions(&[failing(filter, &[])]);
+        Ok(RowFilter { columns, schema, test, failing, is_slow })
     }
 }
 

@@ -225,7 +225,7 @@ fn avg(input: &Input, ty: &PgType) -> Result<Scalar> {
         let kernel = kernel!(|call| (sum: Interval, count: Int8) super::interval::divide(call, sum, count as f64)?);
         return Ok(Scalar::call("avg", kernel, vec![sum, count], ty.clone()));
     }
-    let kernel = kernel!(|call| (sum: Numeric, count: Int8) sum.divide(&count.into())?);
+    let kernel = kernel!(|call| (sum: PlainNumeric, count: Int8) sum.divide(&count.into())?);
     Ok(Scalar::total("avg", kernel, vec![cast::convert(sum, ty)?, count], ty.clone()).strict())
 }
 
@@ -238,6 +238,12 @@ fn extreme(input: &Input, ty: &PgType, greatest: bool) -> Result<Scalar> {
             return Err(
                 SqlState::UNDEFINED_FUNCTION.error(format!("there is no min or max of {held}"))
             );
+        }
+        // DataFusion has no quick way for groups of booleans.
+        PgType::Bool => {
+            let number =
+                Input { arguments: vec![cast::convert(value, &PgType::Int4)?], ..input.clone() };
+            extreme(&number, &PgType::Int4, greatest)?
         }
         _ if compare::is_own_key(&held) && collated.is_deterministic() => {
             let found =

@@ -3,7 +3,7 @@
 use num_traits::Float;
 use types::{Error, PgType, Result, SqlState};
 
-use super::{Declared, Function, Table, decimal, functions, kernel};
+use super::{Declared, Function, Table, decimal, functions, kernel, short};
 
 macro_rules! integer_operators {
     ($table:ident, $rust:ty, $result:ident, $name:literal: $(($left:ident, $right:ident)),+) => {
@@ -59,12 +59,12 @@ pub fn register(table: &mut Table) {
         #[total] "<<"(a: Int8, by: Int4) -> Int8 = a.wrapping_shl(by as u32);
         #[total] ">>"(a: Int8, by: Int4) -> Int8 = a.wrapping_shr(by as u32);
 
-        "/"(a: Numeric, b: Numeric) -> Numeric = a.divide(&b)?;
         "%" | "mod"(a: Numeric, b: Numeric) -> Numeric = a.remainder(&b)?;
         #[total] "+"(a: Numeric) -> Numeric = a;
     }
 
     const NUMERIC: Declared = Declared::Exact(PgType::NUMERIC);
+    table.add(&["/"], Function::new(vec![NUMERIC; 2], NUMERIC, short::divide).strict());
     let operator = |expansion| Function::expanding(vec![NUMERIC; 2], NUMERIC, expansion);
     table.add(&["+"], operator(|operands, _| Ok(decimal::add(operands).strict())));
     table.add(&["-"], operator(|operands, _| Ok(decimal::subtract(operands).strict())));

@@ -1,5 +1,6 @@
 //! Conversions between types, and which of them happen without being asked for.
 
+use std::fmt::Write;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, PrimitiveArray};
@@ -11,7 +12,7 @@ use types::time::*;
 use types::{ArrayType, DECIMAL_NAN, Error, Numeric, PgType, Result, SqlState, Value, text};
 
 use super::arithmetic::{checked_float, fits};
-use super::{Call, Kernel, decimal, decimals, kernel, named_cast};
+use super::{Call, Kernel, decimal, decimals, kernel, named_cast, short};
 use crate::plan::{Op, Scalar, fold::fold};
 
 /// The name of every conversion that keeps order and equality, and that a comparison may undo.
@@ -97,7 +98,7 @@ pub fn reform(value: Scalar, ty: &PgType) -> Scalar {
         (DataType::Decimal128(..), DataType::Decimal128(..)) => {
             Scalar::total(WIDEN, rescale, vec![value], ty.clone()).strict()
         }
-        _ => Scalar::total("reform", kernel!(|call| (n: Numeric) n), vec![value], ty.clone()),
+        _ => Scalar::total("reform", short::reform, vec![value], ty.clone()),
     }
 }
 
@@ -230,6 +231,11 @@ fn numeric_to_float(number: &Numeric) -> Result<f64> {
     }
 }
 
+fn digits(call: &Call) -> Result<ArrayRef> {
+    let numbers = call.argument::<super::form::Int8>(0);
+    super::texts(call, |row, text| write!(text, "{}", numbers.get(row)?).map_err(Error::internal))
+}
+
 /// The longest prefix that a `name` holds.
 pub fn clip_name(text: &str) -> &str {
     &text[..text.floor_char_boundary(63)]
@@ -280,7 +286,10 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
         (Numeric(_), Float4) => {
             kernel!(|call| (n: Numeric) text::parse_float::<f32>(&n.to_string(), "real")?)
         }
-        (Numeric(_), Float8) => kernel!(|call| (n: Numeric) numeric_to_float(&n)?),
+        (Numeric(_), Float8) if value.ty.decimal().is_some() => {
+            return total(value, short::to_float);
+        }
+        (Numeric(_), Float8) => kernel!(|call| (n: PlainNumeric) numeric_to_float(&n)?),
         (Int2, Oid) => return via(value, Int4),
         (Int4, Oid) => return total(value, kernel!(|call| (n: Int4) n.cast_unsigned())),
         (Int8, Oid) => kernel!(|call| (n: Int8) fits(u32::try_from(n).ok(), "OID")?),
@@ -325,6 +334,7 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
         (Bool, Text | Varchar(_) | Bpchar(_)) => {
             return total(value, kernel!(|call| (b: Bool) if b { "true" } else { "false" }));
         }
+        (Int2 | Int4 | Int8, Text | Varchar(_)) => return total(convert(value, &Int8)?, digits),
         (Bpchar(_), Text | Varchar(_)) => {
             return total(value, kernel!(|call| (text: Text) text.trim_end_matches(' ')));
         }

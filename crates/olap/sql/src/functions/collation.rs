@@ -7,7 +7,7 @@ use locale::Case;
 use types::{Collation, Error, PgType, Result, Value};
 
 use super::collator::Collator;
-use super::{Call, Declared, Function, Kernel, Table, kernel};
+use super::{Call, Declared, Function, Kernel, Table, form, kernel, texts};
 use crate::Session;
 use crate::plan::{Collated, Comparison, Op, Scalar};
 
@@ -113,5 +113,6 @@ fn cased(name: &'static str, kernel: Kernel, text: Scalar) -> Result<Scalar> {
 
 fn change(call: &Call, case: Case) -> Result<ArrayRef> {
     let (collator, call) = (Collator::of_call(call)?, &call.without_last());
-    kernel!(|call| (text: Text) collator.change_case(text, case))(call)
+    let given = call.argument::<form::Text>(0);
+    texts(call, |row, changed| given.get(row).map(|text| collator.change_case(text, case, changed)))
 }

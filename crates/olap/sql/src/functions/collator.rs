@@ -164,11 +164,15 @@ impl Collator {
         Ok(())
     }
 
-    pub fn change_case(&self, text: &str, case: Case) -> String {
-        match case {
-            Case::Lower if self.has_usual_ascii() && text.is_ascii() => text.to_ascii_lowercase(),
-            Case::Upper if self.has_usual_ascii() && text.is_ascii() => text.to_ascii_uppercase(),
-            _ => self.open.locale.change_case(text, case),
-        }
+    /// `changed` must be empty.
+    #[inline]
+    pub fn change_case(&self, text: &str, case: Case, changed: &mut String) {
+        let change = match case {
+            Case::Lower if self.has_usual_ascii() && text.is_ascii() => str::make_ascii_lowercase,
+            Case::Upper if self.has_usual_ascii() && text.is_ascii() => str::make_ascii_uppercase,
+            _ => return *changed = self.open.locale.change_case(text, case),
+        };
+        changed.push_str(text);
+        change(changed);
     }
 }

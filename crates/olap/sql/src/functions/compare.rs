@@ -10,7 +10,9 @@ use types::named::{self, Kind};
 use types::{Collation, Error, PgType, Result, SqlState, Value};
 
 use super::sortable::{Order, invert, sortable};
-use super::{Call, Declared, Function, Table, cast, collation, decimal, decimals, form, kernel};
+use super::{
+    Call, Declared, Function, Table, cast, collation, decimal, decimals, form, kernel, short,
+};
 use crate::plan::{Collated, Comparison, Direction, Op, Scalar, SortKey};
 
 fn count_nulls(call: &Call, are_null: bool) -> Result<ArrayRef> {
@@ -73,8 +75,7 @@ pub fn compare(comparison: Comparison, operands: Vec<Scalar>) -> Result<Scalar> 
         _ => a.plain(),
     };
     if ordered && common == PgType::NUMERIC {
-        let kernel = kernel!(|call| (a: Numeric, b: Numeric) a.compare(&b) as i64);
-        return Ok(Scalar::total("compare", kernel, operands, PgType::Int8)
+        return Ok(Scalar::total("compare", short::compare, operands, PgType::Int8)
             .compare(comparison, Scalar::int8(0)));
     }
     let mut keys = vec![];
@@ -104,6 +105,10 @@ pub fn equality_key(value: Scalar) -> Result<Scalar> {
         && collation::known(&collated)?.is_some_and(Collation::sorts_by_bytes)
     {
         return Ok(value);
+    }
+    if matches!(value.ty, PgType::Numeric(_)) {
+        return Ok(Scalar::total("equality_key", short::trim_scale, vec![value], PgType::NUMERIC)
+            .relabel(PgType::Bytea));
     }
     key_of(value, &collated)
 }

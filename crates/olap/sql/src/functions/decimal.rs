@@ -2,15 +2,13 @@
 //!
 //! Sums and products have a display scale that follows from their operands' scales, and a length
 //! that their operands' lengths bound. While that bound is 38 digits they need no checks. Beyond
-//! it they are tried in 64 bits, since values are seldom as long as their types allow.
+//! it they are tried as [`short`] ones, since values are seldom as long as their types allow.
 
-use std::sync::Arc;
-
-use datafusion::arrow::array::{ArrayRef, AsArray, BinaryViewArray};
+use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::datatypes::Decimal128Type;
 use types::{DECIMAL_NAN, Numeric, NumericShape, PgType, Result};
 
-use super::{Call, Form, Kernel, decimals, form, kernel};
+use super::{Call, Kernel, decimals, short};
 use crate::plan::Scalar;
 
 /// The type of an expression whose values all have this scale and at most this many digits.
@@ -43,32 +41,14 @@ pub fn covering(a: &PgType, b: &PgType, carry: u16) -> PgType {
 
 pub fn add(operands: Vec<Scalar>) -> Scalar {
     match covering(&operands[0].ty, &operands[1].ty, 1) {
-        PgType::Numeric(None) => {
-            let kernel = |call: &Call| {
-                checked(
-                    call,
-                    |a, b| at_one_scale(a, b, i64::checked_add),
-                    kernel!(|call| (a: Numeric, b: Numeric) a.add(&b)?),
-                )
-            };
-            Scalar::call("+", kernel, operands, PgType::NUMERIC)
-        }
+        PgType::Numeric(None) => Scalar::call("+", short::add, operands, PgType::NUMERIC),
         ty => Scalar::total("+", |call| aligned(call, i128::wrapping_add), operands, ty),
     }
 }
 
 pub fn subtract(operands: Vec<Scalar>) -> Scalar {
     match covering(&operands[0].ty, &operands[1].ty, 1) {
-        PgType::Numeric(None) => {
-            let kernel = |call: &Call| {
-                checked(
-                    call,
-                    |a, b| at_one_scale(a, b, i64::checked_sub),
-                    kernel!(|call| (a: Numeric, b: Numeric) a.subtract(&b)?),
-                )
-            };
-            Scalar::call("-", kernel, operands, PgType::NUMERIC)
-        }
+        PgType::Numeric(None) => Scalar::call("-", short::subtract, operands, PgType::NUMERIC),
         ty => Scalar::total("-", |call| aligned(call, i128::wrapping_sub), operands, ty),
     }
 }
@@ -76,16 +56,7 @@ pub fn subtract(operands: Vec<Scalar>) -> Scalar {
 pub fn multiply(operands: Vec<Scalar>) -> Scalar {
     let both = digits(&operands[0].ty).zip(digits(&operands[1].ty));
     match both.map_or(PgType::NUMERIC, |(a, b)| shaped(a.0 + a.1 + b.0 + b.1, a.1 + b.1)) {
-        PgType::Numeric(None) => {
-            let kernel = |call: &Call| {
-                checked(
-                    call,
-                    short_product,
-                    kernel!(|call| (a: Numeric, b: Numeric) a.multiply(&b)?),
-                )
-            };
-            Scalar::call("*", kernel, operands, PgType::NUMERIC)
-        }
+        PgType::Numeric(None) => Scalar::call("*", short::multiply, operands, PgType::NUMERIC),
         ty => Scalar::total("*", |call| combine(call, i128::wrapping_mul), operands, ty),
     }
 }
@@ -94,45 +65,6 @@ pub fn multiply(operands: Vec<Scalar>) -> Scalar {
 pub fn signed(name: &'static str, kernel: Kernel, operand: Vec<Scalar>) -> Scalar {
     let ty = covering(&operand[0].ty, &operand[0].ty, 0);
     Scalar::total(name, kernel, operand, ty)
-}
-
-/// Units and a scale.
-type Short = (i64, u16);
-
-/// By `operation`, unless that fails for some row or a value is long. The batch then goes to `exact`.
-fn checked(
-    call: &Call,
-    operation: impl Fn(Short, Short) -> Option<Short>,
-    exact: Kernel,
-) -> Result<ArrayRef> {
-    let [a, b] = [0, 1].map(|at| {
-        let values = form::Numeric::open(&call.arguments[at], &call.types[at]);
-        let row_mask = if call.arguments[at].len() == call.rows { usize::MAX } else { 0 };
-        move |row: usize| {
-            values.small(row & row_mask).and_then(|it| Some((it.0.try_into().ok()?, it.1)))
-        }
-    });
-    let (nulls, mut views) = (call.nulls(), Vec::with_capacity(call.rows));
-    for row in 0..call.rows {
-        views.push(match a(row).zip(b(row)).and_then(|(a, b)| operation(a, b)) {
-            Some((units, scale)) => Numeric::view(units, scale),
-            None if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) => 0,
-            None => return exact(call),
-        });
-    }
-    Ok(Arc::new(BinaryViewArray::new(views.into(), vec![], nulls)))
-}
-
-#[inline]
-fn at_one_scale(a: Short, b: Short, operation: impl Fn(i64, i64) -> Option<i64>) -> Option<Short> {
-    let scale = a.1.max(b.1);
-    let shifted = |(units, own): Short| units.checked_mul(10i64.checked_pow((scale - own).into())?);
-    Some((operation(shifted(a)?, shifted(b)?)?, scale))
-}
-
-#[inline]
-fn short_product(a: Short, b: Short) -> Option<Short> {
-    a.0.checked_mul(b.0).zip(a.1.checked_add(b.1).filter(|scale| *scale <= Numeric::SCALE_MAX))
 }
 
 fn aligned(call: &Call, operation: impl Fn(i128, i128) -> i128) -> Result<ArrayRef> {

@@ -12,6 +12,7 @@ use types::{Array, DECIMAL_NAN, Error, Interval, Numeric, PgType, Result, Value}
 
 use super::arithmetic::{add_floats, checked_float, fits};
 use super::compare::float_key;
+use super::short::{self, POWERS_OF_TEN};
 use super::{Call, Form, form};
 use crate::Session;
 
@@ -204,7 +205,7 @@ reduction!(BitAnd(i64), Int8, "bit_and", ordered: false, |a, b| a & b);
 reduction!(BitOr(i64), Int8, "bit_or", ordered: false, |a, b| a | b);
 reduction!(BitXor(i64), Int8, "bit_xor", ordered: false, |a, b| a ^ b);
 
-/// The sum of any numerics. It is added to in place for as long as 128 bits and one scale will do.
+/// The sum of any numerics. It is added to in place for as long as 128 bits and its scale will do.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NumericSum(Option<Numeric>);
 
@@ -212,11 +213,16 @@ impl Fold for NumericSum {
     const NAME: &'static str = "sum_numeric";
 
     fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()> {
+        if let Some(sums) = short::sums(states.len(), groups, call) {
+            return states.iter_mut().zip(sums).try_for_each(|(state, sum)| state.merge(Self(sum)));
+        }
         let values = form::Numeric::open(&call.arguments[0], &call.types[0]);
         each_row(states, groups, call, |state, row| {
             if let Some(Numeric::Small { units: sum, scale }) = &mut state.0
-                && let Some((units, _)) = values.small(row).filter(|(_, own)| own == scale)
-                && let Some(greater) = sum.checked_add(units)
+                && let Some((units, own)) = values.small(row)
+                && let Some(power) = POWERS_OF_TEN.get(usize::from(scale.wrapping_sub(own)))
+                && (own == *scale || i64::try_from(units).is_ok())
+                && let Some(greater) = sum.checked_add(units * i128::from(*power))
             {
                 *sum = greater;
                 return Ok(());
@@ -440,6 +446,7 @@ impl Moments {
         Moments { count, x, y, xx, yy, xy }
     }
 
+    #[inline]
     fn add(&mut self, y: f64, x: f64) -> Result<()> {
         let before = *self;
         (self.count, self.x, self.y) = (self.count + 1.0, self.x + x, self.y + y);
@@ -461,6 +468,7 @@ impl Moments {
     }
 
     /// With one variable PostgreSQL divides, where with two it multiplies by the inverse.
+    #[inline]
     fn add_single(&mut self, x: f64) -> Result<()> {
         let (count, finite) = (self.count, self.x.is_finite() && x.is_finite());
         (self.count, self.x) = (count + 1.0, checked_float(self.x + x, !finite, true)?);
@@ -482,8 +490,14 @@ impl Fold for Moments {
     fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()> {
         let columns: Vec<&[f64]> =
             call.arguments.iter().map(|a| form::Float8::open(a, &PgType::Float8)).collect();
+        let seconds = call.arguments.get(1).and_then(|it| it.nulls());
         match columns[..] {
-            [y, x] => each_row(states, groups, call, |state, row| state.add(y[row], x[row])),
+            [y, x] => each_row(states, groups, call, |state, row| {
+                match seconds.is_none_or(|it| it.is_valid(row)) {
+                    true => state.add(y[row], x[row]),
+                    false => Ok(()),
+                }
+            }),
             _ => each_row(states, groups, call, |state, row| state.add_single(columns[0][row])),
         }
     }

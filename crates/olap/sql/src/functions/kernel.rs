@@ -4,10 +4,11 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, Decimal128Array, PrimitiveArray,
-    StringViewArray,
+    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, Decimal128Array, FixedSizeBinaryArray,
+    PrimitiveArray, StringViewArray, StringViewBuilder,
 };
-use datafusion::arrow::buffer::NullBuffer;
+use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
+use datafusion::arrow::compute::nullif;
 use datafusion::arrow::datatypes::*;
 use types::{ColumnBuilder, Error, Interval, Numeric, PgType, Result, TimeTz, Value};
 
@@ -85,7 +86,7 @@ impl<'a, F: Form> Argument<'a, F> {
     #[inline]
     pub fn get(&self, row: usize) -> Result<F::Item<'a>> {
         // What takes more than a word may be long, and a function of it slow.
-        if size_of::<F::Item<'a>>() > size_of::<u64>() {
+        if size_of::<F::Item<'a>>() > size_of::<u64>() && !F::HAS_CHECKPOINT {
             quota::checkpoint();
         }
         F::get(&self.column, row & self.row_mask)
@@ -115,6 +116,8 @@ pub enum Declared {
 /// A SQL type, and the Rust type that a function's body sees it as.
 pub trait Form {
     const DECLARED: Declared;
+    /// Whether [`Form::get`] has its own.
+    const HAS_CHECKPOINT: bool = false;
     type Column<'a>;
     type Item<'a>;
     fn open<'a>(column: &'a ArrayRef, ty: &'a PgType) -> Self::Column<'a>;
@@ -178,6 +181,26 @@ pub mod form {
         |values, row| Ok(values[row]); Uuid = Exact(T::Uuid));
     forms!(types::Numeric, Numerics<'a>, |array, _| Numerics::new(array),
         |numerics, row| Ok(numerics.get(row)); Numeric = Exact(T::NUMERIC));
+    /// The same, for a function that is quick unless the number is long.
+    pub struct PlainNumeric;
+    impl Form for PlainNumeric {
+        const DECLARED: Declared = Numeric::DECLARED;
+        const HAS_CHECKPOINT: bool = true;
+        type Column<'a> = Numerics<'a>;
+        type Item<'a> = types::Numeric;
+        fn open<'a>(array: &'a ArrayRef, _: &'a PgType) -> Numerics<'a> {
+            Numerics::new(array)
+        }
+        #[inline]
+        fn get<'a>(numerics: &Self::Column<'a>, row: usize) -> Result<Self::Item<'a>> {
+            let number = numerics.get(row);
+            if !matches!(number, types::Numeric::Small { scale: ..=38, .. }) {
+                quota::checkpoint();
+            }
+            Ok(number)
+        }
+    }
+
     forms!(named::Network, &'a StringViewArray, |array, _| array.as_string_view(),
         |array, row| named::Network::parse(array.value(row), false);
         Inet = Named(named::INET), Cidr = Named(named::CIDR));
@@ -212,15 +235,25 @@ impl<'a> Numerics<'a> {
     }
 
     /// Its units and scale, if they are at hand.
-    #[inline]
+    #[inline(always)]
     pub fn small(&self, row: usize) -> Option<(i128, u16)> {
         match self {
             Self::Decimal { units, scale } => {
                 Some((units[row], (*scale).into())).filter(|it| it.0 != types::DECIMAL_NAN)
             }
-            Self::General(array) => {
-                Numeric::from_view(array.views()[row]).map(|(units, scale)| (units.into(), scale))
-            }
+            Self::General(array) => match Numeric::from_view(array.views()[row]) {
+                Some((units, scale)) => Some((units.into(), scale)),
+                None => Self::long(array.value(row)),
+            },
+        }
+    }
+
+    #[inline(never)]
+    fn long(bytes: &[u8]) -> Option<(i128, u16)> {
+        const SMALL_BYTES: usize = 19;
+        match (bytes.len() == SMALL_BYTES).then(|| Numeric::read(bytes))? {
+            Numeric::Small { units, scale } => Some((units, scale)),
+            _ => None,
         }
     }
 
@@ -228,27 +261,58 @@ impl<'a> Numerics<'a> {
     pub fn get(&self, row: usize) -> Numeric {
         match self {
             Self::Decimal { units, scale } => Numeric::from_decimal(units[row], *scale),
-            Self::General(array) => Numeric::read(array.value(row)),
+            Self::General(array) => match Numeric::from_view(array.views()[row]) {
+                Some((units, scale)) => Numeric::Small { units: units.into(), scale },
+                None => Numeric::read(array.value(row)),
+            },
         }
     }
 }
 
 /// What a function's body may evaluate to. `None` is null.
 pub trait Output: Sized {
+    /// Any value that may lie under a null, if [`Output::collect`] needs no builder.
+    const FILLER: Option<Self> = None;
+
     fn push_to(self, column: &mut ColumnBuilder) -> Result<()>;
 
     /// The column of a call's results. `of_row` is asked only for rows in which no argument is null.
     #[inline]
-    fn collect(call: &Call, mut of_row: impl FnMut(usize) -> Result<Self>) -> Result<ArrayRef> {
-        let (nulls, mut out) = (call.nulls(), ColumnBuilder::new(call.result, call.rows));
-        for row in 0..call.rows {
-            match nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
-                true => out.push_null(),
-                false => of_row(row)?.push_to(&mut out)?,
-            }
-        }
-        Ok(out.finish())
+    fn collect(call: &Call, of_row: impl FnMut(usize) -> Result<Self>) -> Result<ArrayRef> {
+        built(call, of_row)
     }
+}
+
+#[inline]
+fn built<T: Output>(call: &Call, mut of_row: impl FnMut(usize) -> Result<T>) -> Result<ArrayRef> {
+    let (nulls, mut out) = (call.nulls(), ColumnBuilder::new(call.result, call.rows));
+    for row in 0..call.rows {
+        match nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
+            true => out.push_null(),
+            false => of_row(row)?.push_to(&mut out)?,
+        }
+    }
+    Ok(out.finish())
+}
+
+/// A column of texts, each of which is written to an empty string. That spares an allocation for each.
+#[inline]
+pub fn texts(
+    call: &Call,
+    mut of_row: impl FnMut(usize, &mut String) -> Result<()>,
+) -> Result<ArrayRef> {
+    let (nulls, mut text) = (call.nulls(), String::new());
+    let mut out = StringViewBuilder::with_capacity(call.rows);
+    for row in 0..call.rows {
+        if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
+            out.append_null();
+            continue;
+        }
+        text.clear();
+        of_row(row, &mut text)?;
+        out.append_value(&text);
+    }
+    Ok(Arc::new(out.finish()))
 }
 
 fn misfit() -> Error {
@@ -256,20 +320,29 @@ fn misfit() -> Error {
 }
 
 /// [`Output::collect`] without a builder, which would look at its type, its room and its nulls for each row.
-#[inline]
-fn numbers<T: ArrowPrimitiveType>(
+#[inline(always)]
+pub fn values<T: Clone + Default>(
     call: &Call,
-    mut of_row: impl FnMut(usize) -> Result<T::Native>,
-) -> Result<ArrayRef> {
-    if call.result.arrow() != T::DATA_TYPE {
-        return Err(misfit());
-    }
-    let (nulls, mut values) = (call.nulls(), vec![T::Native::default(); call.rows]);
+    mut of_row: impl FnMut(usize) -> Result<T>,
+) -> Result<(Option<NullBuffer>, Vec<T>)> {
+    let (nulls, mut values) = (call.nulls(), vec![T::default(); call.rows]);
     for (row, value) in values.iter_mut().enumerate() {
         if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
             *value = of_row(row)?;
         }
     }
+    Ok((nulls, values))
+}
+
+#[inline]
+fn numbers<T: ArrowPrimitiveType>(
+    call: &Call,
+    of_row: impl FnMut(usize) -> Result<T::Native>,
+) -> Result<ArrayRef> {
+    if call.result.arrow() != T::DATA_TYPE {
+        return Err(misfit());
+    }
+    let (nulls, values) = values(call, of_row)?;
     Ok(Arc::new(PrimitiveArray::<T>::new(values.into(), nulls)))
 }
 
@@ -283,7 +356,9 @@ macro_rules! outputs {
                 Ok(())
             }
 
-            $(#[inline]
+            $(const FILLER: Option<Self> = Some(<$arrow as ArrowPrimitiveType>::Native::ZERO);
+
+            #[inline]
             fn collect(call: &Call, of_row: impl FnMut(usize) -> Result<Self>) -> Result<ArrayRef> {
                 numbers::<$arrow>(call, of_row)
             })?
@@ -299,20 +374,57 @@ macro_rules! outputs {
 }
 
 outputs!(i16 => Int2 Int16Type, i32 => Int4 Int32Type, i64 => Int8 Int64Type, u32 => Oid UInt32Type,
-    f32 => Float4 Float32Type, f64 => Float8 Float64Type, bool => Bool, &str => Text, String => Text,
+    f32 => Float4 Float32Type, f64 => Float8 Float64Type, &str => Text, String => Text,
     Cow<'_, str> => Text, &[u8] => Bytes, Vec<u8> => Bytes);
 outputs!(
-    Interval as Value::Interval,
     TimeTz as Value::TimeTz,
     [u8; 16] as Value::Uuid,
     types::Array as Value::Array,
     Value as std::convert::identity
 );
 
+impl Output for bool {
+    fn push_to(self, column: &mut ColumnBuilder) -> Result<()> {
+        column.push(&Value::Bool(self))
+    }
+
+    #[inline]
+    fn collect(call: &Call, of_row: impl FnMut(usize) -> Result<Self>) -> Result<ArrayRef> {
+        if *call.result != PgType::Bool {
+            return Err(misfit());
+        }
+        let (nulls, all) = values(call, of_row)?;
+        Ok(Arc::new(BooleanArray::new(
+            BooleanBuffer::collect_bool(all.len(), |row| all[row]),
+            nulls,
+        )))
+    }
+}
+
+impl Output for Interval {
+    fn push_to(self, column: &mut ColumnBuilder) -> Result<()> {
+        column.push(&Value::Interval(self))
+    }
+
+    #[inline]
+    fn collect(call: &Call, mut of_row: impl FnMut(usize) -> Result<Self>) -> Result<ArrayRef> {
+        let (nulls, all) = values(call, |row| Ok(of_row(row)?.to_bytes()))?;
+        let array = FixedSizeBinaryArray::try_new(16, all.into_flattened().into(), nulls);
+        Ok(Arc::new(array.map_err(Error::internal)?))
+    }
+}
+
 impl Output for Numeric {
+    const FILLER: Option<Self> = Some(Numeric::ZERO);
+
     #[inline]
     fn push_to(self, column: &mut ColumnBuilder) -> Result<()> {
         column.push_numeric(&self)
+    }
+
+    #[inline]
+    fn collect(call: &Call, of_row: impl FnMut(usize) -> Result<Self>) -> Result<ArrayRef> {
+        super::short::column(call, |_| None, of_row)
     }
 }
 
@@ -324,6 +436,27 @@ impl<T: Output> Output for Option<T> {
             None => column.push_null(),
         }
         Ok(())
+    }
+
+    #[inline]
+    fn collect(call: &Call, mut of_row: impl FnMut(usize) -> Result<Self>) -> Result<ArrayRef> {
+        if T::FILLER.is_none() {
+            return built(call, of_row);
+        }
+        let mut are_null = vec![];
+        let all = T::collect(call, |row| match of_row(row)? {
+            Some(value) => Ok(value),
+            None => {
+                are_null.resize(call.rows, false);
+                are_null[row] = true;
+                T::FILLER.ok_or_else(misfit)
+            }
+        })?;
+        if are_null.is_empty() {
+            Ok(all)
+        } else {
+            nullif(&all, &are_null.into()).map_err(Error::internal)
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use num_bigint::BigInt;
 use types::{Error, Numeric, PgType, Result, Rounding, SqlState, Value, big_power_of_ten};
 
 use super::arithmetic::{checked_float, fits};
-use super::{Call, Declared, Function, Kernel, Table, decimal, functions, kernel};
+use super::{Call, Declared, Function, Kernel, Table, decimal, functions, short};
 use crate::plan::Scalar;
 
 const RADIANS_PER_DEGREE: f64 = PI / 180.0;
@@ -20,7 +20,7 @@ macro_rules! roundings {
         let parameters = [PgType::NUMERIC, $(PgType::$digits)?].map(Declared::Exact).to_vec();
         let result = Declared::Exact(PgType::NUMERIC);
         $table.add(&[$name $(, $alias)?], Function::expanding(parameters, result, |arguments, _| {
-            let kernel = kernel!(|call| (n: Numeric, to: Int4) n.round(to, Rounding::$mode)?);
+            let kernel = |call: &Call| short::round(call, Rounding::$mode);
             Ok(rounded($name, kernel, arguments))
         }));
     )+};
@@ -98,6 +98,7 @@ fn rounded(name: &'static str, kernel: Kernel, mut arguments: Vec<Scalar>) -> Sc
         (Some((whole, _)), Some(&Value::Int4(scale @ 0..38))) => {
             decimal::shaped(whole + 1 + scale as u16, scale as u16)
         }
+        (Some((whole, _)), Some(Value::Int4(-38..0))) => decimal::shaped(whole + 1, 0),
         _ => PgType::NUMERIC,
     };
     let call = if ty.decimal().is_some() { Scalar::total } else { Scalar::call };

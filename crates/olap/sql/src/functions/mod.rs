@@ -4,7 +4,7 @@
 //! signatures as `\df` and `\do` do: with one left out, a call may resolve to another.
 
 pub mod aggregate;
-mod arithmetic;
+pub mod arithmetic;
 pub mod array;
 pub mod cast;
 pub mod collation;
@@ -27,6 +27,7 @@ mod newer;
 mod pattern;
 mod range;
 mod series;
+mod short;
 pub mod signature;
 pub mod sortable;
 pub mod statistics;
@@ -39,7 +40,7 @@ use std::sync::LazyLock;
 
 use types::{PgType, Result, Version};
 
-pub use kernel::{Call, Declared, Form, Kernel, Output, decimals, form};
+pub use kernel::{Call, Declared, Form, Kernel, Output, decimals, form, texts};
 pub(crate) use kernel::{functions, kernel};
 pub use pattern::forget_compiled;
 

@@ -119,7 +119,9 @@ impl Order {
             (Kind::MacAddress, _) => write_bytes(held.as_bytes(), out),
             (Kind::Money, _) => write_integer(held.parse::<Money>()?.cents, out),
             (Kind::CaseInsensitive, Some(default)) => {
-                write_text(&self.own, &default.change_case(held, Case::Lower), out)?
+                let mut lower = String::new();
+                default.change_case(held, Case::Lower, &mut lower);
+                write_text(&self.own, &lower, out)?
             }
             (Kind::Range(bound), _) => {
                 for one in Range::held(held, bound)?.0.iter().flatten() {

@@ -169,10 +169,7 @@ pub fn of_floats(input: &Input, name: &'static str, formula: Kernel) -> Result<S
     let floats = input.arguments.iter().map(|value| cast::convert(value.clone(), &PgType::Float8));
     let floats = floats.collect::<Result<Vec<_>>>()?;
     let ty = cast::internal_array(&PgType::Float8);
-    let moments = match floats.get(1) {
-        Some(second) => input.skipping_nulls(second)?.fold::<Moments>(floats, ty),
-        None => input.fold::<Moments>(floats, ty),
-    };
+    let moments = input.fold::<Moments>(floats, ty);
     Ok(Scalar::total(name, formula, vec![moments], PgType::Float8))
 }
 
@@ -293,19 +290,28 @@ impl Places {
 
 /// Whether a percentile of constant fractions may read the value with this number, from 1.
 pub fn is_at_fraction(fractions: Scalar, number: Scalar, count: Scalar) -> Scalar {
+    let less = kernel!(|call| (number: Int8) number - 1);
+    let before = Scalar::total("before", less, vec![number.clone()], PgType::Int8);
+    has_fraction(fractions, [before, number], count)
+}
+
+/// The same of any value whose number is over the first of these, and at most the second.
+pub fn has_fraction(fractions: Scalar, [before, last]: [Scalar; 2], count: Scalar) -> Scalar {
     fn kernel(call: &Call) -> Result<ArrayRef> {
-        let [numbers, counts] = [1, 2].map(|at| call.argument::<form::Int8>(at));
+        let [befores, lasts, counts] = [1, 2, 3].map(|at| call.argument::<form::Int8>(at));
         let (mut count, mut places, mut marks) = (0, vec![], vec![false; call.rows]);
         for (row, mark) in marks.iter_mut().enumerate() {
             if count != counts.get(row)? {
                 count = counts.get(row)?;
                 places = Places::read(&call.argument::<form::Any>(0).get(row)?, count as usize);
             }
-            *mark = places.binary_search(&(numbers.get(row)? as usize - 1)).is_ok();
+            let own = befores.get(row)? as usize..lasts.get(row)? as usize;
+            let next = places.get(places.partition_point(|place| *place < own.start));
+            *mark = next.is_some_and(|place| own.contains(place));
         }
         Ok(Arc::new(BooleanArray::from(marks)))
     }
-    Scalar::total("is_at_fraction", kernel, vec![fractions, number, count], PgType::Bool)
+    Scalar::total("has_fraction", kernel, vec![fractions, before, last, count], PgType::Bool)
 }
 
 /// A group's values in order: all of them, or only those at `places`.

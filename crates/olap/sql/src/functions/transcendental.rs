@@ -49,7 +49,8 @@ fn result_scale(magnitude: i64, arguments: &[&Numeric]) -> u16 {
 pub fn square_root(number: &Numeric, scale: u16) -> Result<Numeric> {
     let Some((units, own_scale)) = number.parts() else { return Ok(number.clone()) };
     let working = (scale + 1).max(own_scale.div_ceil(2));
-    let root = (&*units * big_power_of_ten(u32::from(2 * working - own_scale))).sqrt();
+    let shifted = &*units * big_power_of_ten(u32::from(2 * working - own_scale));
+    let root = u128::try_from(&shifted).map_or_else(|_| shifted.sqrt(), |it| it.isqrt().into());
     Numeric::new(root, working).round(scale.into(), HalfAwayFromZero)
 }
 

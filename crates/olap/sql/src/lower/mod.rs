@@ -1,6 +1,7 @@
 //! Our plans as DataFusion's. They are complete: its analyzer and logical optimizer never see them.
 
 mod accumulator;
+mod choice;
 mod join;
 mod own;
 mod scalar;

@@ -17,7 +17,7 @@ use datafusion::logical_expr::{
 };
 use types::{ColumnBuilder, Error, PgType};
 
-use super::Lowering;
+use super::{Lowering, choice};
 use crate::Session;
 use crate::error::external;
 use crate::functions::aggregate::Aggregator;
@@ -48,6 +48,10 @@ impl Lowering {
             Op::Not if args[0].op == Op::IsNull => self.scalar(&args[0].args[0])?.is_not_null(),
             Op::Not => Expr::Not(Box::new(self.scalar(&args[0])?)),
             Op::IsNull => self.scalar(&args[0])?.is_null(),
+            Op::Case if choice::suits(scalar) => {
+                let callee = Callee::new("case", choice::choose, Traits::default());
+                self.call(callee, args, &scalar.ty, scalar.ty.arrow())?
+            }
             Op::Case => {
                 let mut parts = self.scalars(args)?.into_iter().map(Box::new);
                 let default = parts.next_back();
@@ -122,6 +126,7 @@ impl Lowering {
     ) -> Result<Expr> {
         let volatility =
             if callee.traits.volatile { Volatility::Volatile } else { Volatility::Stable };
+        let is_average = |callee: &Callee| callee.name == "avg";
         let function = KernelFunction {
             callee,
             signature: Signature::exact(
@@ -132,6 +137,9 @@ impl Lowering {
             result: result.clone(),
             arrow,
             session: self.session.clone(),
+            is_of_days: args.iter().any(|it| it.any(&mut |part| part.ty == PgType::Date)),
+            is_of_averages: is_average(&callee)
+                || args.iter().any(|it| it.has(|op| matches!(op, Op::Call(it) if is_average(it)))),
             batches_to_skip: 0.into(),
         };
         Ok(ScalarUDF::new_from_impl(function).call(self.scalars(args)?))
@@ -204,27 +212,36 @@ struct KernelFunction {
     result: PgType,
     arrow: DataType,
     session: Arc<Session>,
-    /// So many more are not searched for texts that repeat.
+    /// Whether an argument is a date or is made from one, and so likely to repeat.
+    is_of_days: bool,
+    /// The same of an average, which a subquery's join gives to many rows.
+    is_of_averages: bool,
+    /// So many more are not searched for values that repeat.
     batches_to_skip: AtomicU32,
 }
 
 impl KernelFunction {
-    /// Computes it once for each text, if it has no other arguments but constants. `None` if that would not pay.
+    /// Computes a slow function once for each set of arguments. `None` if that would not pay.
     fn once_for_repeats(&self, call: &Call) -> Result<Option<ArrayRef>> {
         /// A kernel bounds what it makes by the number of its rows, so for longer results it must see them all.
         const VALUE_BYTES_MAX: u32 = 64 << 10;
-        const ROWS_FOR_EACH_TEXT_MIN: usize = 4;
+        const ROWS_FOR_EACH_KIND_MIN: usize = 4;
+        const OF_CALENDARS: [&str; 4] = ["extract", "date_part", "date_trunc", "age"];
         let varies = |it: &&ArrayRef| it.len() == call.rows;
-        let texts = Vec::from_iter(call.arguments.iter().filter(varies).cloned());
+        let varying = Vec::from_iter(call.arguments.iter().filter(varies).cloned());
+        let is_slow = varying.iter().all(|it| *it.data_type() == DataType::Utf8View)
+            || self.arrow == DataType::Utf8View && self.callee.name != "case"
+            || OF_CALENDARS.contains(&self.callee.name) && self.is_of_days
+            || self.is_of_averages;
         if call.rows < ROWS_MIN
             || self.callee.traits.volatile
-            || texts.iter().any(|it| *it.data_type() != DataType::Utf8View)
+            || !is_slow
             || self.batches_to_skip.try_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok()
         {
             return Ok(None);
         }
         if let Some(Repeats { firsts, kinds }) =
-            Repeats::of(&texts, call.rows / ROWS_FOR_EACH_TEXT_MIN)
+            Repeats::of(&varying, call.rows / ROWS_FOR_EACH_KIND_MIN)
         {
             let own = |it| if varies(&it) { take(it, &firsts, None) } else { Ok(it.clone()) };
             let arguments = &call.arguments.iter().map(own).collect::<Result<Vec<_>, _>>()?;

@@ -5,18 +5,22 @@
 
 pub mod bounds;
 mod collation;
+pub mod common;
 mod eager;
 mod estimate;
 pub mod extremes;
 pub mod failure;
 pub mod filters;
+mod finish;
 pub mod fold;
 mod guard;
 mod inlined;
 mod joins;
+mod percentiles;
 mod prune;
 mod scalar;
 mod sharing;
+mod shifted;
 pub mod spans;
 pub mod subquery;
 pub mod totals;
@@ -33,6 +37,7 @@ use types::{Result, Value};
 
 pub use collation::Collated;
 pub use estimate::{estimate_rows, held_side, is_endless, least_groups};
+pub use finish::finish;
 pub use inlined::Inlined;
 pub use scalar::*;
 pub use sharing::Optimized;

@@ -13,6 +13,8 @@ use crate::functions::statistics;
 /// More rows are read by several threads, and have no order to keep.
 pub const ORDERED_ROWS_MAX: f64 = 512.0 * 1024.0;
 
+const READINGS_MAX: usize = 32;
+
 pub fn rewrite(rel: &mut Rel) {
     rel.inputs.iter_mut().for_each(rewrite);
     if let Node::Aggregate { keys, aggregates } = &mut rel.node
@@ -20,8 +22,20 @@ pub fn rewrite(rel: &mut Rel) {
     {
         let (keys, aggregates) = (std::mem::take(keys), std::mem::take(aggregates));
         let can_regroup = |it: &Named| counts_distinct(it) || of_parts(&it.value).is_some();
-        let rewritten = if aggregates.iter().all(can_regroup) { by_grouping } else { by_sorting };
-        *rel = rewritten(rel.inputs.remove(0), keys, aggregates);
+        let (input, regroups) = (rel.inputs.remove(0), aggregates.iter().all(can_regroup));
+        let readings = readings(&input, &keys, &aggregates);
+        let is_one_count =
+            regroups && aggregates.iter().filter(|it| counts_distinct(it)).count() == 1;
+        *rel = if !is_one_count
+            && (2..=READINGS_MAX).contains(&readings.len())
+            && can_reread(&input, &keys)
+        {
+            by_rereading(input, keys, aggregates, readings)
+        } else if regroups {
+            by_grouping(input, keys, aggregates)
+        } else {
+            by_sorting(input, keys, aggregates)
+        };
     }
 }
 
@@ -69,6 +83,86 @@ fn by_grouping(input: Rel, mut keys: Vec<Named>, mut aggregates: Vec<Named>) -> 
         aggregate.value.op = Op::Aggregate(Aggregator::Count);
     }
     input.aggregate(keys, aggregates).project(outputs)
+}
+
+/// Whether each copy of it gives the same rows, with the same keys, for less than a sort of them costs.
+fn can_reread(input: &Rel, keys: &[Named]) -> bool {
+    const OPERATORS_MAX: usize = 20;
+    use Node::{Barrier, Filter, Join, Project, Scan, Union};
+    input.size() <= OPERATORS_MAX
+        && !input.any(&|node| {
+            !matches!(node, Scan(_) | Filter(_) | Project(_) | Barrier | Union(_) | Join { .. })
+        })
+        && !input.any_scalar(&Scalar::is_volatile)
+        && !keys.iter().any(|key| key.value.is_volatile())
+}
+
+/// The aggregates that would share a reading of the input. Each distinct count has one, and so do the percentiles of
+/// each number. The last is of all the others, and has every group.
+fn readings(input: &Rel, keys: &[Named], aggregates: &[Named]) -> Vec<Vec<Named>> {
+    let (mut readings, mut others) = (Vec::<Vec<Named>>::new(), vec![]);
+    for aggregate in aggregates.iter().cloned() {
+        if counts_distinct(&aggregate) {
+            readings.push(vec![aggregate]);
+        } else if percentiles::is_of_numbers(&aggregate.value)
+            && percentiles::is_worthwhile(input, keys)
+        {
+            match readings
+                .iter_mut()
+                .find(|it| percentiles::are_alike(&it[0].value, &aggregate.value))
+            {
+                Some(reading) => reading.push(aggregate),
+                None => readings.push(vec![aggregate]),
+            }
+        } else {
+            others.push(aggregate);
+        }
+    }
+    if !others.is_empty() || !aggregates.iter().any(counts_distinct) {
+        readings.push(others);
+    }
+    readings
+}
+
+/// A group has at most one row from each reading.
+fn by_rereading(
+    input: Rel,
+    mut keys: Vec<Named>,
+    aggregates: Vec<Named>,
+    readings: Vec<Vec<Named>>,
+) -> Rel {
+    let branch = |own: Vec<Named>| {
+        let or_null = |it: &Named| match own.iter().any(|own| own.column == it.column) {
+            true => it.column.scalar(),
+            false => Scalar::null(it.column.ty.clone()),
+        };
+        let outputs =
+            keys.iter().map(|key| key.column.scalar()).chain(aggregates.iter().map(or_null));
+        let outputs = outputs.map(Named::fresh).collect();
+        let wanted = keys.iter().chain(&own).map(|it| it.column.id).collect();
+        let is_banded = !own.is_empty()
+            && own.iter().all(|it| percentiles::is_of_numbers(&it.value))
+            && percentiles::is_worthwhile(&input, &keys);
+        let groups = match is_banded {
+            true => percentiles::by_bands(input.clone(), &keys, &own),
+            false => input.clone().aggregate(keys.clone(), own),
+        };
+        let mut groups = prune::keep(groups, &wanted);
+        rewrite(&mut groups);
+        groups.project(outputs)
+    };
+    let branches = Vec::from_iter(readings.into_iter().map(branch));
+    let columns = Vec::from_iter(branches[0].columns().into_iter().map(|it| Column::fresh(it.ty)));
+    keys.iter_mut().zip(&columns).for_each(|(key, column)| key.value = column.scalar());
+    let only = |(aggregate, column): (Named, &Column)| {
+        let value = match column.ty {
+            PgType::Int8 => Aggregator::Max.of(vec![column.scalar()], PgType::Int8),
+            _ => Input::default().first(column.scalar()),
+        };
+        Named { value, ..aggregate }
+    };
+    let aggregates = aggregates.into_iter().zip(&columns[keys.len()..]).map(only).collect();
+    Rel::union(columns, branches).aggregate(keys, aggregates)
 }
 
 /// Windows mark the rows that each aggregate needs.

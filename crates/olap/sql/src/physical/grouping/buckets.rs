@@ -22,7 +22,7 @@ const DEALS_MAX: u32 = 3;
 /// brought into a core's cache once for all of them.
 const WAITING_ROWS_MIN: usize = 16 << 10;
 /// While no thread has had more groups, one merges them all.
-const UNDEALT_ROWS_MAX: usize = 1024;
+const UNDEALT_ROWS_MAX: usize = 8192;
 
 pub struct Buckets {
     of: Arc<Grouping>,
