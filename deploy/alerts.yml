@@ -22,6 +22,16 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "No pageserver serves shard {{ $labels.shard }}", runbook: A pageserver is down}
+      - alert: TidemarkNoGateway
+        expr: count(up{job="tidemark", role="gateway"}) unless sum(tidemark_state{role="gateway", state="serving"}) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: No gateway serves applications, runbook: A gateway is down}
+      - alert: TidemarkNoQueryNode
+        expr: count(up{job="tidemark", role="query"}) unless sum(tidemark_state{role="query", state="serving"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: No query node serves analysts, runbook: A query node is down}
       - alert: TidemarkRedundancyLost
         expr: up{job="tidemark"} unless on (node) (tidemark_state{state="serving"} == 1 or up{role="spare"} == 1)
         for: 2m
@@ -70,6 +80,13 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations: {summary: "{{ $labels.node }} waits longer than usual: {{ $labels.cause }}", runbook: Commits are slow}
+      # Whatever the cause, which may be outside the cluster. One that was nearly idle before pages nobody.
+      - alert: TidemarkNoCommits
+        expr: >
+          (sum(rate(tidemark_primary_commits_total[2m])) or vector(0)) == 0
+            and sum(rate(tidemark_primary_commits_total[1h] offset 2m)) >= 1
+        labels: {severity: page}
+        annotations: {summary: Nothing has been committed for two minutes, runbook: First steps}
       - alert: TidemarkOldSnapshot
         expr: >
           tidemark_oldest_snapshot{unit="transactions"} >= 1e5 and on (node) tidemark_oldest_snapshot{unit="seconds"} >= 300
@@ -122,6 +139,33 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: A replication slot is far behind or invalid, runbook: A replication slot is behind}
+
+  - name: tidemark-upkeep
+    rules:
+      # For a backup each day. The second is for a cluster that has never had one.
+      - alert: TidemarkBackupOld
+        expr: time() - max(tidemark_last_backup_seconds > 0) > 30 * 3600
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: The last backup is over 30 hours old, runbook: The last backup is old}
+      - alert: TidemarkNoBackup
+        expr: max(tidemark_last_backup_seconds) == 0
+        for: 30h
+        labels: {severity: page}
+        annotations: {summary: The cluster has no backup, runbook: The last backup is old}
+      - alert: TidemarkCertificateExpires
+        expr: min(tidemark_certificate_expiry_seconds > 0) - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: The certificate expires within 14 days, runbook: A certificate or rule is out of date}
+      - alert: TidemarkCertificateExpiresSoon
+        expr: min(tidemark_certificate_expiry_seconds > 0) - time() < 2 * 86400
+        labels: {severity: page}
+        annotations: {summary: The certificate expires within two days, runbook: A certificate or rule is out of date}
+      - alert: TidemarkConfigurationRefused
+        expr: tidemark_configuration_refused == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} cannot use its file", runbook: A certificate or rule is out of date}
 
   - name: tidemark-disk
     rules:

@@ -149,7 +149,7 @@ impl ClusterDir {
         anyhow::ensure!(
             !self.is_deployed(),
             "this cluster's nodes are on other machines; start and stop them by their services, \
-             and give other commands a node's configuration with --config"
+             restart all with \"tidemark deploy restart\", and give other commands a node's configuration with --config"
         );
         let root = self.root.clone();
         let lock = move || File::open(root).and_then(|root| root.lock().map(|()| root));

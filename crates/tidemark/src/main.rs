@@ -1,5 +1,6 @@
 //! The `tidemark` command: its arguments, and which module answers each.
 
+mod access;
 mod arguments;
 mod backup;
 mod bench;

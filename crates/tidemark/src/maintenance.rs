@@ -10,18 +10,17 @@ use logclient::Census;
 use logclient::protocol::member_id;
 use nix::sys::signal::Signal;
 use node::processes::Processes;
+use node::service::STOP_WITHIN;
 use node::{ClusterConfig, Member, Role, State, Status};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster_dir::{ClusterDir, remove_file, write_private};
+use crate::deploy::services;
 use crate::nodes::{self, POLL_EVERY};
 use crate::unlogged::{Bars, Unlogged};
 use crate::{output, progress, status};
 
 const HANDOVER_WITHIN: Duration = Duration::from_secs(60);
-
-/// Longer than a drain. A primary whose unlogged rows are to be discarded does not end by itself.
-const STOP_WITHIN: Duration = Duration::from_secs(5);
 
 /// How long a node that was restarted may get no further in catching up.
 const STALL_MAX: Duration = Duration::from_secs(120);
@@ -142,7 +141,12 @@ pub async fn restart_those(
 ) -> Result<()> {
     let mut cluster = dir.load()?;
     resume_restart(dir, &cluster, unlogged).await?;
-    crate::preflight::check(dir, &mut cluster).await?;
+    let is_deployed = dir.is_deployed();
+    match is_deployed {
+        // A store-1's directory is on its own machine.
+        true => crate::preflight::check_readable(&cluster).await?,
+        false => crate::preflight::check(dir, &mut cluster).await?,
+    }
     unlogged.check(dir, &cluster, None).await?;
     let mut nodes: Vec<_> = cluster.members.iter().zip(status::ask_all(&cluster).await).collect();
     if let Some((member, _)) = nodes.iter().find(|(_, status)| status.state == State::Down) {
@@ -151,6 +155,7 @@ pub async fn restart_those(
             member.name
         );
     }
+    let spares = if is_deployed { services::check(&cluster).await? } else { Vec::new() };
     for (member, _) in &nodes {
         await_caught_up(&cluster, member).await?;
     }
@@ -165,6 +170,9 @@ pub async fn restart_those(
         true => (Role::Primary, true, true),
         false => (member.role, status.state == State::Leading, false),
     });
+    if is_deployed && services::have_stale_gateway(&cluster).await? {
+        nodes.sort_by_key(|(member, _)| member.role != Role::Gateway);
+    }
     for (member, before) in nodes.into_iter().filter(|(member, _)| is_chosen(member)) {
         if before.state == State::Leading {
             await_warm_successors(&cluster).await;
@@ -186,8 +194,16 @@ pub async fn restart_those(
         } else if bars.is_barless(&member.name) {
             bars.pause_if_empty(dir, &member.name)?;
         }
-        restart_node(dir, &member.name, true).await?;
+        match is_deployed {
+            true => services::restart(&cluster, member).await?,
+            false => restart_node(dir, &member.name, true).await?,
+        }
         await_caught_up(&cluster, member).await?;
+    }
+    for spare in spares {
+        let spare = services::as_it_runs(&cluster, spare).await?;
+        services::restart(&cluster, &spare).await?;
+        await_caught_up(&cluster, &spare).await?;
     }
     Ok(())
 }

@@ -16,10 +16,11 @@ use node::config::{
 };
 use node::genesis::InitOptions;
 use node::postgres::Postgres;
-use node::tls::{Identity, TlsConfig};
+use node::tls::TlsConfig;
 use node::{ClusterConfig, Member, Role, Secret, Tls};
 use pgformat::Version;
 
+use crate::access;
 use crate::cluster_dir::ClusterDir;
 
 pub const SUPERUSER: &str = "postgres";
@@ -96,7 +97,10 @@ pub struct UpOptions {
     /// Delay each safekeeper's acknowledgements, as a network would [default: 0s]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     ack_delay: Option<Duration>,
-    /// The endpoints' certificate chain, in PEM [default: one from the cluster's own authority]
+    /// Who may connect, as a pg_hba.conf. It can be changed while the cluster runs [default: every role, from anywhere]
+    #[arg(long, value_name = "FILE")]
+    hba_file: Option<PathBuf>,
+    /// The endpoints' certificate chain, in PEM. It can be changed while the cluster runs [default: one from the cluster's own authority]
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
     /// That certificate's private key, in PEM
@@ -244,6 +248,7 @@ impl UpOptions {
             ack_delay: Duration::ZERO,
             shards,
             heard: Default::default(),
+            hba: Default::default(),
             postgres,
             pageserver: PageserverConfig::default(),
             query: QueryConfig::default(),
@@ -284,9 +289,9 @@ impl UpOptions {
             let own = TlsConfig { on_loopback, plain_clients, ..own.clone() };
             cluster.use_tls(Some(own).try_into()?);
         }
-        let ClusterConfig { lease, retention, postgres, pageserver, query, gateway, .. } =
+        let ClusterConfig { lease, retention, postgres, pageserver, query, gateway, hba, .. } =
             source.clone();
-        Ok(ClusterConfig { lease, retention, postgres, pageserver, query, gateway, ..cluster })
+        Ok(ClusterConfig { lease, retention, postgres, pageserver, query, gateway, hba, ..cluster })
     }
 
     /// Applies the options that can change in a cluster's life, and refuses changes to the others.
@@ -358,6 +363,9 @@ impl UpOptions {
         );
         cluster.query.step_blocks = self.step_blocks.unwrap_or(cluster.query.step_blocks);
         cluster.postgres.settings.extend(self.set.iter().cloned());
+        if let Some(file) = &self.hba_file {
+            cluster.hba = access::read_rules(file)?;
+        }
         cluster.use_tls(self.adjusted_tls(&cluster.tls)?);
         Ok(())
     }
@@ -383,6 +391,9 @@ impl UpOptions {
         if let (Some(_), Some(tls)) = (&self.tls_certificate, cluster.tls.config()) {
             cluster.use_tls(Some(TlsConfig { endpoint: None, ..tls.clone() }).try_into()?);
         }
+        if self.hba_file.is_some() {
+            cluster.hba = Default::default();
+        }
         defaults.adjust(cluster)
     }
 
@@ -392,12 +403,7 @@ impl UpOptions {
             None => TlsConfig::generate(&["localhost", "127.0.0.1", "::1"])?,
         };
         if let (Some(certificate), Some(key)) = (&self.tls_certificate, &self.tls_key) {
-            let read = |path: &PathBuf| {
-                std::fs::read_to_string(path)
-                    .with_context(|| format!("cannot read {}", path.display()))
-            };
-            let (certificate, key) = (read(certificate)?, Secret::new(read(key)?));
-            config.endpoint = Some(Identity { certificate, key });
+            config.endpoint = Some(access::read_identity(certificate, key)?);
         }
         config.on_loopback = self.tls_on_loopback.unwrap_or(config.on_loopback);
         Ok(Some(config).try_into()?)

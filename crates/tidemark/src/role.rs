@@ -38,7 +38,9 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
     let (name, configured) = (config.name.clone(), config.me()?.role);
     anyhow::ensure!(configured == role, "{name} is a {configured}, not a {role}");
     tracing::info!("{name} starts, version {}", env!("CARGO_PKG_VERSION"));
-    node::roster::follow(std::path::absolute(options.config)?, &config.cluster);
+    let file = std::path::absolute(options.config)?;
+    node::roster::follow(file.clone(), &config.cluster);
+    node::access::follow(file, config.cluster.clone())?;
     node::cores::follow_claims(&config)?;
     if matches!(role, Role::Primary | Role::Pageserver | Role::Query | Role::ReadReplica) {
         node::disk::write_behind(config.dir.clone())?;
@@ -67,6 +69,9 @@ async fn serve(role: Role, config: NodeConfig, takes_over: bool) -> Result<()> {
             let config = standing_by::await_shard(config).await?;
             founding::await_database(&config).await?;
             let cluster = config.cluster.clone();
+            if config.me()?.shard == 0 {
+                tokio::spawn(Receipts::export_time(node::bucket::open(&cluster.store)?));
+            }
             tokio::spawn(async move {
                 persist(|| Receipts::strike_out_unreached(&cluster), |_| {}).await
             });
@@ -82,7 +87,7 @@ async fn serve(role: Role, config: NodeConfig, takes_over: bool) -> Result<()> {
             gateway::run(config, dashboard, predecessor, crate::interruption()?).await
         }
         Role::ReadReplica => replica::run(config, pageserver::archive::tail).await,
-        Role::Query => query::run(config).await,
+        Role::Query => query::run(config, crate::interruption).await,
     }
 }
 

@@ -102,7 +102,10 @@ pub async fn committed_position(cluster: &ClusterConfig) -> Result<Lsn> {
     };
     tokio::select! {
         position = logclient::committed_position(cluster) => position,
-        () = all_are_down => anyhow::bail!("the cluster is not running; \"tidemark up\" starts it"),
+        () = all_are_down => match cluster.is_deployed() {
+            true => anyhow::bail!("no node answers; start each machine's services"),
+            false => anyhow::bail!("the cluster is not running; \"tidemark up\" starts it"),
+        },
     }
 }
 

@@ -21,7 +21,7 @@ use crate::nodes::{self, POLL_EVERY, Started};
 use crate::options::UpOptions;
 use crate::restore::voters;
 use crate::unlogged::Unlogged;
-use crate::{create, interruption, maintenance, output, progress, restore, status};
+use crate::{access, create, interruption, maintenance, output, progress, restore, status};
 
 /// How long the cluster may go without answering while no pageserver gets any further.
 const STALL_MAX: Duration = Duration::from_secs(60);
@@ -110,11 +110,13 @@ async fn bring_up(
         .belonging_to(&[dir.configs()])
         .iter()
         .for_each(|it| it.signal(Signal::SIGCONT));
+    let told = access::tell_nodes(dir, &cluster)?;
     restore::restore_if_lost(dir, &mut cluster, started).await?;
     nodes::start_missing(dir, &cluster, cluster.members.iter(), started).await?;
     drop(lock);
 
     let url = await_endpoints(&cluster, started).await?;
+    access::until_taken(&cluster, &told).await?;
     if has_stale_primaries {
         progress("Restarting the primaries, one at a time.");
         maintenance::restart_those(dir, Unlogged::default(), |it| it.role == Role::Primary)
@@ -161,15 +163,18 @@ pub async fn await_endpoints(cluster: &ClusterConfig, started: &mut [Started]) -
     Ok(url)
 }
 
-/// Says whether primaries are running with other settings of the change stream, which alone can change under load.
+/// Says whether primaries are running with other settings of the change stream. Only those, the certificate and the rules can change under load.
 fn adjust(dir: &ClusterDir, options: &UpOptions, cluster: &mut ClusterConfig) -> Result<bool> {
     let but_for_stream = |cluster: &ClusterConfig| {
         let mut rest = cluster.clone();
         rest.postgres.settings.retain(|name, _| !postmaster::stream::is_setting(name));
-        toml::to_string(&rest)
+        access::set(&mut rest, None, Default::default())?;
+        anyhow::Ok(toml::to_string(&rest)?)
     };
     let (before, rest_before) = (toml::to_string(cluster)?, but_for_stream(cluster)?);
+    let (tls, settings) = (cluster.tls.clone(), cluster.postgres.settings.clone());
     options.adjust(cluster)?;
+    cluster.tls.check_may_follow(&tls)?;
     if toml::to_string(cluster)? == before {
         return Ok(false);
     }
@@ -179,7 +184,7 @@ fn adjust(dir: &ClusterDir, options: &UpOptions, cluster: &mut ClusterConfig) ->
         "the cluster is running with other options; run \"tidemark down\" first"
     );
     dir.save(cluster)?;
-    Ok(is_running)
+    Ok(is_running && cluster.postgres.settings != settings)
 }
 
 async fn await_answer(url: &str, tls: &Tls) {

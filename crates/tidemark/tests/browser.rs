@@ -34,6 +34,12 @@ async fn the_page_follows_a_failover() {
     await_page(url.split_once('#').unwrap().0, &["Open the whole address"]).await;
     let table = "<td>postgres.public.&lt;img src=x&gt;</td><td>12,345</td>";
     await_page(&url, &["All is well.", "3 of 3 safekeepers", table]).await;
+    for limit in [7, 8] {
+        cluster.olap(&format!(r#"SELECT count(*) FROM "<img src=x>" LIMIT {limit}"#)).await;
+    }
+    let query =
+        r#""&lt;img src=x&gt;" LIMIT $1</code></td><td>postgres</td><td>postgres</td><td>2</td>"#;
+    await_page(&url, &[query]).await;
 
     cluster.kill(&old.name).await;
     let new = cluster.leader_after(&old).await;

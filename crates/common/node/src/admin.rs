@@ -25,6 +25,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use wire::lobby::Visitor;
 use wire::{Secret, Tls};
 
+use crate::access::Access;
 use crate::config::{self, ClusterConfig, Member, NodeConfig};
 use crate::vitals::{self, Disk, Timeline, Vitals};
 use crate::{http, waits};
@@ -35,6 +36,7 @@ const MEMBERS_PATH: &str = "/members/1";
 pub const GATEWAY_CALLS: &str = "/gateway-calls";
 
 const MEANT_FOR: &str = "tidemark-meant-for";
+const NODES_KEY: &str = "tidemark-key";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -162,6 +164,8 @@ pub struct Status {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub oldest_snapshot: Option<waits::OldestSnapshot>,
     pub disk: Option<Disk>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub access: Option<Access>,
     /// A safekeeper's, by which a lag in bytes can be told in seconds.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeline: Option<Timeline>,
@@ -240,14 +244,17 @@ pub async fn serve_with_outsiders(
     let pageservers = config.cluster.with_role(config::Role::Pageserver).filter(|_| is_primary);
     let pageservers =
         BTreeMap::from_iter(pageservers.map(|it| (it.name.clone(), it.admin_address.clone())));
+    let own = std::sync::Arc::new(config.cluster.clone());
     let status = move || {
-        vitals.added_to(Status { retention_ms, pageservers: pageservers.clone(), ..status() })
+        let (pageservers, access) = (pageservers.clone(), Some(Access::of(&own)));
+        vitals.added_to(Status { retention_ms, pageservers, access, ..status() })
     };
     let (measured, checked) = (status.clone(), status.clone());
     let shard = Some(config.me()?.shard);
     let answer =
         move || async move { Json(Answer { cluster, epoch, name, shard, status: status() }) };
-    let routes = routes.route("/status", get(answer));
+    let routes =
+        routes.route("/status", get(answer)).merge(crate::service::routes(&config.cluster));
     let members = config.cluster.members.clone();
     let routes = routes.route(MEMBERS_PATH, get(move || std::future::ready(Json(members))));
     let routes = routes.route("/metrics", get(move || async move { metrics(&measured()) }));
@@ -268,6 +275,22 @@ pub async fn serve_with_outsiders(
 
 pub fn token(cluster: &ClusterConfig) -> Secret {
     cluster.secret.derive("the token for status and metrics")
+}
+
+fn nodes_key(cluster: &ClusterConfig) -> Secret {
+    cluster.secret.derive("the nodes' key for requests")
+}
+
+/// For routes that the token must not open, since Prometheus has that.
+pub fn only_for_nodes(cluster: &ClusterConfig, routes: Router) -> Router {
+    let key = nodes_key(cluster);
+    routes.route_layer(middleware::from_fn(move |request: Request, next: Next| {
+        let given = request.headers().get(NODES_KEY).map(|it| it.as_bytes()).unwrap_or_default();
+        let is_node: bool = given.ct_eq(key.reveal().as_bytes()).into();
+        async move {
+            if is_node { next.run(request).await } else { StatusCode::FORBIDDEN.into_response() }
+        }
+    }))
 }
 
 pub fn bears(headers: &header::HeaderMap, token: &Secret) -> bool {
@@ -310,7 +333,9 @@ pub fn request(
     method: Method,
     path: &str,
 ) -> reqwest::RequestBuilder {
-    request_at(cluster, member, method, path).header(MEANT_FOR, addressee(cluster, member))
+    request_at(cluster, member, method, path)
+        .header(MEANT_FOR, addressee(cluster, member))
+        .header(NODES_KEY, nodes_key(cluster).reveal())
 }
 
 /// A request to whoever listens at a member's address, with the token and, where it is due, TLS.
@@ -387,6 +412,7 @@ fn health(status: &Status) -> (StatusCode, &'static str) {
 fn metrics(status: &Status) -> String {
     vitals::export(status);
     waits::export(status);
+    status.access.iter().for_each(Access::export);
     prometheus::TextEncoder::new().encode_to_string(&prometheus::gather()).unwrap_or_default()
 }
 

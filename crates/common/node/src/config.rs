@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use wire::{Credentials, Secret, Tls};
 
+use crate::hba::Hba;
 use crate::spares::Spares;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +52,9 @@ pub struct ClusterConfig {
     pub shards: u32,
     #[serde(skip)]
     pub heard: crate::shards::Heard,
+    /// The text of a `pg_hba.conf`.
+    #[serde(default, skip_serializing_if = "Hba::is_absent")]
+    pub hba: Hba,
     #[serde(default)]
     pub pageserver: PageserverConfig,
     #[serde(default)]
@@ -372,6 +376,11 @@ impl ClusterConfig {
         Owner { cluster: self.id, mark: self.mark.unwrap_or_else(|| mark_from(&self.secret)) }
     }
 
+    /// Whether `tidemark deploy` made it, so that its nodes are services.
+    pub fn is_deployed(&self) -> bool {
+        !self.founders.is_empty()
+    }
+
     pub fn identity(&self) -> Identity {
         Identity { owner: self.owner(), epoch: self.epoch }
     }
@@ -438,6 +447,10 @@ impl Role {
 }
 
 impl Member {
+    pub fn host(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
+    }
+
     pub fn as_server(&self) -> wire::Server {
         wire::Server { name: self.name.clone(), shard: self.shard }
     }

@@ -1,5 +1,6 @@
 //! What every Tidemark process needs, whatever its role.
 
+pub mod access;
 pub mod admin;
 pub mod bucket;
 pub mod clock;
@@ -10,6 +11,7 @@ pub mod deed;
 pub mod disk;
 pub mod feedback;
 pub mod genesis;
+pub mod hba;
 pub mod holders;
 pub mod http;
 pub mod logs;
@@ -18,6 +20,7 @@ pub mod postgres;
 pub mod processes;
 pub mod roles_lease;
 pub mod roster;
+pub mod service;
 pub mod shards;
 pub mod slots;
 pub mod spares;
@@ -30,4 +33,4 @@ pub mod worker;
 pub use admin::{State, Status};
 pub use config::{ClusterConfig, Member, NodeConfig, Role};
 pub use shards::Shards;
-pub use wire::{Secret, Stream, Tls, guesses, lobby, tls};
+pub use wire::{Caller, Secret, Stream, Tls, caller, guesses, lobby, tls};

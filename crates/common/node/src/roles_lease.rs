@@ -8,12 +8,15 @@ use base::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::request;
+use crate::service::Process;
 use crate::{ClusterConfig, Member};
 
 /// Takes a [`Renewal`], and gives a [`Grant`].
 pub const RENEW_PATH: &str = "/roles-lease/3/renew";
 /// Gives only the length, and a renewal need not say whether its name is shared. Both sides speak it during an upgrade.
 pub const RENEW_PATH_2: &str = "/roles-lease/2/renew";
+/// Takes the [`Process`] that has given up its lease for good.
+pub const RETURN_PATH: &str = "/roles-lease/3/return";
 /// Gives the leader's [`Holder`]s.
 pub const HOLDERS_PATH: &str = "/roles-lease/3/holders";
 /// Takes a position. It answers once a right has been withdrawn beyond that, or after [`WATCH_TIME`].
@@ -36,6 +39,9 @@ pub struct Renewal {
     /// As in its last grant. It then does not speak for a lease from an earlier leader.
     #[serde(default)]
     pub shares_name: bool,
+    /// By which it can return the lease.
+    #[serde(default)]
+    pub process: Option<Process>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -65,6 +71,12 @@ pub async fn renew(cluster: &ClusterConfig, primary: &Member, renewal: &Renewal)
     }
     let length = ask(RENEW_PATH_2).await?.error_for_status()?.json().await?;
     Ok(Grant { length, shares_name: renewal.shares_name })
+}
+
+pub async fn give_back(cluster: &ClusterConfig, primary: &Member, wait: Duration) -> Result<()> {
+    let request = request(cluster, primary, Method::POST, RETURN_PATH).json(&Process::own());
+    request.timeout(wait).send().await?.error_for_status()?;
+    Ok(())
 }
 
 pub async fn holders(cluster: &ClusterConfig, primary: &Member) -> Result<Vec<Holder>> {

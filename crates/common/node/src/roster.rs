@@ -1,6 +1,6 @@
 //! The cluster's *readers*, its query nodes and read replicas, which may come and go while the other nodes run.
 //!
-//! They are the one part of its configuration file that a node reads again.
+//! A node reads them from its configuration file again and again, as it does its [access](crate::access).
 
 use std::convert::Infallible;
 use std::path::PathBuf;

@@ -10,11 +10,6 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::Secret;
-
-/// By this startup parameter a gateway tells a query node its client's address. An earlier release takes it for a custom setting.
-pub const CLIENT_PARAMETER: &str = "tidemark_gateway.client";
-
 const COST: Duration = Duration::from_millis(100);
 /// So that mistakes, and a pool that still has the old password, delay nobody.
 const CREDIT: Duration = Duration::from_secs(3);
@@ -47,15 +42,4 @@ impl Account {
         let (now, paid_at) = (Instant::now(), &mut PAID_AT.lock()[self.0]);
         *paid_at = Some((paid_at.map_or(now, |at| at.max(now)) + COST).min(now + DEBT_MAX));
     }
-}
-
-/// A value of [`CLIENT_PARAMETER`], which only a node can make.
-pub fn vouch_for(client: IpAddr, secret: &Secret) -> String {
-    format!("{client} {}", secret.derive(&format!("an analyst at {client}")).reveal())
-}
-
-pub fn vouched_for(value: &str, secret: &Secret) -> Option<IpAddr> {
-    let client = value.split(' ').next()?.parse().ok()?;
-    // Comparing keyed hashes takes no longer for a closer guess.
-    (HASHER.hash_one(value) == HASHER.hash_one(vouch_for(client, secret))).then_some(client)
 }

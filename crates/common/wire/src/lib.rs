@@ -3,6 +3,8 @@
 //! Off loopback all of it is inside TLS. A frame is one value in postcard's encoding. What the values mean is
 //! each protocol's business.
 
+pub mod caller;
+mod certificate;
 mod frame;
 pub mod guesses;
 mod handshake;
@@ -21,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 
+pub use caller::Caller;
 pub use frame::{Receiver, Sender, take_frame};
 pub use stream::{ReadHalf, Stream, WriteHalf};
 pub use tls::Tls;

@@ -4,6 +4,7 @@ use std::io;
 use std::net::Shutdown;
 use std::os::fd::AsFd;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -13,7 +14,8 @@ use tokio_rustls::TlsStream;
 /// What is written is not sure to leave until it is flushed.
 pub enum Stream {
     Plain(TcpStream),
-    Encrypted(Box<TlsStream<TcpStream>>),
+    /// With the digest of the certificate that this end has shown, to which a login can be bound.
+    Encrypted(Box<TlsStream<TcpStream>>, Option<Arc<[u8]>>),
 }
 
 pub type ReadHalf = Box<dyn AsyncRead + Send + Sync + Unpin>;
@@ -24,12 +26,12 @@ impl Stream {
     pub fn socket(&self) -> &TcpStream {
         match self {
             Stream::Plain(socket) => socket,
-            Stream::Encrypted(stream) => stream.get_ref().0,
+            Stream::Encrypted(stream, _) => stream.get_ref().0,
         }
     }
 
     pub fn is_encrypted(&self) -> bool {
-        matches!(self, Stream::Encrypted(_))
+        matches!(self, Stream::Encrypted(..))
     }
 
     pub fn into_split(self) -> io::Result<(ReadHalf, WriteHalf)> {
@@ -45,7 +47,7 @@ impl Stream {
     fn writer(self: Pin<&mut Self>) -> Pin<&mut (dyn AsyncWrite + Unpin)> {
         match self.get_mut() {
             Stream::Plain(socket) => Pin::new(socket),
-            Stream::Encrypted(stream) => Pin::new(stream),
+            Stream::Encrypted(stream, _) => Pin::new(stream),
         }
     }
 }
@@ -59,7 +61,7 @@ impl AsyncRead for Stream {
         match self.get_mut() {
             Stream::Plain(socket) => Pin::new(socket).poll_read(context, buffer),
             // Every protocol above has lengths of its own, by which it notices a truncation.
-            Stream::Encrypted(stream) => match Pin::new(stream).poll_read(context, buffer) {
+            Stream::Encrypted(stream, _) => match Pin::new(stream).poll_read(context, buffer) {
                 Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::UnexpectedEof => {
                     Poll::Ready(Ok(()))
                 }

@@ -2,31 +2,40 @@
 //!
 //! A node is believed for its certificate alone and never for its host name, so addresses can
 //! change. The side that connects proves itself inside TLS, with the cluster's secret.
+//!
+//! Clients are shown the user's own certificate, if there is one, and that can be replaced at any time. A node asks for
+//! the nodes' by [`NODE_PROTOCOL`], so that nodes never have to agree on the other.
 
 use std::fmt;
 use std::io::{self, ErrorKind};
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::SystemTime;
 
+use parking_lot::RwLock;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
+use crate::certificate::Shown;
 use crate::{Secret, Stream};
 
 /// The name in every node's certificate.
 const NODE_NAME: &str = "node.tidemark.internal";
 
+/// What a node offers by ALPN. No server chooses it. The shim has it too.
+pub const NODE_PROTOCOL: &str = "tidemark-node";
+
 /// A TLS connection begins with these bytes, and neither a frame of the handshake nor HTTP does.
 const CLIENT_HELLO: [u8; 2] = [0x16, 0x03];
 
-type Problem = Box<dyn std::error::Error + Send + Sync>;
+pub(crate) type Problem = Box<dyn std::error::Error + Send + Sync>;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the certificates cannot be used: {0}")]
@@ -87,24 +96,6 @@ impl TlsConfig {
         };
         generate().map_err(Unusable)
     }
-
-    pub fn endpoint_identity(&self) -> &Identity {
-        self.endpoint.as_ref().unwrap_or(&self.node)
-    }
-}
-
-impl Identity {
-    fn acceptor(&self, protocol: Option<&[u8]>) -> Result<TlsAcceptor, Problem> {
-        let chain = CertificateDer::pem_slice_iter(self.certificate.as_bytes());
-        // The parser's error may quote the key.
-        let key = PrivateKeyDer::from_pem_slice(self.key.reveal().as_bytes())
-            .map_err(|_| "the key is not an unencrypted private key in PEM")?;
-        let config = ServerConfig::builder_with_provider(provider());
-        let config = config.with_safe_default_protocol_versions()?.with_no_client_auth();
-        let mut config = config.with_single_cert(chain.collect::<Result<_, _>>()?, key)?;
-        config.alpn_protocols.extend(protocol.map(Vec::from));
-        Ok(Arc::new(config).into())
-    }
 }
 
 /// A [`TlsConfig`] that is ready for use, or none: then only loopback can be used.
@@ -114,19 +105,53 @@ pub struct Tls(Option<Arc<Prepared>>);
 
 struct Prepared {
     config: TlsConfig,
-    for_nodes: TlsAcceptor,
-    for_clients: TlsAcceptor,
-    for_direct_clients: TlsAcceptor,
+    node: Arc<Shown>,
+    own: RwLock<Option<Arc<Shown>>>,
     client: Arc<ClientConfig>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Port {
+    Nodes,
+    Http,
+    Sql,
+    DirectSql,
+}
+
 impl Tls {
+    /// As it was read. See [`Tls::own`] for what may have changed since.
     pub fn config(&self) -> Option<&TlsConfig> {
         self.0.as_ref().map(|prepared| &prepared.config)
     }
 
     pub fn is_absent(&self) -> bool {
         self.0.is_none()
+    }
+
+    /// The user's own certificate that clients are shown now.
+    pub fn own(&self) -> Option<Arc<Shown>> {
+        self.0.as_ref()?.own.read().clone()
+    }
+
+    /// For this and all its clones. Connections that exist go on.
+    pub fn replace_own(&self, other: &Tls) {
+        let own = other.own();
+        if let Some(prepared) = &self.0 {
+            *prepared.own.write() = own;
+        }
+    }
+
+    /// Refuses a change to a certificate that every client which verifies it would refuse.
+    pub fn check_may_follow(&self, before: &Tls) -> Result<(), Unusable> {
+        let is_new = |own: &Arc<Shown>| before.own().is_none_or(|it| it.chain != own.chain);
+        let Some(own) = self.own().filter(is_new) else { return Ok(()) };
+        let now = SystemTime::now();
+        let why = match (own.valid_from, own.expires) {
+            (_, Some(end)) if end < now => "one in the new chain has expired",
+            (Some(start), _) if start > now => "one in the new chain is not valid yet",
+            _ => return Ok(()),
+        };
+        Err(Unusable(why.into()))
     }
 
     /// Believes this cluster's nodes, and nobody else.
@@ -151,30 +176,25 @@ impl Tls {
 
     /// Shakes hands with a SQL client that has asked for TLS and been told yes.
     pub async fn accept_client(&self, socket: TcpStream) -> io::Result<Stream> {
-        let stream = self.prepared()?.for_clients.accept(socket).await?;
-        Ok(Stream::Encrypted(Box::new(stream.into())))
+        self.accept(socket, Port::Sql).await
     }
 
     /// Shakes hands with a SQL client only if it begins with TLS, as with `sslnegotiation=direct`.
     pub async fn accept_direct_client(&self, socket: TcpStream) -> io::Result<Stream> {
-        self.accept_if_begun(socket, |prepared| &prepared.for_direct_clients).await
+        self.accept_if_begun(socket, Port::DirectSql).await
     }
 
     /// For a port that both nodes and clients reach by HTTP.
     pub async fn accept_http(&self, socket: TcpStream) -> io::Result<Stream> {
-        self.accept_either(socket, |prepared| &prepared.for_clients).await
+        self.accept_either(socket, Port::Http).await
     }
 
     pub(crate) async fn accept_node(&self, socket: TcpStream) -> io::Result<Stream> {
-        self.accept_either(socket, |prepared| &prepared.for_nodes).await
+        self.accept_either(socket, Port::Nodes).await
     }
 
-    async fn accept_either(
-        &self,
-        socket: TcpStream,
-        acceptor: fn(&Prepared) -> &TlsAcceptor,
-    ) -> io::Result<Stream> {
-        match self.accept_if_begun(socket, acceptor).await? {
+    async fn accept_either(&self, socket: TcpStream, port: Port) -> io::Result<Stream> {
+        match self.accept_if_begun(socket, port).await? {
             Stream::Plain(socket) if self.is_required_on(&socket) => {
                 Err(io::Error::new(ErrorKind::PermissionDenied, "it does not use TLS"))
             }
@@ -182,18 +202,27 @@ impl Tls {
         }
     }
 
-    async fn accept_if_begun(
-        &self,
-        socket: TcpStream,
-        acceptor: fn(&Prepared) -> &TlsAcceptor,
-    ) -> io::Result<Stream> {
+    async fn accept_if_begun(&self, socket: TcpStream, port: Port) -> io::Result<Stream> {
         let mut first = [0; 2];
         socket.peek(&mut first).await?;
         if first == CLIENT_HELLO {
-            let stream = acceptor(self.prepared()?).accept(socket).await?;
-            return Ok(Stream::Encrypted(Box::new(stream.into())));
+            return self.accept(socket, port).await;
         }
         Ok(Stream::Plain(socket))
+    }
+
+    async fn accept(&self, socket: TcpStream, port: Port) -> io::Result<Stream> {
+        let prepared = self.prepared()?;
+        let begun = LazyConfigAcceptor::new(Default::default(), socket).await?;
+        let hello = begun.client_hello();
+        // Prometheus asks by name. So does an earlier release's gateway, which needs the one that its client has seen.
+        let wants_nodes = port == Port::Nodes
+            || hello.alpn().into_iter().flatten().any(|it| it == NODE_PROTOCOL.as_bytes())
+            || port == Port::Http && hello.server_name() == Some(NODE_NAME);
+        let shown = self.own().filter(|_| !wants_nodes).unwrap_or_else(|| prepared.node.clone());
+        let server = if port == Port::DirectSql { &shown.direct_server } else { &shown.server };
+        let stream = begun.into_stream(server.clone()).await?;
+        Ok(Stream::Encrypted(Box::new(stream.into()), shown.binding.clone()))
     }
 
     /// Encrypts a new connection to a node, if it must be.
@@ -202,7 +231,7 @@ impl Tls {
             return Ok(Stream::Plain(socket));
         }
         let connector = TlsConnector::from(self.prepared()?.client.clone());
-        Ok(Stream::Encrypted(Box::new(connector.connect(node_name(), socket).await?.into())))
+        Ok(Stream::Encrypted(Box::new(connector.connect(node_name(), socket).await?.into()), None))
     }
 
     fn prepared(&self) -> io::Result<&Prepared> {
@@ -235,21 +264,24 @@ impl TryFrom<Option<TlsConfig>> for Tls {
         let prepare = |config: TlsConfig| {
             let mut roots = RootCertStore::empty();
             roots.add(CertificateDer::from_pem_slice(config.authority.as_bytes())?)?;
-            let endpoint = config.endpoint_identity();
+            let (node, own) =
+                (Shown::of(&config.node)?, config.endpoint.as_ref().map(Shown::of).transpose()?);
             let verifier = NodeVerifier {
                 authority: WebPkiServerVerifier::builder_with_provider(roots.into(), provider())
                     .build()?,
-                endpoint: CertificateDer::from_pem_slice(endpoint.certificate.as_bytes())?,
+                endpoint: own.as_ref().unwrap_or(&node).chain[0].clone(),
             };
             let client = ClientConfig::builder_with_provider(provider())
                 .with_safe_default_protocol_versions()?
                 .dangerous();
             let client = client.with_custom_certificate_verifier(Arc::new(verifier));
+            let mut client = client.with_no_client_auth();
+            // PostgreSQL 18 refuses an offer that lacks its own.
+            client.alpn_protocols = vec![NODE_PROTOCOL.into(), b"postgresql".into()];
             Ok::<_, Problem>(Arc::new(Prepared {
-                for_nodes: config.node.acceptor(None)?,
-                for_clients: endpoint.acceptor(None)?,
-                for_direct_clients: endpoint.acceptor(Some(b"postgresql"))?,
-                client: Arc::new(client.with_no_client_auth()),
+                node,
+                own: own.into(),
+                client: client.into(),
                 config,
             }))
         };
@@ -275,7 +307,7 @@ impl fmt::Debug for Tls {
     }
 }
 
-/// Accepts a node's certificate from the cluster's authority, or exactly the endpoints' own.
+/// Accepts a node's certificate from the cluster's authority, or exactly the endpoints' own, which an earlier release shows.
 #[derive(Debug)]
 struct NodeVerifier {
     authority: Arc<WebPkiServerVerifier>,

@@ -57,10 +57,15 @@ use crate::tail::Space;
 pub const SQL_THREAD: &str = "sql";
 
 const CATALOG_PATH: &str = "/catalog";
-const TABLES_LISTED: usize = 200;
+/// For the dashboard, which adds up the nodes' statements and shows fewer.
+const TABLES_LISTED: usize = 15;
+const STATEMENTS_LISTED: usize = 100;
 
-/// Runs the query role.
-pub async fn run(config: NodeConfig) -> Result<()> {
+/// Runs the query role, until what `interruption` gives has completed. That is called once there is a lease to return.
+pub async fn run<F: Future<Output = ()>>(
+    config: NodeConfig,
+    interruption: impl FnOnce() -> Result<F>,
+) -> Result<()> {
     let (cluster, limits) = (&config.cluster, &config.cluster.query.within_memory());
     node::memory::limit(limits.memory_bytes)?;
     let listener = node::config::listen(&config.me()?.address).await?.into_std()?;
@@ -84,6 +89,10 @@ pub async fn run(config: NodeConfig) -> Result<()> {
             listed.available().map(|it| it.start.largest_tables(TABLES_LISTED)).unwrap_or_default(),
         )
     };
+    let statistics = Arc::<statistics::Statistics>::default();
+    let costs = statistics.clone();
+    let list_statements = async move || axum::Json(costs.costliest(STATEMENTS_LISTED));
+    let statements = axum::Router::new().route("/statements", axum::routing::get(list_statements));
     let host = Arc::new(CatalogHost::new(cluster, positions.clone()));
     let iceberg = lake::rest::routes(lake, cluster, catalog_token(cluster), host, &config.dir);
     let routes = axum::Router::new().nest(CATALOG_PATH, iceberg.catalog);
@@ -94,6 +103,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
         move || watched.status(),
         node::testimony::routes(cluster.epoch, seen)
             .route("/tables", axum::routing::get(list_tables))
+            .merge(node::admin::only_for_nodes(cluster, statements))
             .merge(iceberg.admin),
         routes,
     )
@@ -102,7 +112,8 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let engine = Engine::new(limits, &spill, &threads)?;
     threads.large.spawn(scan::totals::keep_up(files.clone(), positions.clone()));
     let row_store = Arc::new(RowStore::new(cluster.clone(), spill));
-    let server = Arc::new(Server::new(&config, positions.clone(), files, engine, row_store)?);
+    let server =
+        Arc::new(Server::new(&config, positions.clone(), files, engine, row_store, statistics)?);
     let watch = async {
         loop {
             positions.probe().await;
@@ -120,7 +131,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
         outcome = tokio::spawn(follower::follow(positions.clone())) => outcome,
         outcome = watch => outcome,
         never = server.peers.watch(&config) => match never {},
-        never = positions.lease.keep(&config, catch_up) => match never {},
+        () = positions.lease.keep_until(&config, catch_up, interruption()?) => Ok(Ok(())),
     }?
 }
 

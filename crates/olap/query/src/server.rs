@@ -5,8 +5,9 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use node::ClusterConfig;
+use node::hba::Login;
 use node::lobby::{self, Visitor};
+use node::{Caller, ClusterConfig};
 use postgres_protocol::password::scram_sha_256;
 use rows::Catalog;
 use rows::catalog::Role;
@@ -55,11 +56,9 @@ pub struct Server {
     operators_verifier: String,
     /// Of the cluster's secret, which stands for the founder's password once that is too old to trust.
     secrets_verifier: String,
-    /// What an encrypted login can be bound to.
-    certificate_digest: Option<Vec<u8>>,
     pub name: String,
     pub sessions: Arc<Sessions>,
-    pub statistics: Statistics,
+    pub statistics: Arc<Statistics>,
     pub peers: Peers,
 }
 
@@ -70,6 +69,7 @@ impl Server {
         files: Arc<Files>,
         engine: Engine,
         row_store: Arc<RowStore>,
+        statistics: Arc<Statistics>,
     ) -> anyhow::Result<Server> {
         let cluster = config.cluster.clone();
         let postgres = node::postgres::Postgres::of(cluster.id)?;
@@ -79,7 +79,6 @@ impl Server {
             operators_verifier: scram_sha_256(key.reveal().as_bytes()),
             secrets_verifier: scram_sha_256(cluster.secret.reveal().as_bytes()),
             temporary_room: Semaphore::new(cluster.query.temporary_bytes() as usize).into(),
-            certificate_digest: crate::protocol::binding::of_endpoint(&cluster.tls),
             files,
             positions,
             engine,
@@ -89,7 +88,7 @@ impl Server {
             version,
             name: config.name.clone(),
             sessions: Arc::default(),
-            statistics: Statistics::default(),
+            statistics,
             peers: Peers::default(),
         })
     }
@@ -109,7 +108,7 @@ impl Server {
         else {
             return;
         };
-        let Client { mut input, mut output, is_encrypted, opening } = match arrival {
+        let Client { mut input, mut output, caller, opening } = match arrival {
             Arrival::Client(client) => *client,
             Arrival::Node(Errand::Share, socket) => {
                 return Box::pin(scatter::serve(self, socket, visitor)).await;
@@ -125,10 +124,11 @@ impl Server {
                     Ok::<_, Error>(None)
                 }
                 Request::Startup(mut parameters) => {
-                    let client = self.client(&mut parameters, visitor.address());
-                    let (identity, settings, oversight) = self
-                        .log_in(client.address, parameters, is_encrypted, &mut input, &mut output)
-                        .await?;
+                    let caller = self.client(&mut parameters, caller)?;
+                    let port = Some(caller.address.port()).filter(|port| *port != 0);
+                    let client = sessions::Client { address: caller.address.ip(), port };
+                    let (identity, settings, oversight) =
+                        self.log_in(&caller, parameters, &mut input, &mut output).await?;
                     let limits = Limits::of(&identity, &self.positions.available()?.catalog);
                     Result::Ok(Some((
                         self.sessions.take_seat(identity, limits, client)?,
@@ -158,24 +158,20 @@ impl Server {
         }
     }
 
-    /// A gateway vouches for its client's address.
-    fn client(
-        &self,
-        parameters: &mut BTreeMap<String, String>,
-        peer: std::net::SocketAddr,
-    ) -> sessions::Client {
-        let voucher = parameters.remove(node::guesses::CLIENT_PARAMETER);
-        match voucher.and_then(|it| node::guesses::vouched_for(&it, &self.cluster.secret)) {
-            Some(address) => sessions::Client { address, port: None },
-            None => sessions::Client { address: peer.ip(), port: Some(peer.port()) },
-        }
+    /// A gateway vouches for its client. One that spoils the voucher must not pass for the gateway.
+    fn client(&self, parameters: &mut BTreeMap<String, String>, peer: Caller) -> Result<Caller> {
+        let name = node::caller::VOUCHER_PARAMETER;
+        let Some(voucher) = parameters.remove(name) else { return Ok(peer) };
+        peer.on_behalf(&voucher, &self.cluster.secret).ok_or_else(|| {
+            SqlState::INVALID_AUTHORIZATION
+                .error(format!("only this cluster's gateway may set \"{name}\""))
+        })
     }
 
     async fn log_in(
         &self,
-        address: std::net::IpAddr,
+        caller: &Caller,
         mut parameters: BTreeMap<String, String>,
-        is_encrypted: bool,
         input: &mut Input,
         output: &mut Output,
     ) -> Result<(Identity, Settings, Oversight)> {
@@ -184,6 +180,7 @@ impl Server {
         let database =
             parameters.remove("database").filter(|it| !it.is_empty()).unwrap_or(user.clone());
 
+        let (address, is_encrypted) = (caller.address.ip(), caller.is_encrypted);
         let account = node::guesses::Account::of(address, user.as_bytes());
         account.wait_out_debt().await;
         let (snapshot, staleness) = self.roles_for(&user).await?;
@@ -197,10 +194,15 @@ impl Server {
         let valid = role.filter(|role| role.valid_until.is_none_or(|end| now <= end));
         let key = match parameters.get("application_name") {
             Some(name) if name == OPERATOR_APPLICATION => Some(&self.operators_verifier),
-            _ => is_too_old.then_some(&self.secrets_verifier),
+            // No rule can lock the cluster itself out.
+            _ => {
+                let login = Login { address, is_encrypted, database: &database, user: &user };
+                check_rules(&self.cluster, catalog, login)?;
+                is_too_old.then_some(&self.secrets_verifier)
+            }
         };
         let verifier = key.or_else(|| valid?.verifier.as_ref()).and_then(|it| Verifier::parse(it));
-        let digest = self.certificate_digest.as_deref().filter(|_| is_encrypted);
+        let digest = caller.binding.as_deref();
         let decoy = || Verifier::decoy(&user, self.cluster.secret.reveal().as_bytes());
         let is_proven = authenticate(input, output, verifier.unwrap_or_else(decoy), digest).await?;
         let role = role.filter(|_| is_proven).ok_or_else(|| {
@@ -272,6 +274,12 @@ impl Server {
         }
         Ok((self.positions.latest(Instant::now() + ROLES_WAIT_MAX).await?, None))
     }
+}
+
+/// Whether `pg_hba.conf` lets a login go on to its password.
+pub fn check_rules(cluster: &ClusterConfig, catalog: &Catalog, login: Login) -> Result<()> {
+    let verdict = cluster.hba.check(login, |group| catalog.roles.is_member(login.user, group));
+    verdict.map_err(|why| SqlState::INVALID_AUTHORIZATION.error(why))
 }
 
 /// Whether the client knows the password.

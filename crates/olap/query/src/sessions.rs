@@ -46,7 +46,7 @@ pub struct Occupant {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Client {
     pub address: IpAddr,
-    /// A gateway does not pass it on.
+    /// An earlier release's gateway does not pass it on.
     pub port: Option<u16>,
 }
 

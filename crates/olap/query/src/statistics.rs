@@ -102,6 +102,13 @@ impl Statistics {
         })
     }
 
+    pub fn costliest(&self, count: usize) -> Vec<(Key, Entry)> {
+        let all = self.0.lock();
+        let mut by_time = Vec::from_iter(all.iter());
+        by_time.sort_unstable_by(|left, right| right.1.time.total_cmp(&left.1.time));
+        by_time.into_iter().take(count).map(|(key, entry)| (*key, entry.clone())).collect()
+    }
+
     pub fn all(&self) -> Vec<(Key, Entry)> {
         self.0.lock().iter().map(|(key, entry)| (*key, entry.clone())).collect()
     }

@@ -9,10 +9,10 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::future::join_all;
-use node::guesses::{CLIENT_PARAMETER, vouch_for};
+use node::caller::VOUCHER_PARAMETER;
 use node::lobby::{self, Visitor};
 use node::roster::{self, Roll};
-use node::{ClusterConfig, NodeConfig, Role, Stream};
+use node::{Caller, ClusterConfig, NodeConfig, Role, Stream};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional_with_sizes};
 use tokio::net::{TcpListener, TcpStream};
@@ -134,7 +134,7 @@ impl Analysts {
     /// `None` unless the client has logged in.
     async fn open(&self, socket: TcpStream) -> io::Result<Option<Session>> {
         let tls = &self.dialer.tls;
-        let voucher = vouch_for(socket.peer_addr()?.ip(), &self.cluster.secret);
+        let peer = socket.peer_addr()?;
         let (mut client, packet) = read_opening(socket.into_std()?, tls).await?;
         let packet = packet?;
         let refusal = if packet.code == protocol::CANCEL_REQUEST {
@@ -147,7 +147,8 @@ impl Analysts {
             let text = "this gateway takes only encrypted connections; use sslmode=require";
             fatal(protocol::INVALID_AUTHORIZATION, text)
         } else {
-            let ours = format!("{CLIENT_PARAMETER}\0{voucher}\0");
+            let voucher = Caller::on(&client, peer).voucher(&self.cluster.secret);
+            let ours = format!("{VOUCHER_PARAMETER}\0{voucher}\0");
             let packet = Packet { body: [ours.as_bytes(), &packet.body].concat(), ..packet };
             let mut tried = Vec::new();
             while let Some((address, _counted)) = self.choose(&tried) {

@@ -72,7 +72,7 @@ impl Link {
     pub fn join_this_poller(&mut self) {
         let socket = match &mut self.stream {
             Stream::Plain(socket) => socket,
-            Stream::Encrypted(stream) => stream.get_mut().0,
+            Stream::Encrypted(stream, _) => stream.get_mut().0,
         };
         let copy = socket.as_fd().try_clone_to_owned();
         if let Ok(copy) = copy.and_then(|it| TcpStream::from_std(it.into())) {

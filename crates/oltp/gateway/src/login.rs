@@ -10,9 +10,9 @@ use std::time::Duration;
 use bytes::BytesMut;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use node::Stream;
 use node::guesses::Account;
 use node::lobby::Visitor;
+use node::{Caller, Stream};
 use shim::pooling::{GATEWAY_FOR_LOGIN, LOGIN_SEED_BYTES};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -62,6 +62,7 @@ pub async fn serve(
     let (stream, packet) = visitor.clone().unless_thrown_out(opening).await?.ok()?.ok()?;
     let needs_tls =
         !stream.is_encrypted() && gateway.dialer.tls.is_required_of_client(stream.socket());
+    let caller = Caller::on(&stream, visitor.address());
     let mut client = Link::new(stream);
     let end = match packet {
         Err(error) => error.into(),
@@ -79,7 +80,7 @@ pub async fn serve(
             let text = "this gateway takes only encrypted connections; use sslmode=require";
             End::fatal(protocol::INVALID_AUTHORIZATION, text)
         }
-        Ok(startup) => run_session(&mut client, startup, &visitor, &gateway, &pool).await,
+        Ok(startup) => run_session(&mut client, startup, &caller, &visitor, &gateway, &pool).await,
     };
     part_with(client, end, &gateway).await
 }
@@ -167,6 +168,7 @@ pub async fn read_opening(
 async fn run_session(
     client: &mut Link,
     startup: Packet,
+    caller: &Caller,
     visitor: &Visitor,
     gateway: &Gateway,
     pool: &Arc<Pool>,
@@ -190,7 +192,7 @@ async fn run_session(
         let (name, luggage) = (gateway.cancels.new_name(), Luggage::default());
         let seed = rand::random::<[u8; LOGIN_SEED_BYTES]>().map(|it| format!("{it:02x}")).concat();
         let particulars = format!(" {} {} {seed}", name.id.0, u8::from(own_backend.is_some()));
-        let login = Box::pin(log_in(client, startup, particulars, visitor, gateway));
+        let login = Box::pin(log_in(client, startup, caller, particulars, visitor, gateway));
         let login = timeout(LOGIN_WITHIN, login);
         let (backend, welcome) = login.await.map_err(|_| took_too_long())?.inspect_err(|end| {
             if matches!(end, End::Saying(it) if protocol::is_error(it, protocol::INVALID_PASSWORD))
@@ -236,6 +238,7 @@ struct Login<'a> {
     client: &'a mut Link,
     gateway: &'a Gateway,
     startup: Packet,
+    purpose: String,
     particulars: String,
     questions: Vec<BytesMut>,
     answers: Vec<BytesMut>,
@@ -244,12 +247,14 @@ struct Login<'a> {
 async fn log_in(
     client: &mut Link,
     startup: Packet,
+    caller: &Caller,
     particulars: String,
     visitor: &Visitor,
     gateway: &Gateway,
 ) -> Result<(Backend, Welcome), End> {
     let (questions, answers) = (Vec::new(), Vec::new());
-    let mut login = Login { client, gateway, startup, particulars, questions, answers };
+    let purpose = format!("{GATEWAY_FOR_LOGIN} {caller}");
+    let mut login = Login { client, gateway, startup, purpose, particulars, questions, answers };
     loop {
         if let Some(outcome) = login.try_a_backend(visitor).await? {
             return Ok(outcome);
@@ -284,7 +289,13 @@ impl Login<'_> {
         };
         let deadline = Instant::now() + time_left;
         let attempt = async {
-            let reaching = reach_leader(gateway, &self.particulars, &self.startup, &mut leaders);
+            let reaching = reach_leader(
+                gateway,
+                &self.purpose,
+                &self.particulars,
+                &self.startup,
+                &mut leaders,
+            );
             let make_way = async move {
                 sleep(GREETING_TURN_MAX).await;
                 drop(greeting);
@@ -411,6 +422,7 @@ async fn take_place<'a>(gateway: &'a Gateway, visitor: &Visitor) -> (Visitor, Se
 /// Until a primary's first message is passed on, the client cannot tell how many were tried.
 async fn reach_leader(
     gateway: &Gateway,
+    purpose: &str,
     particulars: &str,
     startup: &Packet,
     leaders: &mut LeaderWatch,
@@ -422,8 +434,7 @@ async fn reach_leader(
                 && !drain::has_given_way(&leader).await
                 && let Some(in_flight) = InFlight::begin(&leader)
             {
-                let greet =
-                    || gateway.dialer.greet(&leader, GATEWAY_FOR_LOGIN, particulars, startup);
+                let greet = || gateway.dialer.greet(&leader, purpose, particulars, startup);
                 match first_of_tries(greet).await {
                     Ok(backend) => return Some((backend, in_flight)),
                     Err(error) => {

@@ -4,6 +4,7 @@
 //! A primary, a read replica, `rows-at` and a query node's row store all start theirs here.
 
 mod directory;
+mod door;
 mod pages;
 mod rows_at;
 mod server;

@@ -32,6 +32,7 @@ pub struct Server {
     postmaster: Child,
     pid: Pid,
     _page_service: AbortOnDropHandle<()>,
+    _door: AbortOnDropHandle<()>,
     directory: Directory,
 }
 
@@ -64,6 +65,9 @@ impl Server {
         channel.list_placeholders(&placeholders).context("cannot list the relations")?;
         let listener =
             UnixListener::bind(shim.page_socket()).context("cannot make the page socket")?;
+        let door =
+            UnixListener::bind(shim.door_socket()).context("cannot make the door's socket")?;
+        let door = crate::door::serve(door, settings.tls.clone(), settings.hba.clone());
         postgres.hand_over(directory.path())?;
         let service = PageService { pages, positions };
 
@@ -81,6 +85,7 @@ impl Server {
             pid: Pid::from_raw(postmaster.id().context("PostgreSQL has no process id")? as i32),
             postmaster,
             _page_service: AbortOnDropHandle::new(tokio::spawn(service.serve(listener))),
+            _door: AbortOnDropHandle::new(tokio::spawn(door)),
             directory,
         })
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use node::config::PostgresConfig;
+use node::hba::Hba;
 use node::{ClusterConfig, Secret, Tls};
 use pgformat::Version;
 use pgformat::control::Limits;
@@ -195,7 +196,9 @@ pub struct Settings {
     pub memory_bytes_max: Option<u64>,
     /// Who may connect, as the leading fields of the lines of `pg_hba.conf`.
     admission: &'static [&'static str],
-    tls: Tls,
+    pub tls: Tls,
+    /// The user's rules, which the shim asks about after those.
+    pub hba: Hba,
     gateway_key: Option<Secret>,
 }
 
@@ -212,6 +215,10 @@ pub fn fixed() -> impl Iterator<Item = &'static str> {
 
 /// Refuses a cluster's configuration that names a pinned setting.
 pub fn check(settings: &BTreeMap<String, String>) -> Result<()> {
+    anyhow::ensure!(
+        !settings.contains_key("hba_file"),
+        "hba_file cannot be changed; give the option --hba-file"
+    );
     for name in fixed() {
         anyhow::ensure!(
             !settings.keys().any(|key| key.eq_ignore_ascii_case(name)),
@@ -247,6 +254,7 @@ impl Settings {
             memory_bytes_max: None,
             admission: ANYONE,
             tls: Tls::default(),
+            hba: Hba::default(),
             gateway_key: None,
         };
         DEFAULTS.iter().for_each(|(name, value)| settings.set(name, value));
@@ -280,7 +288,8 @@ impl Settings {
         let version = Version::of(cluster.id)?;
         let mut settings = Settings::for_primary(&cluster.postgres, address)?
             .with_status_caches(version)?
-            .with_tls(&cluster.tls);
+            .with_tls(&cluster.tls)
+            .with_rules(&cluster.hba);
         settings.adjustable.insert(0, (REPLICA_DELAY.0.into(), REPLICA_DELAY.1.into()));
         settings.pinned.extend(PINNED_IN_REPLICA.iter().map(|&(name, it)| (name, it.to_owned())));
         if version == Version::V18 {
@@ -356,7 +365,11 @@ impl Settings {
         Ok(self)
     }
 
-    /// Offers TLS with the endpoints' certificate, and insists on it where the gateway does.
+    pub fn with_rules(self, hba: &Hba) -> Settings {
+        Settings { hba: hba.clone(), ..self }
+    }
+
+    /// Offers TLS, and insists on it where the gateway does.
     pub fn with_tls(mut self, tls: &Tls) -> Settings {
         let Some(config) = tls.config() else { return self };
         let files =
@@ -419,7 +432,7 @@ impl Settings {
             ("pg_hba.conf", self.admission.iter().map(admit).collect()),
             ("pg_ident.conf", String::new()),
         ];
-        if let Some(identity) = self.tls.config().map(|config| config.endpoint_identity()) {
+        if let Some(identity) = self.tls.config().map(|config| &config.node) {
             files.push((CERTIFICATE_FILE, identity.certificate.clone()));
             files.push((KEY_FILE, identity.key.reveal().to_owned()));
         }

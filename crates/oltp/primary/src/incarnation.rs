@@ -263,6 +263,7 @@ impl Supervisor {
             .with_definitions_limit(cluster.definitions_bytes())
             .with_stream(&stream_plan)
             .with_tls(&cluster.tls)
+            .with_rules(&cluster.hba)
             .with_gateway(&cluster.secret);
         let stored = stored::lines(state.state.auto_conf());
         let is_untried = !stored.is_empty() && !self.doubts_stored_settings;

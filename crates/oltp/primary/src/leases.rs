@@ -18,8 +18,10 @@ use futures::stream::FuturesUnordered;
 use logclient::Progress;
 use node::clock::BootTime;
 use node::roles_lease::{
-    Grant, HOLDERS_PATH, Holder, LAPSE, RENEW_PATH, RENEW_PATH_2, Renewal, WATCH_PATH, WATCH_TIME,
+    Grant, HOLDERS_PATH, Holder, LAPSE, RENEW_PATH, RENEW_PATH_2, RETURN_PATH, Renewal, WATCH_PATH,
+    WATCH_TIME,
 };
+use node::service::Process;
 use node::{ClusterConfig, Member, State};
 use parking_lot::Mutex;
 use shim::Channel;
@@ -59,15 +61,20 @@ struct Lease {
     /// Zero until the node has been heard from in this term.
     confirmed: Lsn,
     until: BootTime,
+    /// Who has renewed it last.
+    process: Option<Process>,
 }
 
 impl Leases {
     pub fn routes(&self) -> Router {
-        let [renewed, renewed_2, listed, watched] = std::array::from_fn(|_| self.clone());
+        let [renewed, renewed_2, returned, listed, watched] = std::array::from_fn(|_| self.clone());
         let renew =
             async move |Json(renewal): Json<Renewal>| renewed.renew(&renewal).await.map(Json);
         let renew_2 = async move |Json(renewal): Json<Renewal>| {
             renewed_2.renew(&renewal).await.map(|grant| Json(grant.length))
+        };
+        let take_back = async move |Json(process): Json<Process>| {
+            returned.of_term().map(|term| term.take_back(process))
         };
         let holders = async move || {
             let term = listed.of_term()?;
@@ -81,6 +88,7 @@ impl Leases {
         Router::new()
             .route(RENEW_PATH, post(renew))
             .route(RENEW_PATH_2, post(renew_2))
+            .route(RETURN_PATH, post(take_back))
             .route(HOLDERS_PATH, get(holders))
             .route(WATCH_PATH, post(watch))
     }
@@ -146,7 +154,10 @@ impl OfTerm {
         let mut nodes = self.nodes.lock();
         all.retain(|member| !nodes.contains_key(&member.name));
         let until = end_of(self.cluster.query.roles_age_max);
-        nodes.extend(all.iter().map(|it| (it.name.clone(), Lease { confirmed: Lsn::ZERO, until })));
+        nodes.extend(
+            all.iter()
+                .map(|it| (it.name.clone(), Lease { confirmed: Lsn::ZERO, until, process: None })),
+        );
         self.met.lock().extend_from_slice(&all);
         all
     }
@@ -216,9 +227,22 @@ impl OfTerm {
         let shares_name = running_under(&nodes, name).any(|(other, _)| *other != holder);
         let lease = nodes.entry(holder).or_insert(known);
         // The node may never hear of this one, and keep a longer one.
-        *lease = Lease { confirmed: renewal.position, until: lease.until.max(end_of(length)) };
+        *lease = Lease {
+            confirmed: renewal.position,
+            until: lease.until.max(end_of(length)),
+            process: renewal.process,
+        };
         self.release(&mut nodes);
         Some(Grant { length, shares_name })
+    }
+
+    /// A word that comes late must not end the lease of the node's next process.
+    fn take_back(&self, process: Process) {
+        let mut nodes = self.nodes.lock();
+        for lease in nodes.values_mut().filter(|it| it.process == Some(process)) {
+            lease.until = BootTime::default();
+        }
+        self.release(&mut nodes);
     }
 
     /// Under the lock, so that no lease is granted to a node that lacks what is being acknowledged.

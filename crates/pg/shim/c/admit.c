@@ -64,7 +64,9 @@ static int seeded_exchange(void *state, const char *input, int length, char **ou
     int result;
 
     seed.is_in_use = true;
+    clients_bind(true);
     result = pg_be_scram_mech.exchange(state, input, length, output, output_length, detail);
+    clients_bind(false);
     seed.is_in_use = false;
     return result;
 }
@@ -175,6 +177,13 @@ static void finish_login(Port *port pg_attribute_unused())
 #endif
 }
 
+static const char *caller_in(const char *purpose)
+{
+    static const char start[] = GATEWAY_FOR_LOGIN " ";
+
+    return strncmp(purpose, start, strlen(start)) == 0 ? purpose + strlen(start) : NULL;
+}
+
 static void on_authentication(Port *port, int status)
 {
     const char *purpose = take_parameter(port, GATEWAY_PARAMETER);
@@ -190,6 +199,7 @@ static void on_authentication(Port *port, int status)
     if (purpose != NULL)
         lobby_admit();
     peer_begin(port);
+    clients_begin(purpose != NULL ? caller_in(purpose) : NULL);
     if (core != NULL)
         take_particulars(core);
     if (purpose != NULL && strcmp(purpose, GATEWAY_FOR_CONTROL) == 0) {
@@ -200,8 +210,12 @@ static void on_authentication(Port *port, int status)
     freshness_await_roles();
     verifier = verifier_for(port, &detail);
     /* Only a private row store has a socket file, and whoever can reach that can read its pages. */
-    if (!is_for_pool && port->raddr.addr.ss_family != AF_UNIX)
+    if (!is_for_pool && port->raddr.addr.ss_family != AF_UNIX) {
+        /* No rule can lock the cluster itself out. Its own logins take only its key. */
+        if (gateway_key_bytes <= 0 || !is_operators(port))
+            door_check(port);
         check_password(port, verifier, detail, purpose == NULL);
+    }
     lobby_admit();
     finish_login(port);
     freshness_admit();

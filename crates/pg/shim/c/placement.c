@@ -54,7 +54,7 @@ static void review(int signal pg_attribute_unused())
 
 bool placement_is_beside_peer(void)
 {
-    const struct sockaddr_storage *ours = &MyProcPort->laddr.addr, *theirs = &MyProcPort->raddr.addr;
+    const struct sockaddr_storage *ours = &MyProcPort->laddr.addr, *theirs = clients_peer();
     const struct in_addr *ours4 = &((struct sockaddr_in *) ours)->sin_addr, *theirs4 = &((struct sockaddr_in *) theirs)->sin_addr;
 
     if (theirs->ss_family == AF_INET6)

@@ -42,13 +42,16 @@ typedef struct {
     int32 backend;
 } PooledSession;
 
-/* When a session logged in, and by which of its gateway's connections. */
+typedef union {
+    struct sockaddr_in6 longest;
+    struct sockaddr_in four;
+    struct sockaddr any;
+} ClientAddress;
+
+/* When a session logged in, and from where. What is said of TLS is of its gateway's connection. */
 typedef struct {
     TimestampTz at;
-    union {
-        struct sockaddr any;
-        struct sockaddr_in6 longest;
-    } address;
+    ClientAddress address;
     /* Zero without TLS. */
     int32 tls_bits;
     char tls_version[15];
@@ -112,6 +115,17 @@ PooledSession control_ask(int32 id, char verb);
 int control_count(uint32 subject, char verb);
 void control_note_pooled(void);
 List *control_list(void);
+
+/* clients.c */
+void clients_begin(const char *caller);
+void clients_show(const ClientAddress *address);
+void clients_bind(bool is_in_use);
+const struct sockaddr_storage *clients_peer(void);
+const char *clients_host(void);
+bool clients_is_encrypted(void);
+
+/* door.c */
+void door_check(const struct Port *port);
 
 /* guesses.c */
 void guesses_init(void);

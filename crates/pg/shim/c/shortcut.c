@@ -25,7 +25,7 @@ int shortcut_socket(void)
 /* Both families have it at the same place. */
 static int peers_port(void)
 {
-    return pg_ntoh16(((const struct sockaddr_in *) &MyProcPort->raddr.addr)->sin_port);
+    return pg_ntoh16(((const struct sockaddr_in *) clients_peer())->sin_port);
 }
 
 /* The gateway learns of a refusal by finding no connection with its token. */

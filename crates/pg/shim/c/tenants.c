@@ -119,7 +119,7 @@ static void show_powers(const Origin *origin)
         SetSessionAuthorization(GetSessionUserId(), origin->is_superusers);
 }
 
-/* A session has one backend_start, wherever it is. */
+/* A session has one backend_start and one address, wherever it is. */
 void tenants_resume_origin(StringInfo section)
 {
     volatile PgBackendStatus *status = MyBEEntry;
@@ -129,6 +129,7 @@ void tenants_resume_origin(StringInfo section)
     PGSTAT_BEGIN_WRITE_ACTIVITY(status);
     status->st_proc_start_timestamp = origin.at;
     PGSTAT_END_WRITE_ACTIVITY(status);
+    clients_show(&origin.address);
     limit_powers(&origin);
     show_powers(&origin);
 }

@@ -15,8 +15,8 @@ use node::postgres::Postgres;
 use pgformat::Version;
 
 use crate::layout::{
-    BOOT_FILES_FD, CACHE_FILE, CHANNEL_FD, DIRECTORY_FD, DOORBELL_FD, HELD_PAGES_FD, HOT_PAGES_FD,
-    LIBRARY_FD, LINES_FD, PAGE_SOCKET, PINNED_VARIABLE, READY_MEMORY_FD,
+    BOOT_FILES_FD, CACHE_FILE, CHANNEL_FD, DIRECTORY_FD, DOOR_SOCKET, DOORBELL_FD, HELD_PAGES_FD,
+    HOT_PAGES_FD, LIBRARY_FD, LINES_FD, PAGE_SOCKET, PINNED_VARIABLE, READY_MEMORY_FD,
 };
 use crate::{BootFiles, Channel};
 
@@ -48,6 +48,11 @@ impl ShimDirectory {
     /// Where the supervisor is to listen for [`crate::PageRequest`]s.
     pub fn page_socket(&self) -> PathBuf {
         format!("/proc/self/fd/{}/{PAGE_SOCKET}", self.directory.as_raw_fd()).into()
+    }
+
+    /// Where it is to listen for a new backend's [questions](crate::door).
+    pub fn door_socket(&self) -> PathBuf {
+        self.page_socket().with_file_name(DOOR_SOCKET)
     }
 
     /// The shim's entry in `shared_preload_libraries`.

@@ -48,6 +48,7 @@ pub const HOT_FIELDS: [&str; 5] = ["database", "number", "fork", "block", "value
 
 /// In the data directory.
 pub const PAGE_SOCKET: &str = "tidemark.pages";
+pub const DOOR_SOCKET: &str = "tidemark.door";
 pub const LOG_SOCKET: &str = "tidemark.log";
 pub const SLOTS_FILE: &str = "tidemark.slots";
 pub const CACHE_FILE: &str = "tidemark.cache";
@@ -64,6 +65,20 @@ pub const LISTED_PATH_BYTES: usize = 48;
 
 /// A login under this application name gives the gateway's key as its password, whatever its role.
 pub const OPERATOR_APPLICATION: &str = "tidemark operator";
+
+/// What is said at [`DOOR_SOCKET`]. The supervisor sends items, each after its length in 32 bits.
+pub mod door {
+    /// As in `wire`.
+    pub const NODE_PROTOCOL: &str = "tidemark-node";
+    pub const ASK_CERTIFICATE: u8 = b'c';
+    /// There follow, each with a zero after it: the address, 1 if it is encrypted, the database and the user.
+    pub const ASK_LOGIN: u8 = b'l';
+    /// An item with a role's name. The backend answers with one byte, which is not zero if the user is a member.
+    pub const IS_MEMBER: u8 = b'?';
+    pub const ADMITTED: u8 = b'y';
+    /// With the message.
+    pub const REFUSED: u8 = b'n';
+}
 
 /// The environment variable that lists the settings which nobody may change.
 pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
@@ -82,6 +97,7 @@ pub mod pooling {
     /// The first parameter of a startup packet from the gateway. Its value asks for a backend that may be
     /// shared after a client's login, for one with no login, or for a control connection.
     pub const GATEWAY_PARAMETER: &str = "tidemark.gateway";
+    /// A space and the `node::Caller` follow, which an earlier release neither sends nor reads.
     pub const GATEWAY_FOR_LOGIN: &str = "login";
     pub const GATEWAY_FOR_POOL: &str = "pool";
     pub const GATEWAY_FOR_CONTROL: &str = "control";
@@ -358,6 +374,7 @@ pub const REQUEST_FIELDS: [&str; 6] =
 
 #[allow(dead_code, reason = "the build script calls it")]
 pub fn c_header() -> String {
+    use door::*;
     use offload::*;
     use pooling::*;
     macro_rules! defines {
@@ -396,9 +413,11 @@ pub fn c_header() -> String {
         HOLDER_SHIFT,
         PINNED_VARIABLE
     ) + &defines!(OFFLOAD_SOCKET, OFFLOAD_NULL, OFFLOAD_END, OFFLOAD_REFUSAL)
+        + &defines!(DOOR_SOCKET, NODE_PROTOCOL, ASK_CERTIFICATE, ASK_LOGIN, IS_MEMBER, ADMITTED)
         + &defines!(
             POOLING_VERSION,
             GATEWAY_PARAMETER,
+            GATEWAY_FOR_LOGIN,
             GATEWAY_FOR_POOL,
             GATEWAY_CHALLENGE,
             GATEWAY_KEY_FILE,

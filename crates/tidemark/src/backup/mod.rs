@@ -276,6 +276,9 @@ async fn update(
         let deleted = node::bucket::delete_all(&*to.store, old).await;
         deleted.context("the backup is complete, but what it has replaced cannot be deleted")?;
     }
+    if let Err(error) = Receipts::note_completion(survey.store()).await {
+        progress(format_args!("The alert for an old backup will not know of this one: {error:#}."));
+    }
     let bytes = ByteSize(index.sizes.values().sum());
     progress(format_args!("The backup holds the database up to {}, in {bytes}.", survey.reach));
     Ok(survey.reach)

@@ -7,6 +7,7 @@ mod applied;
 mod bundle;
 pub mod founding;
 mod layout;
+pub mod services;
 pub mod standing_by;
 mod zones;
 
@@ -33,6 +34,11 @@ pub enum Step {
     },
     /// Create the database, once the nodes are running, and wait until it answers
     Found,
+    /// Restart every node, one at a time, with what has been installed on its machine
+    Restart {
+        #[command(flatten)]
+        unlogged: Unlogged,
+    },
 }
 
 pub async fn run(dir: &ClusterDir, step: Step) -> Result<()> {
@@ -42,6 +48,10 @@ pub async fn run(dir: &ClusterDir, step: Step) -> Result<()> {
                 unlogged.check_upgrade(dir, &cluster).await?;
             }
             prepare(dir, &file)
+        }
+        Step::Restart { unlogged } => {
+            ensure!(dir.is_deployed(), "{} holds no deployment; give --dir", dir.root().display());
+            crate::maintenance::restart(dir, unlogged).await
         }
         Step::Found => tokio::select! {
             outcome = found(dir) => outcome,
@@ -68,8 +78,10 @@ fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
                     "The nodes that stay on their machines keep their ports, whatever --port says.",
                 );
             }
+            let tls = cluster.tls.clone();
             applied.undo(&mut cluster)?;
             options.adjust(&mut cluster)?;
+            cluster.tls.check_may_follow(&tls)?;
             (cluster, members)
         }
         None => {

@@ -63,3 +63,34 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidemarkCommitsWait"}', value: 1}
           - {labels: '{alertname="TidemarkOldSnapshot"}', value: 1}
+  # The only gateway and both query nodes stop, so commits do. Meanwhile the backup and the certificate age.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tidemark", node="gateway-1", role="gateway"}', values: 1x70 0x1900}
+      - {series: 'up{job="tidemark", node="query-1", role="query"}', values: 1x60 0x1910}
+      - {series: 'up{job="tidemark", node="query-2", role="query"}', values: 1x70 0x1900}
+      - {series: 'tidemark_state{node="gateway-1", role="gateway", state="serving"}', values: 1x70 stale}
+      - {series: 'tidemark_state{node="query-1", role="query", state="serving"}', values: 1x60 stale}
+      - {series: 'tidemark_state{node="query-2", role="query", state="serving"}', values: 1x70 stale}
+      - {series: 'tidemark_primary_commits_total{node="primary-1"}', values: 0+600x70 42000x1900}
+      - {series: 'tidemark_last_backup_seconds{node="pageserver-1"}', values: 60x1970}
+      - {series: 'tidemark_last_backup_seconds{node="pageserver-2"}', values: 0x1970}
+      - {series: 'tidemark_certificate_expiry_seconds{node="gateway-1"}', values: 259200x1970}
+      - {series: 'tidemark_certificate_expiry_seconds{node="query-1"}', values: 0x1970}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="TidemarkNoPrimary"})
+        eval_time: 69m
+        exp_samples:
+          - {labels: '{alertname="TidemarkRedundancyLost"}', value: 1}
+          - {labels: '{alertname="TidemarkCertificateExpires"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page", alertname!="TidemarkNoPrimary"})
+        eval_time: 74m
+        exp_samples:
+          - {labels: '{alertname="TidemarkNoGateway"}', value: 1}
+          - {labels: '{alertname="TidemarkNoQueryNode"}', value: 1}
+          - {labels: '{alertname="TidemarkNoCommits"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~".*Backup.*|.*Soon"})
+        eval_time: 31h
+        exp_samples:
+          - {labels: '{alertname="TidemarkBackupOld"}', value: 1}
+          - {labels: '{alertname="TidemarkCertificateExpiresSoon"}', value: 1}

@@ -63,7 +63,11 @@ pub fn diagnose(survey: &Survey) -> Vec<Problem> {
         return vec![Problem {
             severity: Severity::Outage,
             what: "No node answers.".to_owned(),
-            remedy: "Start the cluster: \"tidemark up\", or each node's service.".to_owned(),
+            remedy: match survey.is_deployed {
+                true => "If their ports can be reached from here, run \"./install\" on each machine, which starts its services.",
+                false => "Start the cluster: \"tidemark up\", or each node's service.",
+            }
+            .to_owned(),
             runbook: "Everything is down",
         }];
     }
@@ -72,7 +76,8 @@ pub fn diagnose(survey: &Survey) -> Vec<Problem> {
     for node in survey.nodes.iter().filter(is_member).filter(|it| !is_of_new_shard(it)) {
         teams.entry((node.role, node.shard)).or_default().push(node);
     }
-    let mut problems: Vec<_> = teams.values().filter_map(|team| missing_nodes(team)).collect();
+    let mut problems: Vec<_> =
+        teams.values().filter_map(|team| missing_nodes(team, survey.is_deployed)).collect();
     if survey.leader().is_none() && problems.iter().all(|it| it.severity != Severity::Outage) {
         problems.push(Problem {
             severity: Severity::Outage,
@@ -108,7 +113,7 @@ pub fn diagnose(survey: &Survey) -> Vec<Problem> {
     problems
 }
 
-fn missing_nodes(team: &[&Sighting]) -> Option<Problem> {
+fn missing_nodes(team: &[&Sighting], is_deployed: bool) -> Option<Problem> {
     let in_state = |state| -> Vec<_> {
         team.iter().filter(|it| it.status.state == state).map(|it| it.name.as_str()).collect()
     };
@@ -129,15 +134,33 @@ fn missing_nodes(team: &[&Sighting]) -> Option<Problem> {
         Some(0) => (Severity::Warning, format!("{facts}. After one more failure, {outage}.")),
         Some(_) => (Severity::Warning, format!("{facts}.")),
     };
-    let remedy = match down.first() {
-        None => "Wait, and watch the lag fall.".to_owned(),
-        Some(name) if role == Role::Safekeeper && severity == Severity::Warning => format!(
-            "Start it: \"tidemark node start {name}\". If its machine is gone: \
-             \"tidemark safekeepers replace {name}\"."
-        ),
-        Some(name) => format!("Start it: \"tidemark node start {name}\"."),
-    };
+    let first_down = team.iter().find(|it| it.status.state == State::Down);
+    let can_be_replaced = role == Role::Safekeeper && severity == Severity::Warning;
+    let remedy = first_down.map_or("Wait, and watch the lag fall.".to_owned(), |node| {
+        how_to_start(node, is_deployed, can_be_replaced)
+    });
     Some(Problem { severity, what, remedy, runbook })
+}
+
+fn how_to_start(node: &Sighting, is_deployed: bool, can_be_replaced: bool) -> String {
+    let (name, host) = (&node.name, node.address.rsplit_once(':').unwrap_or_default().0);
+    let start = match is_deployed {
+        true => format!("Start it: \"systemctl start tidemark-{name}\" on {host}."),
+        false => format!("Start it: \"tidemark node start {name}\"."),
+    };
+    let otherwise = match (is_deployed, can_be_replaced) {
+        (false, true) => format!("\"tidemark safekeepers replace {name}\""),
+        (true, true) => format!(
+            "put a safekeeper with a new name in the layout, prepare and install it, and run \"tidemark \
+             safekeepers replace {name} --with NEW=HOST:7406 --config DIR/machines/HOST/NEW.toml\""
+        ),
+        (true, false) if !matches!(node.role, Role::Safekeeper | Role::Store) => {
+            "move it in the layout, prepare and install, and run \"tidemark deploy restart\""
+                .to_owned()
+        }
+        _ => return start,
+    };
+    format!("{start} If its machine is gone: {otherwise}.")
 }
 
 /// Such a replica serves, but most of its answers wait for the store.

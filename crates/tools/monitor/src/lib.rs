@@ -3,6 +3,7 @@
 //! `tidemark status` prints one [`Survey`], and the [`dashboard`] takes one every second. Nothing
 //! here takes part in a decision: a wrong survey misleads a person, and no node.
 
+mod access;
 mod causes;
 pub mod dashboard;
 mod diagnosis;

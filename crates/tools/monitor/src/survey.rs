@@ -36,6 +36,9 @@ pub struct Survey {
     pub problems: Vec<Problem>,
     #[serde(skip)]
     pub nodes: Vec<Sighting>,
+    /// The nodes are services, and the remedies say so.
+    #[serde(skip)]
+    pub is_deployed: bool,
 }
 
 #[derive(Clone, Serialize)]
@@ -74,7 +77,7 @@ impl Survey {
         let replicas = spares.iter().filter(|(spare, _)| spares::has_a_shard(spare));
         answers.extend(replicas.map(|(spare, status)| (spare, status.clone().unwrap_or_default())));
         if answers.iter().all(|(_, status)| status.state == State::Down) {
-            return Survey::of(answers);
+            return Survey::with_voters(answers, cluster.is_deployed(), |_| true);
         }
         answers.iter().filter_map(|it| it.1.in_service.clone()).for_each(|it| cluster.hear_of(it));
         let split_off = after_splits.insert(cluster.in_service()).members.iter();
@@ -102,21 +105,28 @@ impl Survey {
         answers.extend(added.iter().map(|(member, status)| (member, status.clone())));
         // If no roster is known, every safekeeper is taken for a voter.
         let voters = Vec::from_iter(census.roster.voters());
-        let mut survey = Survey::with_voters(answers, |name| {
+        let mut survey = Survey::with_voters(answers, cluster.is_deployed(), |name| {
             voters.is_empty() || voters.contains(&member_id(name))
         });
         survey.spares =
             spares.iter().map(|(it, status)| Spare::of(it, status.as_ref(), &census)).collect();
         survey.problems.extend(survey.spares.iter().filter_map(Spare::problem));
         survey.problems.extend(spares::crowded_zone(cluster, &census));
+        survey.problems.extend(crate::access::problems(cluster, &survey.nodes));
+        survey.problems.sort_by_key(|problem| problem.severity);
         survey
     }
 
+    #[cfg(test)]
     pub(crate) fn of(answers: Vec<(&Member, Status)>) -> Survey {
-        Survey::with_voters(answers, |_| true)
+        Survey::with_voters(answers, false, |_| true)
     }
 
-    fn with_voters(mut answers: Vec<(&Member, Status)>, votes: impl Fn(&str) -> bool) -> Survey {
+    fn with_voters(
+        mut answers: Vec<(&Member, Status)>,
+        is_deployed: bool,
+        votes: impl Fn(&str) -> bool,
+    ) -> Survey {
         let timelines: Vec<Timeline> =
             answers.iter_mut().filter_map(|(_, status)| status.timeline.take()).collect();
         answers.iter_mut().for_each(|(_, status)| status.in_service = None);
@@ -160,6 +170,7 @@ impl Survey {
             slots: Vec::new(),
             spares: Vec::new(),
             problems: Vec::new(),
+            is_deployed,
             nodes: answers.iter().map(sight).collect(),
         };
         let slots = survey.leader().into_iter().flat_map(|leader| leader.status.slots.clone());

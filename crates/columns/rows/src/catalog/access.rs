@@ -228,12 +228,20 @@ impl Roles {
     /// Whether a session of `role` may `SET ROLE` to `other`.
     pub fn may_become(&self, role: Oid, other: Oid, database: &Database) -> bool {
         self.get(role).is_some_and(|it| it.is_superuser)
-            || self.granted_to(role, database, |allows_set_role| allows_set_role).contains(&other)
+            || self
+                .granted_to(role, Some(database), |allows_set_role| allows_set_role)
+                .contains(&other)
+    }
+
+    /// As `+group` in `pg_hba.conf`: by any chain of grants, and not for being a superuser.
+    pub fn is_member(&self, user: &str, group: &str) -> bool {
+        let both = self.named(user).zip(self.named(group));
+        both.is_some_and(|(user, it)| self.granted_to(user.oid, None, |_| true).contains(&it.oid))
     }
 
     /// Whether the role, and all that it is a member of in any way, are in both as far as privileges go.
     pub fn agree_on(&self, other: &Roles, role: Oid, database: &Database) -> bool {
-        self.granted_to(role, database, |_| true).into_iter().all(|oid| {
+        self.granted_to(role, Some(database), |_| true).into_iter().all(|oid| {
             let [one, other] = [self, other].map(|roles| {
                 let it = roles.get(oid)?;
                 let attributes = (it.is_superuser, it.inherits, it.bypasses_row_security);
@@ -246,7 +254,7 @@ impl Roles {
     fn granted_to(
         &self,
         role: Oid,
-        database: &Database,
+        database: Option<&Database>,
         counts: fn(bool) -> bool,
     ) -> BTreeSet<Oid> {
         let (mut roles, mut pending) = (BTreeSet::new(), vec![role]);
@@ -254,7 +262,9 @@ impl Roles {
             if roles.insert(next) {
                 let granted = self.get(next).into_iter().flat_map(|role| &role.granted);
                 pending.extend(granted.filter(|it| counts(it.1)).map(|it| it.0));
-                pending.extend((next == database.owner).then_some(DATABASE_OWNER_ROLE));
+                pending.extend(
+                    database.is_some_and(|it| it.owner == next).then_some(DATABASE_OWNER_ROLE),
+                );
             }
         }
         roles

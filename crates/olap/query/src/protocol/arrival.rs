@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use node::{Stream, Tls};
+use node::{Caller, Stream, Tls};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use types::{Result, SqlState};
@@ -20,7 +20,7 @@ pub enum Arrival {
 pub struct Client {
     pub input: Input,
     pub output: Output,
-    pub is_encrypted: bool,
+    pub caller: Caller,
     /// An error is for the client to be told.
     pub opening: Result<Request>,
 }
@@ -57,8 +57,8 @@ impl Arrival {
             opening = Opening::read(&mut stream).await?;
         }
 
-        let is_encrypted = stream.is_encrypted();
-        let is_exposed = must_encrypt && !is_encrypted;
+        let caller = Caller::on(&stream, stream.socket().peer_addr()?);
+        let is_exposed = must_encrypt && !caller.is_encrypted;
         let (reading, writing) = stream.into_split()?;
         let mut output = Output::new(writing);
         let opening = opening.and_then(|opening| match opening {
@@ -78,8 +78,6 @@ impl Arrival {
                 Ok(Request::Startup(parameters))
             }
         });
-        Ok(Arrival::Client(
-            Client { input: Input::new(reading), output, is_encrypted, opening }.into(),
-        ))
+        Ok(Arrival::Client(Client { input: Input::new(reading), output, caller, opening }.into()))
     }
 }

@@ -2,6 +2,5 @@
 
 pub mod arrival;
 pub mod backend;
-pub mod binding;
 pub mod frontend;
 pub mod scram;

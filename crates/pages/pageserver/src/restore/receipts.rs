@@ -5,6 +5,9 @@
 //! So each backup leaves a receipt in the bucket. A bucket that goes back loses the later receipts with
 //! the later log, and a restore strikes out those whose log it gives up.
 
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
 use anyhow::Result;
 use base::Lsn;
 use bytes::Bytes;
@@ -17,6 +20,7 @@ use super::record::{get, put};
 use crate::{archive, witness};
 
 const KEY: &str = "epochs/backups";
+const EXPORT_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
@@ -29,6 +33,9 @@ pub struct Receipt {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Receipts {
     backups: Vec<Receipt>,
+    /// The Unix time at which a backup was last completed. It is only for the alert.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    completed_at: Option<u64>,
 }
 
 impl Receipts {
@@ -44,17 +51,39 @@ impl Receipts {
 
     pub async fn add(store: &dyn ObjectStore, position: Lsn) -> Result<Receipts> {
         let receipt = Receipt { id: rand::random(), position };
-        Receipts::change(store, |all| all.push(receipt)).await
+        Receipts::change(store, |all| all.backups.push(receipt)).await
+    }
+
+    pub async fn note_completion(store: &dyn ObjectStore) -> Result<()> {
+        let now = UNIX_EPOCH.elapsed()?.as_secs();
+        Receipts::change(store, |all| all.completed_at = Some(now)).await.map(drop)
+    }
+
+    /// Keeps that time in this process's metrics.
+    pub async fn export_time(store: Arc<dyn ObjectStore>) {
+        let help = "The Unix time at which a backup was last completed, or 0";
+        let gauge = prometheus::register_int_gauge!("tidemark_last_backup_seconds", help);
+        let gauge = gauge.expect("the name is unique");
+        loop {
+            if let Ok((Receipts { completed_at: Some(time), .. }, _)) =
+                Receipts::read(&*store).await
+            {
+                gauge.set(time.cast_signed());
+            }
+            tokio::time::sleep(EXPORT_INTERVAL).await;
+        }
     }
 
     pub async fn strike_out_after(store: &dyn ObjectStore, position: Lsn) -> Result<()> {
-        Receipts::change(store, |all| all.retain(|it| it.position <= position)).await.map(drop)
+        Receipts::change(store, |all| all.backups.retain(|it| it.position <= position))
+            .await
+            .map(drop)
     }
 
     /// A bucket that has gone back may have kept its receipts. They must go before its log gets that far again.
     pub async fn strike_out_unreached(cluster: &ClusterConfig) -> Result<()> {
         let store = node::bucket::open(&cluster.store)?;
-        let (Receipts { backups: mut unreached }, _) = Receipts::read(&*store).await?;
+        let (Receipts { backups: mut unreached, .. }, _) = Receipts::read(&*store).await?;
         if !unreached.is_empty() {
             let published = super::published(cluster).await?;
             unreached.retain(|it| it.position > published);
@@ -62,16 +91,17 @@ impl Receipts {
         if !unreached.is_empty() {
             let archived = witness::end_of(&archive::list(&*store).await?);
             unreached.retain(|it| it.position > archived);
-            Receipts::change(&*store, |all| all.retain(|it| !unreached.contains(it))).await?;
+            Receipts::change(&*store, |all| all.backups.retain(|it| !unreached.contains(it)))
+                .await?;
         }
         Ok(())
     }
 
-    async fn change(store: &dyn ObjectStore, edit: impl Fn(&mut Vec<Receipt>)) -> Result<Receipts> {
+    async fn change(store: &dyn ObjectStore, edit: impl Fn(&mut Receipts)) -> Result<Receipts> {
         loop {
             let (found, mode) = Receipts::read(store).await?;
             let mut next = found.clone();
-            edit(&mut next.backups);
+            edit(&mut next);
             if next == found || put(store, KEY, next.object().1.into(), mode).await? {
                 return Ok(next);
             }

@@ -4,6 +4,7 @@
 //! sends to nobody by itself. However many pages are open, the nodes are asked once a second.
 
 mod plots;
+mod statements;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +27,7 @@ use plots::Plots;
 const PATH: &str = "/dashboard";
 const INTERVAL: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_millis(450);
-/// Listing the tables costs a query node something, so it is done only for a page that is open.
+/// Listing the tables and statements costs a query node something, so it is done only for a page that is open.
 const VIEWER_GONE_AFTER: Duration = Duration::from_secs(10);
 
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
@@ -97,12 +98,14 @@ async fn watch(cluster: ClusterConfig, board: Arc<Board>) {
         };
         let measured = running(Role::Primary).chain(running(Role::Query));
         let metrics = measured.map(async |name| Some((name, fetch(name, "/metrics").await?)));
+        let is_viewed = board.last_viewed.lock().is_some_and(|at| at.elapsed() < VIEWER_GONE_AFTER);
+        let listers = || running(Role::Query).filter(|_| is_viewed);
+        let costs = join_all(listers().map(|name| fetch(name, "/statements")));
         let tables = async {
-            board.last_viewed.lock().filter(|at| at.elapsed() < VIEWER_GONE_AFTER)?;
-            let tables = fetch(running(Role::Query).next()?, "/tables").await?;
+            let tables = fetch(listers().next()?, "/tables").await?;
             serde_json::from_str::<Value>(&tables).ok()
         };
-        let (metrics, tables) = tokio::join!(join_all(metrics), tables);
+        let (metrics, tables, costs) = tokio::join!(join_all(metrics), tables, costs);
         plots.add(&survey, metrics.into_iter().flatten());
         *board.newest.lock() = json!({
             "cluster": survey,
@@ -110,6 +113,7 @@ async fn watch(cluster: ClusterConfig, board: Arc<Board>) {
             "nodes": survey.nodes,
             "points": plots.points(),
             "tables": tables,
+            "statements": statements::costliest(costs.into_iter().flatten()),
         });
     }
 }

@@ -115,8 +115,10 @@ function showPlots({ points }) {
     plot("Each second", count, 10, points, { commits: "commits_per_second", queries: "queries_per_second" }),
     plot("Commit: the wait for a majority", seconds, 0.001, points,
       { p50: "commit_seconds_p50", p99: "commit_seconds_p99" }),
-    plot("Freshness: the wait for the latest position", seconds, 0.01, points,
+    plot("Freshness: the wait for latest", seconds, 0.01, points,
       { p50: "wait_seconds_p50", p99: "wait_seconds_p99", lag: "tail_lag_seconds" }),
+    plot("Analysts' queries: their time", seconds, 0.01, points,
+      { p50: "statement_seconds_p50", p99: "statement_seconds_p99" }),
   ]);
 }
 
@@ -138,13 +140,22 @@ function showTables({ nodes, tables }) {
   ]));
 }
 
+function showStatements({ statements }) {
+  const time = (milliseconds) => seconds(milliseconds / 1000);
+  const headings = ["Query", "Role", "Database", "Calls", "Total", "Mean", "Longest", "CPU", "Failed", "By row store"];
+  showTable("statements", headings, statements.map((it) => [
+    element("code", { title: it.query }, it.query), it.who.user_name, it.who.database_name, count(it.calls),
+    time(it.time), time(it.time / it.calls), time(it.time_max), time(it.cpu), count(it.errors), count(it.fallbacks),
+  ]));
+}
+
 async function refresh() {
   const headers = { Authorization: `Bearer ${location.hash.slice(1)}` };
   const response = await fetch("/dashboard/state", { headers, signal: AbortSignal.timeout(3000) }).catch(() => null);
   const state = response?.ok ? await response.json().catch(() => null) : null;
   document.body.classList.toggle("stale", !state);
   if (state) {
-    for (const show of [showProblems, showFlow, showPlots, showTables]) show(state);
+    for (const show of [showProblems, showFlow, showPlots, showTables, showStatements]) show(state);
   } else if (response?.status === 401) {
     showVerdict("outage", 'Open the whole address that "tidemark status" prints, with the part after the #.');
   } else {

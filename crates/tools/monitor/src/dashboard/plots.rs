@@ -15,6 +15,7 @@ const COMMITS: &str = "tidemark_primary_commits_total";
 const QUERIES: &str = "tidemark_query_queries_total";
 const COMMIT_SECONDS: &str = "tidemark_primary_commit_seconds";
 const WAIT_SECONDS: &str = "tidemark_query_freshness_wait_seconds";
+const STATEMENT_SECONDS: &str = "tidemark_query_statement_seconds";
 
 #[derive(Serialize)]
 pub struct Point {
@@ -25,6 +26,8 @@ pub struct Point {
     commit_seconds_p99: Option<f64>,
     wait_seconds_p50: Option<f64>,
     wait_seconds_p99: Option<f64>,
+    statement_seconds_p50: Option<f64>,
+    statement_seconds_p99: Option<f64>,
     /// Of the query node that is furthest behind.
     tail_lag_seconds: Option<f64>,
 }
@@ -71,6 +74,8 @@ impl Plots {
             commit_seconds_p99: quantile(&growth, COMMIT_SECONDS, 0.99),
             wait_seconds_p50: quantile(&growth, WAIT_SECONDS, 0.5),
             wait_seconds_p99: quantile(&growth, WAIT_SECONDS, 0.99),
+            statement_seconds_p50: quantile(&growth, STATEMENT_SECONDS, 0.5),
+            statement_seconds_p99: quantile(&growth, STATEMENT_SECONDS, 0.99),
             tail_lag_seconds: queries.filter_map(|it| Some(it.lag?.seconds)).reduce(f64::max),
         });
     }
@@ -78,7 +83,9 @@ impl Plots {
 
 fn parse(metrics: &str) -> Counts {
     let is_plotted = |line: &&str| {
-        [COMMITS, QUERIES, COMMIT_SECONDS, WAIT_SECONDS].iter().any(|name| line.starts_with(name))
+        [COMMITS, QUERIES, COMMIT_SECONDS, WAIT_SECONDS, STATEMENT_SECONDS]
+            .iter()
+            .any(|name| line.starts_with(name))
     };
     let samples = metrics.lines().filter(is_plotted).filter_map(|line| line.rsplit_once(' '));
     samples.filter_map(|(series, count)| Some((series.to_owned(), count.parse().ok()?))).collect()
