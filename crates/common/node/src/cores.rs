@@ -27,7 +27,7 @@ const CLAIMED_CORES_MIN: usize = 16;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// The names of the threads that every commit waits for.
-const COMMIT_THREADS: [&str; 4] = ["commit", "engine", "progress", "gate"];
+const COMMIT_THREADS: [&str; 5] = ["commit", "engine", "progress", "gate", "roll-calls"];
 /// That of a waiting primary's, which follows the log.
 pub const FOLLOWER_THREAD: &str = "follow";
 const BACKGROUND_ROLES: [Role; 3] = [Role::Pageserver, Role::Query, Role::Store];

@@ -29,7 +29,7 @@ pub use stream::{ReadHalf, Stream, WriteHalf};
 pub use tls::Tls;
 
 /// A peer that has not proved itself by then is dropped.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a connection is for. Both ends must name the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -203,22 +203,35 @@ pub async fn serve_any<const COUNT: usize, H, F, E>(
     const { assert!(COUNT > 0) };
     lobby::serve(listener, move |stream, visitor| {
         let (credentials, handle) = (credentials.clone(), handle.clone());
-        async move {
-            let peer = visitor.address();
-            match accept_any(stream, &credentials, &protocols, unnamed).await {
-                Ok((sender, receiver)) => {
-                    visitor.admit();
-                    let name = sender.protocol().name;
-                    if let Err(error) = handle(sender, receiver).await {
-                        tracing::info!("the {name} connection from {peer} ended: {error:#}");
-                    }
-                }
-                Err(Error::Closed) => {}
-                Err(error) => visitor.refuse(error),
-            }
-        }
+        async move { serve_one(stream, visitor, &credentials, &protocols, unnamed, handle).await }
     })
     .await
+}
+
+/// What [`serve_any`] does with each connection, for a listener that first looks at its greeting.
+pub async fn serve_one<F, E>(
+    stream: TcpStream,
+    visitor: lobby::Visitor,
+    credentials: &Credentials,
+    protocols: &[Protocol],
+    unnamed: &[Protocol],
+    handle: impl FnOnce(Sender, Receiver) -> F,
+) where
+    F: Future<Output = Result<(), E>>,
+    E: fmt::Display,
+{
+    let peer = visitor.address();
+    match accept_any(stream, credentials, protocols, unnamed).await {
+        Ok((sender, receiver)) => {
+            visitor.admit();
+            let name = sender.protocol().name;
+            if let Err(error) = handle(sender, receiver).await {
+                tracing::info!("the {name} connection from {peer} ended: {error:#}");
+            }
+        }
+        Err(Error::Closed) => {}
+        Err(error) => visitor.refuse(error),
+    }
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until, timeout};
 use wire::{Credentials, Receiver, Sender};
 
-use crate::protocol::{ANSWER_TIMEOUT, Call, PROTOCOL};
+use crate::protocol::{ANSWER_TIMEOUT, Call, PROTOCOL, ROLL_CALL_GREETING, ROLL_CALL_PROTOCOL};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -102,12 +102,18 @@ impl Link {
         self.connect_by(PROTOCOL).await
     }
 
-    async fn connect_by(&mut self, protocol: wire::Protocol) -> Result<(Sender, Receiver)> {
+    pub(crate) async fn connect_by(
+        &mut self,
+        protocol: wire::Protocol,
+    ) -> Result<(Sender, Receiver)> {
         sleep_until(self.next_attempt).await;
         self.next_attempt = Instant::now() + CONNECT_INTERVAL;
         let connecting = async {
+            let (address, credentials) = (&self.safekeeper.address, &self.credentials);
+            let greeting =
+                if protocol == ROLL_CALL_PROTOCOL { &ROLL_CALL_GREETING[..] } else { &[] };
             let mut connection =
-                wire::connect(&self.safekeeper.address, &self.credentials, protocol).await?;
+                wire::connect_after(greeting, address, credentials, protocol).await?;
             connection.0.send(&Call::MeantFor(self.safekeeper.id)).await.map(|()| connection)
         };
         match timeout(CONNECT_TIMEOUT, connecting).await {

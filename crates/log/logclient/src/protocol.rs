@@ -16,6 +16,13 @@ pub const PROTOCOL: wire::Protocol =
 /// Adds the calls about a safekeeper's disk. Only they ask for it, so that commits go on while the safekeepers are upgraded in turn.
 pub const DISK_PROTOCOL: wire::Protocol = wire::Protocol { version: 3, ..PROTOCOL };
 
+/// After [`Call::MeantFor`], each call is a number. It is answered with that number and an optional [`quorum::Allegiance`].
+pub const ROLL_CALL_PROTOCOL: wire::Protocol =
+    wire::Protocol { name: "roll call", version: 1, frame_bytes_max: 64 << 10 };
+
+/// It comes before that protocol's handshake, and begins neither TLS nor any other handshake.
+pub const ROLL_CALL_GREETING: [u8; 1] = [1];
+
 /// A safekeeper that needs longer for a [`LogCall`] sends empty pieces meanwhile.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 

@@ -10,8 +10,9 @@ use bytes::Bytes;
 use crate::rejoin::{Rejoin, Step};
 use crate::rules::Rule;
 use crate::{
-    Ack, Address, Append, Effect, Fetch, Fetched, Gossip, Imprint, Lead, Mark, MemberId, Offer,
-    Poll, Recall, Recovered, Reply, Report, Request, Saved, Standing, TermHistory, Time, Timing,
+    Ack, Address, Allegiance, Append, Effect, Fetch, Fetched, Gossip, Imprint, Lead, Mark,
+    MemberId, Offer, Poll, Recall, Recovered, Reply, Report, Request, Saved, Standing, TermHistory,
+    Time, Timing,
 };
 
 /// What has been heard from the leader of the followed term.
@@ -126,6 +127,13 @@ impl Acceptor {
 
     pub fn promised(&self) -> Term {
         self.saved.promised
+    }
+
+    /// For a roll call. One that is not sure may have voted for a later term than it knows of.
+    pub fn allegiance(&self) -> Option<Allegiance> {
+        let (promised, roster) = (self.saved.promised, self.known.roster.clone());
+        (self.rejoin.is_none() || !Rule::RollCallHearsOnlyTheSure.holds())
+            .then_some(Allegiance { promised, roster })
     }
 
     pub fn history(&self) -> &TermHistory {

@@ -16,6 +16,7 @@ mod marks;
 mod message;
 mod pace;
 mod rejoin;
+mod roll_call;
 mod roster;
 mod rules;
 #[cfg(test)]
@@ -34,5 +35,6 @@ pub use marks::{Gossip, Incarnation, Mark, Marks};
 pub use message::{
     Ack, Address, Append, Fetch, Fetched, Lead, Note, Offer, Poll, Reply, Report, Request, Standing,
 };
+pub use roll_call::{Allegiance, RollCalls};
 pub use roster::{Duty, Edition, MemberId, Roster, Seat, Wish};
 pub use timing::{Time, Timing};

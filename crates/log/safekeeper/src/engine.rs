@@ -12,12 +12,12 @@ use base::LogEnd;
 use logclient::protocol::{SetAside, member_id, now, timing};
 use node::NodeConfig;
 use quorum::{
-    Acceptor, Address, Effect, Fetched, MemberId, Offer, Recovered, Reply, Report, Request,
-    Standing,
+    Acceptor, Address, Allegiance, Effect, Fetched, MemberId, Offer, Recovered, Reply, Report,
+    Request, Standing,
 };
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
@@ -25,6 +25,7 @@ use crate::disk::{Disk, ImprintFile, Store, Unreadable};
 use crate::janitor::Chores;
 use crate::metrics::METRICS;
 use crate::peers::Peers;
+use crate::roll_calls::Answerer;
 use crate::serve::Server;
 
 const QUEUED_EVENTS_MAX: usize = 256;
@@ -61,6 +62,7 @@ struct Engine {
     store: Arc<Store>,
     peers: Peers,
     connections: BTreeMap<Address, mpsc::Sender<(Instant, Reply)>>,
+    allegiance: watch::Sender<Option<Allegiance>>,
     last_warning: String,
 }
 
@@ -81,6 +83,8 @@ pub fn start(
     acceptor.set_damaged(flaw.is_some());
     let (events, inbox) = mpsc::channel(QUEUED_EVENTS_MAX);
     let server = Server::new(config, disk.store(), chores, events.clone(), Handle::current());
+    let (allegiance, allegiances) = watch::channel(None);
+    let roll_calls = Answerer::start(server.clone(), allegiances)?;
     let engine = Engine {
         config: config.clone(),
         acceptor,
@@ -89,13 +93,14 @@ pub fn start(
         imprint,
         peers: Peers::start(config, &events, tasks),
         connections: BTreeMap::new(),
+        allegiance,
         last_warning: String::new(),
     };
 
     let listener = listener.into_std()?;
     let (mut outcome, ended) = oneshot::channel();
     let work = async move || {
-        tokio::spawn(server.serve(TcpListener::from_std(listener)?));
+        tokio::spawn(server.serve(TcpListener::from_std(listener)?, roll_calls));
         tokio::spawn(engine.run(inbox)).await?
     };
     std::thread::Builder::new().name("engine".into()).spawn(move || {
@@ -237,6 +242,8 @@ impl Engine {
     }
 
     fn carry_out_effects(&mut self) -> Result<()> {
+        // First, or a roll call could be told of a term that a vote has already ended.
+        self.allegiance.send_replace(self.acceptor.allegiance());
         for effect in self.acceptor.take_effects() {
             match effect {
                 Effect::Save(saved) => self.disk.save(saved)?,

@@ -5,6 +5,7 @@ mod engine;
 mod janitor;
 mod metrics;
 mod peers;
+mod roll_calls;
 mod serve;
 
 use std::path::PathBuf;

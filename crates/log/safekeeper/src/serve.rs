@@ -10,7 +10,7 @@ use base::{LogEnd, Lsn};
 use bytes::Bytes;
 use logclient::protocol::{Call, Committed, DISK_PROTOCOL, LogCall, PROTOCOL, member_id};
 use node::NodeConfig;
-use quorum::{Address, Fetch, Fetched, MemberId, Offer, Reply, Request};
+use quorum::{Address, Fetch, Fetched, MemberId, Offer, Request};
 use serde::Serialize;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -22,8 +22,9 @@ use wire::{Credentials, Receiver, Sender};
 use crate::disk::{BATCH_BYTES, Records, Store, View};
 use crate::engine::Event;
 use crate::janitor::Chores;
+use crate::roll_calls::Answerer;
 
-const QUEUED_REPLIES_MAX: usize = 1024;
+pub const QUEUED_REPLIES_MAX: usize = 1024;
 
 /// How long a reader at the end of the log is kept waiting before it is told that there is nothing.
 const READ_WAIT: Duration = Duration::from_millis(500);
@@ -40,13 +41,19 @@ const IDLE_MAX: Duration = Duration::from_secs(600);
 
 pub struct Server {
     me: MemberId,
-    credentials: Credentials,
+    pub credentials: Credentials,
     ack_delay: Duration,
     store: Arc<Store>,
     chores: Arc<Chores>,
     events: mpsc::Sender<Event>,
     background: Handle,
     connections: AtomicU64,
+}
+
+async fn turn_away() -> Result<()> {
+    // Or the caller would be back at once.
+    sleep(MISDIRECTED_WAIT).await;
+    bail!("it takes this address for another safekeeper's")
 }
 
 impl Server {
@@ -71,10 +78,24 @@ impl Server {
         })
     }
 
-    pub async fn serve(self: Arc<Self>, listener: TcpListener) {
-        let credentials = self.credentials.clone();
-        let handle = move |sender, receiver| self.clone().connection(sender, receiver);
-        wire::serve_any(listener, credentials, [PROTOCOL, DISK_PROTOCOL], &[], handle).await;
+    pub async fn serve(self: Arc<Self>, listener: TcpListener, roll_calls: Answerer) {
+        let serve_one = |stream, visitor| {
+            let (server, roll_calls) = (self.clone(), roll_calls.clone());
+            async move {
+                let Some(stream) = roll_calls.take(stream, &visitor).await else { return };
+                let handle = |sender, receiver| server.clone().connection(sender, receiver);
+                let (credentials, protocols) = (&server.credentials, [PROTOCOL, DISK_PROTOCOL]);
+                wire::serve_one(stream, visitor, credentials, &protocols, &[], handle).await;
+            }
+        };
+        wire::lobby::serve(listener, serve_one).await;
+    }
+
+    pub async fn expect_own_name(&self, receiver: &mut Receiver) -> Result<()> {
+        match timeout(IDLE_MAX, receiver.receive()).await?? {
+            Call::MeantFor(member) if member == self.me => Ok(()),
+            _ => turn_away().await,
+        }
     }
 
     async fn connection(self: Arc<Self>, sender: Sender, receiver: Receiver) -> Result<()> {
@@ -88,11 +109,7 @@ impl Server {
         loop {
             match timeout(IDLE_MAX, receiver.receive()).await?? {
                 Call::MeantFor(member) if member == self.me => {}
-                Call::MeantFor(_) => {
-                    // Or the caller would be back at once.
-                    sleep(MISDIRECTED_WAIT).await;
-                    bail!("it takes this address for another safekeeper's");
-                }
+                Call::MeantFor(_) => return turn_away().await,
                 Call::Quorum(first) => return self.serve_quorum(sender, receiver, first).await,
                 Call::Log(first) => {
                     return self
@@ -137,10 +154,10 @@ impl Server {
         }
     }
 
-    async fn send_replies(
+    pub async fn send_replies<T: Serialize + Send + Sync + 'static>(
         &self,
         mut sender: Sender,
-        mut outbox: mpsc::Receiver<(Instant, Reply)>,
+        mut outbox: mpsc::Receiver<(Instant, T)>,
     ) -> Result<()> {
         if self.ack_delay.is_zero() {
             while let Some((_, reply)) = outbox.recv().await {
@@ -150,7 +167,7 @@ impl Server {
         }
         // On a thread, because tokio's timer counts whole milliseconds and the engine blocks.
         let (delay, runtime) = (self.ack_delay, self.background.clone());
-        let (delayed, mut due) = mpsc::channel::<(Instant, Reply)>(QUEUED_REPLIES_MAX);
+        let (delayed, mut due) = mpsc::channel::<(Instant, T)>(QUEUED_REPLIES_MAX);
         let line = self.background.spawn_blocking(move || {
             nix::sys::prctl::set_timerslack(1)?;
             while let Some((made, reply)) = due.blocking_recv() {

@@ -15,11 +15,12 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use crate::gate::Positions;
 use crate::leader::{self, Leader};
 use crate::link::{self, Link};
-use crate::luggage::{Furnishing, Identity, Report};
+use crate::luggage::{Furnishing, Identity, Report, put_section};
 use crate::metrics::{self, Counted};
-use crate::protocol::{self, CancelKey, End, HEADER_BYTES, Packet, violation};
+use crate::protocol::{self, CancelKey, End, HEADER_BYTES, Packet, put_message, violation};
 use crate::shortcut::Change;
 use crate::workers;
 
@@ -66,7 +67,7 @@ pub struct Backend {
 /// What some frames have said, besides their bytes.
 #[derive(Default)]
 pub struct Arrival {
-    pub needed: Lsn,
+    pub positions: Positions,
     pub is_parked: bool,
     /// By the last of them.
     pub is_asleep: bool,
@@ -199,6 +200,10 @@ impl Dialer {
                 }
                 (b'Z', _) => {
                     backend.is_framed = report.is_some();
+                    if backend.pooling_version >= EARLY_VERSION {
+                        let ask = |output: &mut _| put_section(output, SECTION_EARLY, &[]);
+                        put_message(&mut backend.link.output, MESSAGE_SESSION, ask);
+                    }
                     return Ok(Step::Done(Welcome { report }));
                 }
                 _ => said.extend_from_slice(&message),
@@ -251,14 +256,27 @@ impl Dialer {
     }
 }
 
-/// Its position and its bytes, if all of it has arrived.
-pub fn first_frame(input: &[u8]) -> io::Result<Option<(Lsn, &[u8])>> {
-    let Some(mut header) = input.get(..FRAME_HEADER_BYTES) else { return Ok(None) };
-    let (length, needed) = (header.get_u32() as usize, Lsn(header.get_u64()));
+pub struct Frame<'a> {
+    pub positions: Positions,
+    pub payload: &'a [u8],
+    /// With its header.
+    pub bytes: usize,
+}
+
+/// If all of it has arrived.
+pub fn first_frame(input: &[u8]) -> io::Result<Option<Frame<'_>>> {
+    let Some((mut header, mut rest)) = input.split_at_checked(FRAME_HEADER_BYTES) else {
+        return Ok(None);
+    };
+    let (field, full) = (header.get_u32(), Lsn(header.get_u64()));
+    let length = (field & !FRAME_HAS_EARLY) as usize;
     if length > FRAME_PAYLOAD_BYTES_MAX {
         return Err(violation("the primary has sent a frame that is too long"));
     }
-    Ok(input[FRAME_HEADER_BYTES..].get(..length).map(|payload| (needed, payload)))
+    let early = if field & FRAME_HAS_EARLY == 0 { Ok(full) } else { rest.try_get_u64().map(Lsn) };
+    let bytes = input.len() - rest.len() + length;
+    let frame = |(early, payload)| Frame { positions: Positions { full, early }, payload, bytes };
+    Ok(early.ok().zip(rest.get(..length)).map(frame))
 }
 
 /// A backend's marks mean something only to the gate of its own term.
@@ -305,17 +323,17 @@ impl Backend {
             self.replies.extend_from_slice(input);
             input.clear();
         }
-        while let Some((needed, payload)) = first_frame(input)? {
-            let length = payload.len();
+        while let Some(Frame { positions, payload, bytes }) = first_frame(input)? {
+            let (length, needed) = (payload.len(), positions.full);
             self.replies.extend_from_slice(payload);
             arrival.is_asleep = length == 0;
             arrival.lends_turn = length == 0 && needed.0 == FRAME_LENDS;
             if length > 0 {
-                arrival.needed = arrival.needed.max(needed);
+                arrival.positions.add(positions);
             } else {
                 arrival.is_parked |= needed == Lsn::ZERO;
             }
-            input.advance(FRAME_HEADER_BYTES + length);
+            input.advance(bytes);
         }
         Ok(arrival)
     }

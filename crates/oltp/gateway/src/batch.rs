@@ -8,12 +8,12 @@ use std::io;
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use base::Lsn;
 use bytes::{Buf, BytesMut};
 use shim::pooling::*;
 
-use crate::backend::{Backend, first_frame};
+use crate::backend::{Backend, Frame, first_frame};
 use crate::drain::InFlight;
+use crate::gate::{Need, Positions};
 use crate::leader::Leader;
 use crate::luggage::{Envelope, Likeness, Report, Undo};
 use crate::parties::Receipt;
@@ -40,8 +40,8 @@ pub enum Outcome {
 /// All that was said to a session that has left its backend since.
 pub struct Answer {
     pub leader: Arc<Leader>,
-    /// The replies wait until that leader's gate is open so far.
-    pub needed: Lsn,
+    /// The replies wait until that leader's gate meets this.
+    pub need: Option<Need>,
     pub replies: BytesMut,
     pub report: BytesMut,
 }
@@ -58,6 +58,8 @@ pub struct Batch {
     likeness: Likeness,
     in_flight: InFlight,
     unanswered: VecDeque<Sent>,
+    /// Of roll calls, when all its requests had come.
+    calls_begun: u64,
 }
 
 /// How the shim has ended a batch.
@@ -84,7 +86,8 @@ impl Batch {
         });
         backend.last_visit = None;
         metrics::BATCHES.inc();
-        Batch { backend, likeness, in_flight, unanswered }
+        let calls_begun = backend.leader.gate.roll_calls.begun();
+        Batch { backend, likeness, in_flight, unanswered, calls_begun }
     }
 
     /// Sends it, and passes the answers on. No client can hold this up.
@@ -108,14 +111,16 @@ impl Batch {
 
     /// Leaves the frames of a request that is not whole yet, since its session may come to read them itself.
     fn pass_answers(&mut self) -> io::Result<Option<Ending>> {
-        let (mut at, mut needed, mut replies) = (0, Lsn::ZERO, BytesMut::new());
-        while let Some((position, payload)) = first_frame(&self.backend.link.input[at..])? {
-            at += FRAME_HEADER_BYTES + payload.len();
-            match (payload.is_empty(), position.0) {
+        let (mut at, mut needed, mut replies) = (0, Positions::default(), BytesMut::new());
+        while let Some(Frame { positions, payload, bytes }) =
+            first_frame(&self.backend.link.input[at..])?
+        {
+            at += bytes;
+            match (payload.is_empty(), positions.full.0) {
                 _ if at > 2 * BATCH_REPLY_BYTES_MAX => return Err(confused()),
                 (false, _) => {
                     replies.extend_from_slice(payload);
-                    needed = needed.max(position);
+                    needed.add(positions);
                 }
                 (true, FRAME_SESSION_LEFT) => {
                     self.backend.link.input.advance(std::mem::take(&mut at));
@@ -139,7 +144,7 @@ impl Batch {
     }
 
     /// The report's count shows that these replies are to this envelope, and to all of it.
-    fn answer(&mut self, needed: Lsn, mut replies: BytesMut) -> io::Result<()> {
+    fn answer(&mut self, needed: Positions, mut replies: BytesMut) -> io::Result<()> {
         let mut at = 0;
         let report_bytes = loop {
             let header = Header::read(replies.get(at..).unwrap_or_default())?;
@@ -158,7 +163,8 @@ impl Batch {
         self.backend.messages_sent = sent.messages_taken;
         self.backend.furnishing.warm_for = (!parsed.has(FLAG_MIXED)).then_some(self.likeness);
         workers::note_request();
-        let answer = Answer { leader: self.backend.leader.clone(), needed, replies, report };
+        let need = self.backend.leader.gate.need(needed, self.calls_begun);
+        let answer = Answer { leader: self.backend.leader.clone(), need, replies, report };
         sent.receipt.settle(Outcome::Answered(answer, self.in_flight.clone()));
         Ok(())
     }

@@ -158,6 +158,7 @@ impl Claim {
     fn follow(self, cluster: &ClusterConfig, gate_thread: &Handle) -> Option<Leader> {
         let (primary, gate) = (cluster.member(&self.name).ok()?, Arc::<Gate>::default());
         gate_thread.spawn(gate.clone().follow(cluster.clone(), primary.clone(), self.term));
+        gate_thread.spawn(gate.clone().call_rolls(cluster.clone(), self.term));
         let leader = Leader {
             name: self.name,
             address: primary.address.clone(),

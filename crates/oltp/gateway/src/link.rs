@@ -7,7 +7,6 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
-use base::Lsn;
 use bytes::{Buf, BytesMut};
 use futures::FutureExt;
 use liveness::Watch;
@@ -17,7 +16,7 @@ use tokio::net::TcpStream;
 use tokio::task::unconstrained;
 use tokio_util::either::Either;
 
-use crate::gate::{Gate, Mark, Marks, Shut};
+use crate::gate::{Gate, Mark, Marks, Need, Shut};
 use crate::metrics;
 use crate::protocol::{self, Header};
 use crate::shortcut::Shortcut;
@@ -62,10 +61,10 @@ impl Link {
         }
     }
 
-    /// Nothing that is added to the output from now on leaves before `gate` is open to `needed`.
-    pub fn hold(&mut self, gate: &Arc<Gate>, needed: Lsn, is_between_messages: bool) {
+    /// Nothing that is added to the output from now on leaves before `gate` meets that need.
+    pub fn hold(&mut self, gate: &Arc<Gate>, need: Need, is_between_messages: bool) {
         let offset = self.written_bytes + self.output.len() as u64;
-        self.marks.add(Mark { offset, is_between_messages, gate: gate.clone(), needed });
+        self.marks.add(Mark { offset, is_between_messages, gate: gate.clone(), need });
     }
 
     /// Has the calling thread's poller watch it. If that fails the old one still does, which is only slower.
@@ -247,8 +246,11 @@ fn way<'a>(
 
 #[cfg(test)]
 mod tests {
+    use base::Lsn;
+
     use super::*;
     use crate::fuzz::link;
+    use crate::gate::Positions;
 
     fn drain(link: &mut Link) -> (u64, Poll<bool>) {
         let outcome = link.poll_drain(&mut Context::from_waker(Waker::noop()));
@@ -259,7 +261,8 @@ mod tests {
         let mut link = link(b"");
         link.send(b"free").await.unwrap();
         for &(needed, is_between_messages) in marks {
-            link.hold(gate, Lsn(needed), is_between_messages);
+            let positions = Positions { full: Lsn(needed), early: Lsn(needed) };
+            link.hold(gate, gate.need(positions, 0).unwrap(), is_between_messages);
             link.output.extend_from_slice(b"held");
         }
         link

@@ -12,6 +12,12 @@ pub static HELD: LazyLock<IntGauge> =
 pub static HELD_REPLIES: LazyLock<IntGauge> = LazyLock::new(|| {
     gauge("held_replies", "Sessions whose reply waits for a majority of the safekeepers")
 });
+pub static EARLY_REPLIES: LazyLock<IntCounter> = LazyLock::new(|| {
+    counter(
+        "early_replies_total",
+        "Replies that left by a roll call, ahead of WAL that they do not show",
+    )
+});
 pub static QUEUED: LazyLock<IntGauge> =
     LazyLock::new(|| gauge("queued_sessions", "Sessions that wait for a turn or a backend"));
 pub static JOINED_QUEUE: LazyLock<IntCounter> =
@@ -80,6 +86,7 @@ pub fn register() {
         &BATCHED,
         &RETURNED,
         &SHORTCUTS,
+        &EARLY_REPLIES,
         &REFUSED,
         &CUT,
     ] {

@@ -7,7 +7,6 @@
 use std::io;
 use std::task::{Context, Poll};
 
-use base::Lsn;
 use bytes::{Buf, BytesMut};
 use shim::pooling::*;
 
@@ -77,6 +76,8 @@ pub struct Relay<'a> {
     lull: Lull,
     /// The next ReadyForQuery answers a Sync of the gateway's own.
     has_synced: bool,
+    /// Of roll calls, when the last of the client's bytes had come.
+    calls_begun: u64,
     /// How often bytes have passed on the backend's connection.
     progress: u64,
     /// What is left of the message that is passing in each direction.
@@ -106,6 +107,7 @@ impl<'a> Relay<'a> {
     ) -> Relay<'a> {
         Relay {
             has_early_replies: !backend.replies.is_empty() || !backend.link.input.is_empty(),
+            calls_begun: backend.leader.gate.roll_calls.begun(),
             client,
             backend,
             luggage,
@@ -205,6 +207,9 @@ impl<'a> Relay<'a> {
     }
 
     pub fn pass_requests(&mut self) -> io::Result<()> {
+        if !self.client.input.is_empty() {
+            self.calls_begun = self.backend.leader.gate.roll_calls.begun();
+        }
         loop {
             let (input, output) = (&mut self.client.input, &mut self.backend.link.output);
             pass(input, output, &mut self.request_bytes_left);
@@ -247,11 +252,12 @@ impl<'a> Relay<'a> {
 
     /// Returns whether the visit is over.
     pub fn pass_replies(&mut self) -> io::Result<bool> {
-        let Arrival { needed, is_parked, is_asleep, lends_turn } = self.backend.unframe()?;
+        let Arrival { positions, is_parked, is_asleep, lends_turn } = self.backend.unframe()?;
         self.is_parked |= is_parked;
         (self.is_asleep, self.lends_turn) = (is_asleep, lends_turn);
-        if needed > Lsn::ZERO {
-            self.client.hold(&self.backend.leader.gate, needed, self.reply_bytes_left == 0);
+        let gate = &self.backend.leader.gate;
+        if let Some(need) = gate.need(positions, self.calls_begun) {
+            self.client.hold(gate, need, self.reply_bytes_left == 0);
         }
         loop {
             let (input, output) = (&mut self.backend.replies, &mut self.client.output);

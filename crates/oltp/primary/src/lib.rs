@@ -3,7 +3,6 @@
 //! A primary waits until it wins a term, then runs one *incarnation*: a PostgreSQL that is booted
 //! from nothing at the log's end and thrown away when the term is over. Then it waits again.
 
-mod alarm;
 mod drain;
 mod fitness;
 mod follower;

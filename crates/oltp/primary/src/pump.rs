@@ -9,11 +9,11 @@ use anyhow::Result;
 use base::{ClusterId, Lsn};
 use bytes::Bytes;
 use logclient::{Leader, Time};
+use node::alarm::Alarm;
 use pgformat::wal::{LogEnd, Scanner};
 use shim::Channel;
 use tokio::sync::watch;
 
-use crate::alarm::Alarm;
 use crate::herald::News;
 use crate::metrics;
 use crate::throttle::Throttle;

@@ -86,7 +86,7 @@ static void watch_snapshots(void)
 
         /* One that was prepared keeps its id when it is finished, but not in that array. */
         if (i >= MaxBackends ? own == InvalidTransactionId || ProcGlobal->xids[process->pgxactoff] != own
-                             : process->pid == 0 || (process->statusFlags & PROC_IN_VACUUM))
+                             : process->pid == 0 || process == MyProc || (process->statusFlags & PROC_IN_VACUUM))
             continue;
         if (i < MaxBackends && TransactionIdIsNormal(seen) && TransactionIdPrecedes(seen, oldest)) {
             oldest = seen;

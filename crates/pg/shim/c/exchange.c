@@ -180,6 +180,12 @@ static bool begin_message(void)
         hear_of_shortcut(message, length);
         return true;
     }
+    if (message[0] == MESSAGE_SESSION && length > HEADER_BYTES && message[HEADER_BYTES] == SECTION_EARLY) {
+        early_begin();
+        input.cursor += length;
+        is_mid_request = false;
+        return true;
+    }
     messages_taken++;
     if (message[0] == MESSAGE_CANCELLED) {
         cancels_add_request();
@@ -347,6 +353,7 @@ static int put_message(char type, const char *body, size_t length)
     is_mid_request &= type != 'Z';
     is_free_for_any_session = false;
     cancels_note_reply(type);
+    early_note_message(type);
     if (type == 'Z' && input.cursor == input.len)
         cancels_forget();
     if (type == 'Z' && body[0] == 'I' && stage != NOT_SHARED && input.cursor == input.len)
@@ -359,6 +366,8 @@ static int flush(void)
 {
     int status = socket_methods->flush();
 
+    if (status == 0)
+        early_note_flush();
     if (stage == SHARED)
         frames_begin();
     return status;

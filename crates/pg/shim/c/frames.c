@@ -16,7 +16,7 @@ static bool is_framing, is_writing, has_lent_turn;
 
 /* The frame that is on its way. It is a copy, so a write that is tried again is the same write. */
 static struct {
-    char bytes[FRAME_HEADER_BYTES + FRAME_PAYLOAD_BYTES_MAX];
+    char bytes[FRAME_HEADER_BYTES + sizeof(uint64) + FRAME_PAYLOAD_BYTES_MAX];
     size_t payload_bytes, length, sent;
 } frame;
 
@@ -45,12 +45,16 @@ void frames_put_header(char *header, size_t length, XLogRecPtr needed)
     memcpy(header + sizeof(length_field), &needed_field, sizeof(needed_field));
 }
 
-static void make_frame(const char *payload, size_t length, XLogRecPtr needed)
+static void make_frame(const char *payload, size_t length, XLogRecPtr needed, XLogRecPtr early)
 {
-    frames_put_header(frame.bytes, length, needed);
-    memcpy(frame.bytes + FRAME_HEADER_BYTES, payload, length);
+    const uint64 early_field = pg_hton64(early);
+    const size_t early_bytes = early < needed ? sizeof(early_field) : 0;
+
+    frames_put_header(frame.bytes, length | (early_bytes > 0 ? FRAME_HAS_EARLY : 0), needed);
+    memcpy(frame.bytes + FRAME_HEADER_BYTES, &early_field, early_bytes);
+    memcpy(frame.bytes + FRAME_HEADER_BYTES + early_bytes, payload, length);
     frame.payload_bytes = length;
-    frame.length = FRAME_HEADER_BYTES + length;
+    frame.length = FRAME_HEADER_BYTES + early_bytes + length;
     frame.sent = 0;
 }
 
@@ -85,11 +89,11 @@ ssize_t frames_write(const char *bytes, size_t length)
 
         if (frame.sent == frame.length) {
             size_t taken = Min(length, FRAME_PAYLOAD_BYTES_MAX);
-            XLogRecPtr needed;
+            XLogRecPtr needed, early;
 
-            if (!gate_mark(bytes, taken, &needed))
+            if (!gate_mark(bytes, taken, &needed, &early))
                 return fail(EIO);
-            make_frame(bytes, taken, needed);
+            make_frame(bytes, taken, needed, early);
             has_lent_turn = false;
         }
         if ((outcome = write_frame()) <= 0)
@@ -105,7 +109,7 @@ static void interject(const char *bytes, size_t length, XLogRecPtr position)
 
     if (is_framing && !is_writing && frame.sent == frame.length) {
         batches_stop();
-        make_frame(bytes, length, position);
+        make_frame(bytes, length, position, UNKNOWN_END);
         write_frame();
     }
     errno = error;

@@ -121,6 +121,12 @@ void gate_note_sequence(void)
     used_sequence = true;
 }
 
+/* Its record has been written, and so has that of every value which it can have had. */
+void gate_note_commit(void)
+{
+    used_sequence = false;
+}
+
 void gate_note_request(void)
 {
     written_at_request = channel->written;
@@ -132,7 +138,7 @@ void gate_note_request(void)
  * The next primary skips UNLOGGED_XIDS_MAX ids beyond those in the log. A reply may show any id that has been given out,
  * so the log must be no further behind. The record is made by hand, since an error may interrupt the assembly of another.
  */
-static void log_newest_transaction_id(void)
+void gate_log_newest_transaction_id(void)
 {
     FullTransactionId next = ShmemVariableCache->nextXid, newest = next;
     XLogRecord record = {.xl_tot_len = SizeOfXLogRecord, .xl_rmid = RM_XLOG_ID, .xl_info = XLOG_NOOP};
@@ -159,7 +165,7 @@ static void write_log_behind_values(void)
     /* Outside a critical section no lock of the log is held, and any other may be. */
     if (CritSectionCount > 0 || MyProc == NULL || !OidIsValid(MyDatabaseId))
         return;
-    log_newest_transaction_id();
+    gate_log_newest_transaction_id();
     if (IsTransactionState())
         sequences_note_used(false);
     if (used_sequence || CurrentMemoryContext == ErrorContext)
@@ -295,10 +301,35 @@ static XLogRecPtr next_mark(void)
     return mark;
 }
 
-/* Finds the position that these bytes must wait for. Returns false if they must not leave at all. */
-static bool find_needed(bool is_for_client, const char *bytes, size_t length, XLogRecPtr *needed)
+/* How much of the log explains a reply that the gateway will hold, or UNKNOWN_END. */
+static XLogRecPtr log_that_explains(Exposure exposure)
+{
+    const XLogRecPtr end = early_reckon();
+
+    if (end == UNKNOWN_END || CritSectionCount > 0 || idle_timer() != MAX_TIMEOUTS)
+        return UNKNOWN_END;
+    if (exposure == SHOWS_VALUES && IsTransactionState())
+        sequences_note_used(false);
+    return exposure == SHOWS_VALUES && used_sequence ? UNKNOWN_END : end;
+}
+
+/*
+ * A mark with no round in it, for log that has been published. It is never below the log that is safe, which has all that lies
+ * behind the horizon. So a gateway has heard of each commit that it shows, and can bear witness to it.
+ */
+static XLogRecPtr early_mark(XLogRecPtr end)
+{
+    return end <= channel->safe_log ? channel->open_to : end + channel->rounds_begun;
+}
+
+/*
+ * Finds the position that these bytes must wait for. Returns false if they must not leave at all.
+ * If `early` is given, it may get a lower one, which is enough together with a gateway's roll call.
+ */
+static bool find_needed(bool is_for_client, const char *bytes, size_t length, XLogRecPtr *needed, XLogRecPtr *early)
 {
     Exposure exposure = is_for_client && client_between_replies ? exposure_of(bytes, length) : SHOWS_VALUES;
+    XLogRecPtr explained_by = UNKNOWN_END;
 
     /*
      * Asking for the position would overwrite the one that this process is busy advancing. And
@@ -311,16 +342,20 @@ static bool find_needed(bool is_for_client, const char *bytes, size_t length, XL
         take_leave();
     if (is_for_client && walsender_is_streaming())
         exposure = SHOWS_NOTHING;
-    if (exposure == SHOWS_VALUES)
+    if (early != NULL && exposure != SHOWS_NOTHING)
+        explained_by = log_that_explains(exposure);
+    if (exposure == SHOWS_VALUES && explained_by == UNKNOWN_END)
         write_log_behind_values();
     *needed = exposure == SHOWS_NOTHING ? InvalidXLogRecPtr : next_mark();
+    if (early != NULL)
+        *early = explained_by == UNKNOWN_END ? UNKNOWN_END : early_mark(explained_by);
     return true;
 }
 
 /* For bytes that the gateway will hold. Only the lease is waited for here, unless a timer must not run meanwhile. */
-bool gate_mark(const char *bytes, size_t length, XLogRecPtr *needed)
+bool gate_mark(const char *bytes, size_t length, XLogRecPtr *needed, XLogRecPtr *early)
 {
-    if (!find_needed(true, bytes, length, needed))
+    if (!find_needed(true, bytes, length, needed, early))
         return false;
     wait_off_the_clock(idle_timer() == MAX_TIMEOUTS ? InvalidXLogRecPtr : *needed);
     if (*needed <= channel->open_to)
@@ -381,7 +416,7 @@ ssize_t send(int socket, const void *bytes, size_t length, int flags)
     if (socket == client_socket && frames_are_on() && !MyProcPort->ssl_in_use)
         return frames_write(bytes, length);
     if (IsUnderPostmaster && !channel->read_only) {
-        if (!find_needed(socket == client_socket, bytes, length, &needed))
+        if (!find_needed(socket == client_socket, bytes, length, &needed, NULL))
             return fail(EIO);
         wait_off_the_clock(needed);
     }

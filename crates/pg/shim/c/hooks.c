@@ -143,6 +143,8 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
     /* Rows with an identity column's values may be waiting to leave with the reply to ROLLBACK. */
     if (event == XACT_EVENT_ABORT && TransactionIdIsValid(GetTopTransactionIdIfAny()))
         gate_note_sequence();
+    if (event == XACT_EVENT_COMMIT && TransactionIdIsValid(GetTopTransactionIdIfAny()))
+        gate_note_commit();
 
     /* A prepared transaction's record is written between this event and the next. */
     if (is_preparing != (event == XACT_EVENT_PRE_PREPARE)) {
@@ -167,6 +169,7 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
     if (access != OAT_FUNCTION_EXECUTE)
         return;
     session_note_function(object);
+    early_note_function(object);
     if (!channel->read_only && may_read_raw_pages(object))
         gate_note_sequence();
     switch (object) {
@@ -348,6 +351,7 @@ static void commit_prepared(PlannedStmt *plan, const char *text, bool read_only_
 {
     PG_TRY();
     {
+        endings_announce_to_all();
         stragglers_begin_commit(true);
         next_utility_hook(plan, text, read_only_tree, context, parameters, environment, destination, completion);
     }
@@ -372,6 +376,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     bool alters_system = IsA(plan->utilityStmt, AlterSystemStmt);
     bool resets_sequences = discards_sequences(plan->utilityStmt);
 
+    early_note_utility(plan->utilityStmt);
     session_note_utility(plan->utilityStmt);
     refuse_if_unsafe(plan->utilityStmt);
     if (!may_run_on_a_fork(plan->utilityStmt))
@@ -382,6 +387,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     overwrites_note_utility(plan->utilityStmt);
     offload_note_utility(plan->utilityStmt, text);
     stamps_note_utility(plan->utilityStmt);
+    horizon_note_utility(plan->utilityStmt);
     if (IsA(plan->utilityStmt, CreatedbStmt))
         plan = with_file_copy(plan);
     if (alters_system)

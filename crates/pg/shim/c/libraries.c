@@ -33,8 +33,10 @@ static void note_library(const char *path)
 
     if (index_of(file, EVERYWHERE, lengthof(EVERYWHERE)) < 0 && index_of(file, FORGETFUL, lengthof(FORGETFUL)) < 0 &&
         strncmp(file, "utf8_and_", strlen("utf8_and_")) != 0 &&
-        strcmp(path, "/proc/self/fd/" CppAsString2(LIBRARY_FD)) != 0)
+        strcmp(path, "/proc/self/fd/" CppAsString2(LIBRARY_FD)) != 0) {
         session_pin();
+        early_forgo();
+    }
 }
 
 /* One that is missing or broken keeps nobody out. Whoever uses it is told what is wrong. */

@@ -76,6 +76,8 @@ static void pin(const char *name)
 void _PG_init(void)
 {
     stragglers_init();
+    horizon_init();
+    endings_init();
     cache_init();
     placeholders_init();
     segments_init();
@@ -102,6 +104,8 @@ void _PG_init(void)
     slrus_init();
     newest_init();
     elders_init();
+    sightings_init();
+    early_init();
     slots_init();
     codepages_init();
     admit_init();

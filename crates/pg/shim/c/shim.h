@@ -121,13 +121,48 @@ XLogRecPtr ring_flush(void);
 void wait_for_change(_Atomic uint64 *word, uint64 seen, uint32 bits);
 void wait_for_change_within(_Atomic uint64 *word, uint64 seen, uint64 wait_ns);
 void gate_note_sequence(void);
+void gate_note_commit(void);
 void gate_note_request(void);
 XLogRecPtr gate_mark_line(void);
 bool gate_admits_line(XLogRecPtr needed);
-bool gate_mark(const char *bytes, size_t length, XLogRecPtr *needed);
+void gate_log_newest_transaction_id(void);
+bool gate_mark(const char *bytes, size_t length, XLogRecPtr *needed, XLogRecPtr *early);
 ssize_t gate_note_sent(const char *bytes, ssize_t sent);
 void exit_if_fenced(void);
 void end_incarnation(const char *why) pg_attribute_noreturn();
+
+/* early.c */
+struct Node;
+#define UNKNOWN_END PG_UINT64_MAX
+void early_init(void);
+void early_begin(void);
+void early_forgo(void);
+bool early_is_possible(void);
+bool early_affords_miss(void);
+void early_doubt(void);
+void early_note_end(XLogRecPtr end);
+void early_note_function(Oid function);
+void early_note_utility(struct Node *statement);
+void early_note_message(char type);
+void early_note_flush(void);
+XLogRecPtr early_reckon(void);
+
+/* sightings.c */
+void sightings_init(void);
+
+/* endings.c */
+void endings_init(void);
+void endings_announce_to_all(void);
+XLogRecPtr endings_of(TransactionId id);
+XLogRecPtr endings_of_all(void);
+
+/* horizon.c */
+void horizon_init(void);
+void horizon_watch(void);
+void horizon_hold_for_replicas(TransactionId xmin);
+void horizon_note_commit(void);
+void horizon_note_utility(struct Node *statement);
+TransactionId horizon_now(void);
 
 /* frames.c */
 void frames_begin(void);

@@ -18,6 +18,7 @@ static void tick(void)
     if (!channel->read_only) {
         /* Log that no reply waits for, such as autovacuum's, still has to reach the pageservers. */
         ring_publish();
+        horizon_watch();
         rations_watch();
         reloads_watch();
         courtesy_watch();

@@ -60,6 +60,8 @@
 #define counts_of(table) ((table)->counts)
 #define count_named(name) name
 #define ONLY_IN_18(code) code
+#define PermissionsEntry RTEPermissionInfo
+#define permissions_of(plan) ((plan)->permInfos)
 
 /* Of ExecutorCheckPerms_hook. An entry of the range table may have no permissions to check. */
 #define PERMISSIONS_PARAMETERS List *range_table, List *permissions pg_attribute_unused(), bool reports pg_attribute_unused()
@@ -96,6 +98,8 @@
 #define counts_of(table) ((table)->t_counts)
 #define count_named(name) t_##name
 #define ONLY_IN_18(code)
+#define PermissionsEntry RangeTblEntry
+#define permissions_of(plan) ((plan)->rtable)
 
 #define PERMISSIONS_PARAMETERS List *range_table, bool reports pg_attribute_unused()
 #define PERMISSIONS_ARGUMENTS range_table, reports

@@ -86,13 +86,15 @@ pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
 /// What the shim and the gateway say to each other, in order to share backends among sessions.
 pub mod pooling {
     /// A backend names its own in [`SECTION_POOLING_VERSION`], and the gateway asks nothing of it that came later.
-    pub const POOLING_VERSION: u8 = 12;
+    pub const POOLING_VERSION: u8 = 13;
     /// The version that last changed how a session is described. Two sides that differ in this refuse each other.
     pub const REPORT_VERSION: u8 = 10;
     /// The first that has batches, and [`CONTROL_END_HOLDER`].
     pub const BATCHES_VERSION: u8 = 11;
     /// The first that knows [`SECTION_SHORTCUT`].
     pub const SHORTCUT_VERSION: u8 = 12;
+    /// The first that knows [`SECTION_EARLY`].
+    pub const EARLY_VERSION: u8 = 13;
 
     /// The first parameter of a startup packet from the gateway. Its value asks for a backend that may be
     /// shared after a client's login, for one with no login, or for a control connection.
@@ -120,6 +122,9 @@ pub mod pooling {
     /// is open to that position. An empty frame says that the backend is parked: it waits for
     /// something other than the primary's capacity, such as a lock that does not change hands.
     pub const FRAME_HEADER_BYTES: usize = 12;
+    /// In a frame's length: a lower position comes before its bytes. That one is enough once a majority of the safekeepers
+    /// has answered a roll call which began after the request came.
+    pub const FRAME_HAS_EARLY: u32 = 1 << 30;
     /// As an empty frame's position: the backend is not parked, and has only left the worker's core for now.
     pub const FRAME_ASLEEP: u64 = 1;
     /// Likewise, and its turn may be lent too, since it is in no crowd. Earlier gateways take it for [`FRAME_ASLEEP`].
@@ -208,6 +213,8 @@ pub mod pooling {
     /// From the gateway only, alone in a message that is not counted. An offer has a token, the port of the gateway's end of this
     /// connection in 16 bits, and the abstract name at which it listens. An empty one says that all else follows on that socket.
     pub const SECTION_SHORTCUT: u8 = b'>';
+    /// From the gateway only, empty, and alone in its first message, which is not counted. It understands [`FRAME_HAS_EARLY`].
+    pub const SECTION_EARLY: u8 = b'<';
     pub const SHORTCUT_TOKEN_BYTES: usize = 16;
     pub const ORIGIN_BYTES: usize = 104;
     pub const DEFINITION_ID_BYTES: usize = 16;
@@ -475,6 +482,8 @@ pub fn c_header() -> String {
             SECTION_ENVELOPE,
             SECTION_SHORTCUT,
             SHORTCUT_TOKEN_BYTES,
+            SECTION_EARLY,
+            FRAME_HAS_EARLY,
             FRAME_SESSION_LEFT,
             FRAME_BATCH_OVER,
             FRAME_BATCH_STOPPED,

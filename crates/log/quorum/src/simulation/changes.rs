@@ -3,17 +3,18 @@
 use std::time::Duration;
 
 use super::LEASE;
+use super::packets::{Message, Node};
 use super::scenarios::*;
-use super::world::{Message, Node, World};
+use super::world::World;
 use crate::{Absences, Duty, MemberId, Reply, Standing};
 
-const D: Node = Node::Safekeeper(MemberId(3));
-const E: Node = Node::Safekeeper(MemberId(4));
-const F: Node = Node::Safekeeper(MemberId(5));
+pub const D: Node = Node::Safekeeper(MemberId(3));
+pub const E: Node = Node::Safekeeper(MemberId(4));
+pub const F: Node = Node::Safekeeper(MemberId(5));
 
 impl World {
     /// P1 leads the first `founders` of six safekeepers.
-    fn with_founders(founders: usize) -> World {
+    pub fn with_founders(founders: usize) -> World {
         let mut world = World::with_spares(founders, 6 - founders, 0);
         world.elect(P1);
         world.commit(P1);
@@ -32,7 +33,7 @@ impl World {
         voters
     }
 
-    fn change_to(&mut self, members: &[Node]) {
+    pub fn change_to(&mut self, members: &[Node]) {
         self.wish_for(members);
         self.run_until("the change is done", |world| {
             world.voters() == members && world.roster().is_settled()
@@ -62,7 +63,7 @@ impl World {
     }
 
     /// Nothing passes between these nodes and any other.
-    fn isolate(&mut self, side: &'static [Node]) {
+    pub fn isolate(&mut self, side: &'static [Node]) {
         self.lose(|packet| side.contains(&packet.from) != side.contains(&packet.to));
     }
 

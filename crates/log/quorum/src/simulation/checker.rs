@@ -87,6 +87,10 @@ impl Checker {
         *self.reigns.keys().next_back().unwrap()
     }
 
+    pub fn last_terms(&self, count: usize) -> Vec<Term> {
+        self.reigns.range(Term(1)..).rev().take(count).map(|(term, _)| *term).collect()
+    }
+
     pub fn answers_read(&mut self, term: Term, newest_when_asked: Term) {
         assert!(term == newest_when_asked, "term {term} answers a stale read");
         self.reads_answered += 1;

@@ -1,14 +1,17 @@
 //! Runs the real acceptor, candidate and leader on a simulated network, disks and clocks.
 //!
-//! `world` moves the messages, `safekeeper` and `primary` stand in for the processes, and `checker`
-//! watches. `random` draws faults from a seed, `scenarios`, `changes` and `rollbacks` script them, and `mutations` shows that
+//! `world` moves the `packets`, `safekeeper`, `primary` and `clients` stand in for the processes, and `checker`
+//! watches. `random` draws faults from a seed, `scenarios`, `changes`, `rollbacks` and `roll_calls` script them, and `mutations` shows that
 //! the two together notice when a rule is missing.
 
 mod changes;
 mod checker;
+mod clients;
 mod mutations;
+mod packets;
 mod primary;
 mod random;
+mod roll_calls;
 mod rollbacks;
 mod safekeeper;
 mod scenarios;
@@ -20,6 +23,7 @@ use base::{LogEnd, Lsn};
 
 use crate::{Limits, MemberId, Seat, Timing};
 
+const PRIMARIES: usize = 3;
 const LEASE: Duration = Duration::from_secs(1);
 const TIMING: Timing = Timing { lease: LEASE };
 

@@ -4,6 +4,7 @@ use std::panic::catch_unwind;
 
 use super::changes::*;
 use super::random;
+use super::roll_calls::*;
 use super::rollbacks::*;
 use super::scenarios::*;
 use crate::rules::{REMOVED, Rule};
@@ -59,6 +60,10 @@ without! {
     LeaseCountsFromAsking: acknowledgements_arrive_late => TWO_LEASES,
     LeaseAllowsForDrift: leader_with_a_slow_clock => TWO_LEASES,
     RoundBeginsAfterAsking: leader_whose_clock_stood_still => STALE_READ,
+    RollCallBeginsAfterAsking: answers_to_an_earlier_call_come_late => STALE_READ,
+    RollCallAsksForPromises: voters_have_not_heard_from_the_winner => STALE_READ,
+    RollCallFollowsTheRoster: removed_members_answer_the_call => STALE_READ,
+    RollCallHearsOnlyTheSure: old_disk_answers_the_call => STALE_READ,
     RejoinerLearnsPromises: wiped_member_has_voted_for_a_leader => LOST,
     RejoinerCatchesUp: wiped_member_and_a_laggard => LOST,
     ForgottenVotesAreDiscarded: wiped_member_has_voted_for_a_candidate => LOST,
@@ -95,6 +100,10 @@ fn the_random_search_also_finds_missing_rules_unaided() {
     let search =
         || (0..random::READING_SEEDS).for_each(|it| drop(random::run_reading_seed(it, false)));
     assert_fails_without(Rule::RoundBeginsAfterAsking, search, STALE_READ);
+    let search =
+        || (0..random::CALLING_SEEDS).for_each(|it| drop(random::run_calling_seed(it, false)));
+    assert_fails_without(Rule::RollCallBeginsAfterAsking, search, STALE_READ);
+    assert_fails_without(Rule::RollCallAsksForPromises, search, STALE_READ);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use bytes::Bytes;
 
 use super::Record;
 use super::checker::Checker;
-use super::world::{Message, Socket};
+use super::packets::{Message, Socket};
 use crate::{Candidate, Leader, MemberId, Obstacle, Reply, Roster, Time, Tip};
 
 pub enum Role {

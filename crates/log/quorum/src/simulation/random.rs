@@ -10,15 +10,17 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use super::packets::{Message, Node, Packet};
 use super::primary::Primary;
 use super::safekeeper::Disk;
-use super::world::{Message, Node, Packet, Weather, World};
+use super::world::{Weather, World};
 use super::{offset, whole_records};
 use crate::{Absences, MemberId, Poll, Request};
 
 pub const SEEDS: u64 = 10_000;
 pub const CHANGING_SEEDS: u64 = 3_000;
 pub const READING_SEEDS: u64 = 2_000;
+pub const CALLING_SEEDS: u64 = 1_500;
 const FORGETTING_SEEDS: u64 = 2_000;
 pub const ROLLBACK_SEEDS: u64 = 3_000;
 const REPLACING_SEEDS: u64 = 1_000;
@@ -73,6 +75,7 @@ struct Storm {
     /// If spares take the places of those who are away.
     absences: Option<Absences>,
     has_readers: bool,
+    calls_rolls: bool,
     rolls_back_blindly: bool,
     /// The member may learn of it at any time, so no other disk is lost after that.
     has_written_off: bool,
@@ -90,6 +93,12 @@ pub fn run_changing_seed(seed: u64, trace: bool) -> World {
 /// Besides, leaders are read from, while their clocks stand still and any others jump ahead.
 pub fn run_reading_seed(seed: u64, trace: bool) -> World {
     Storm::new(seed, if seed % 4 < 2 { 0 } else { SPARES }, true, trace).run()
+}
+
+/// Besides, gateways call the roll for the last terms, beside bad clocks, changes of members, and disks that go back.
+pub fn run_calling_seed(seed: u64, trace: bool) -> World {
+    let storm = Storm::new(seed, if seed % 4 < 2 { 0 } else { SPARES }, true, trace);
+    Storm { calls_rolls: true, rolls_back_blindly: seed.is_multiple_of(3), ..storm }.run()
 }
 
 /// Besides, a history keeps only one to three terms.
@@ -125,6 +134,7 @@ impl Storm {
             changes_members,
             absences: None,
             has_readers,
+            calls_rolls: false,
             rolls_back_blindly: false,
             has_written_off: false,
         };
@@ -195,6 +205,9 @@ impl Storm {
             (Node::Primary(_), true) => world.freeze(node, duration),
             (_, true) => world.advance_clock(node, duration),
             (_, false) => {}
+        }
+        if self.calls_rolls {
+            return world.checker.last_terms(3).into_iter().for_each(|term| world.read_early(term));
         }
         for primary in (0..world.primaries.len()).map(Node::Primary) {
             if world.is_running(primary) {
@@ -444,6 +457,13 @@ fn every_seed_keeps_one_history_while_the_members_change() {
 fn no_seed_answers_a_stale_read_whatever_the_clocks_do() {
     run_seeds(READING_SEEDS, run_reading_seed);
     let reads: u64 = (0..20).map(|seed| run_reading_seed(seed, false).checker.reads_answered).sum();
+    assert!(reads > 200, "the storms leave nothing to check");
+}
+
+#[test]
+fn no_roll_call_lets_a_stale_read_out() {
+    run_seeds(CALLING_SEEDS, run_calling_seed);
+    let reads: u64 = (0..20).map(|seed| run_calling_seed(seed, false).checker.reads_answered).sum();
     assert!(reads > 200, "the storms leave nothing to check");
 }
 

@@ -2,10 +2,11 @@
 
 use base::Term;
 
+use super::packets::Node;
 use super::primary::Role;
 use super::safekeeper::Disk;
 use super::scenarios::*;
-use super::world::{Node, World};
+use super::world::World;
 use super::{LEASE, Record};
 use crate::{MemberId, Obstacle, Standing};
 
@@ -49,7 +50,7 @@ impl World {
     }
 
     /// A and C elect P2 behind the backs of P1 and B. Then P2 and C stop, and A forgets its vote.
-    fn beside_a_deposed_leader() -> World {
+    pub fn beside_a_deposed_leader() -> World {
         let mut world = World::led_by_p1();
         let backup = world.safekeeper(A).disk.clone();
         world.cut(P1, &[A, C]);

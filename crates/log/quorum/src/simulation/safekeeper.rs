@@ -4,7 +4,7 @@ use base::{LogEnd, Lsn};
 use bytes::Bytes;
 
 use super::checker::Checker;
-use super::world::{Message, Node, Socket};
+use super::packets::{Message, Node, Socket};
 use super::{FIRST_RECORD, RECORD_BYTES, TIMING, offset, whole_records};
 use crate::{
     Acceptor, Effect, Fetch, Fetched, Imprint, Mark, Marks, MemberId, Offer, Poll, Recall,

@@ -2,7 +2,8 @@
 
 use base::Term;
 
-use super::world::{Message, Node, Packet, World};
+use super::packets::{Message, Node, Packet};
+use super::world::World;
 use super::{LEASE, LIMITS, RECORD_BYTES, Record};
 use crate::{MemberId, Reply, Request, Standing};
 

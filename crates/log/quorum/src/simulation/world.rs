@@ -8,88 +8,20 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::checker::Checker;
+use super::clients::Caller;
+use super::packets::{Message, Node, Packet, Socket};
 use super::primary::{Primary, Role};
 use super::safekeeper::{Disk, Safekeeper};
-use super::{LEASE, LIMITS, Record, TIMING, offset, seat};
+use super::{LEASE, LIMITS, PRIMARIES, Record, TIMING, offset, seat};
 use crate::{
-    Absences, Address, Candidate, Fetch, Fetched, Gossip, LatestPosition, Limits, MemberId, Note,
-    Poll, Recall, Reply, Request, Roster, Standing, Time, Tip, Wish,
+    Candidate, Gossip, LatestPosition, Limits, MemberId, Poll, Recall, Reply, Request, Roster,
+    Standing, Time, Tip,
 };
 
-const PRIMARIES: usize = 3;
 const TICK: Duration = Duration::from_millis(25);
 
 /// In simulated time, so it does not depend on the machine.
 const PATIENCE: Duration = Duration::from_secs(30);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Node {
-    Safekeeper(MemberId),
-    Primary(usize),
-    /// Asks for the latest position.
-    Analyst,
-}
-
-impl From<MemberId> for Node {
-    fn from(member: MemberId) -> Node {
-        Node::Safekeeper(member)
-    }
-}
-
-/// A node, and for a primary which of its campaigns.
-#[derive(Clone, Copy, Debug)]
-pub struct Socket(pub Node, pub u64);
-
-impl From<MemberId> for Socket {
-    fn from(member: MemberId) -> Socket {
-        Socket(member.into(), 0)
-    }
-}
-
-impl From<Socket> for Address {
-    fn from(Socket(node, campaign): Socket) -> Address {
-        let number = match node {
-            Node::Analyst => 0,
-            Node::Primary(index) => 1 + index,
-            Node::Safekeeper(member) => 1 + PRIMARIES + member.0,
-        };
-        Address(campaign << 8 | number as u64)
-    }
-}
-
-impl From<Address> for Socket {
-    fn from(Address(address): Address) -> Socket {
-        let node = match usize::from(address as u8) {
-            0 => Node::Analyst,
-            number @ 1..=PRIMARIES => Node::Primary(number - 1),
-            number => Node::Safekeeper(MemberId(number - 1 - PRIMARIES)),
-        };
-        Socket(node, address >> 8)
-    }
-}
-
-#[derive(Clone, Debug)]
-pub enum Message {
-    Request(Request),
-    Reply(Reply),
-    Fetch(Fetch),
-    Fetched(Fetched),
-}
-
-#[derive(Clone, Debug)]
-pub struct Packet {
-    pub from: Node,
-    pub to: Node,
-    /// If either end is a primary, which of its campaigns.
-    pub campaign: u64,
-    pub message: Message,
-}
-
-impl Packet {
-    pub fn carries_log(&self) -> bool {
-        matches!(&self.message, Message::Request(Request::Append(it)) if !it.bytes.is_empty())
-    }
-}
 
 #[derive(Debug)]
 enum Event {
@@ -130,7 +62,7 @@ pub struct World {
     pub now: Time,
     pub trace: bool,
     events: BTreeMap<(Time, u64), Event>,
-    events_made: u64,
+    pub(super) events_made: u64,
     clocks: BTreeMap<Node, Clock>,
     paused_until: BTreeMap<Node, Time>,
     is_syncing: Vec<bool>,
@@ -138,7 +70,8 @@ pub struct World {
     hold: Vec<Filter>,
     held: Vec<Packet>,
     /// The analyst's question: its number, the answer so far, and what it must include.
-    question: Option<(u64, LatestPosition, usize)>,
+    pub(super) question: Option<(u64, LatestPosition, usize)>,
+    pub(super) callers: BTreeMap<Term, Caller>,
 }
 
 impl World {
@@ -176,6 +109,7 @@ impl World {
             hold: Vec::new(),
             held: Vec::new(),
             question: None,
+            callers: BTreeMap::new(),
         };
         for node in world.nodes() {
             world.set_clock_rate(node, 100);
@@ -320,66 +254,6 @@ impl World {
         self.lose.clear();
     }
 
-    // What clients do.
-
-    pub fn append(&mut self, node: Node) -> Option<Record> {
-        let Node::Primary(index) = node else { panic!("{node:?} is no primary") };
-        let record = self.primaries[index].append(&mut self.checker)?;
-        self.run_primary(index);
-        Some(record)
-    }
-
-    pub fn read(&mut self, node: Node) {
-        let Node::Primary(index) = node else { panic!("{node:?} is no primary") };
-        let Primary { role, reads, .. } = &mut self.primaries[index];
-        if let Role::Leader(leader) = role
-            && leader.commit().is_some()
-        {
-            reads.push((leader.begin_round(), self.checker.newest_term()));
-            self.run_primary(index);
-        }
-    }
-
-    pub fn resign(&mut self, node: Node) {
-        let Node::Primary(index) = node else { panic!("{node:?} is no primary") };
-        if let Role::Leader(leader) = &mut self.primaries[index].role {
-            leader.resign();
-            self.run_primary(index);
-        }
-    }
-
-    pub fn ask_for_latest_position(&mut self) {
-        let must_include = self.checker.committed.len();
-        self.question = Some((self.events_made, LatestPosition::default(), must_include));
-    }
-
-    /// An operator asks for these members, and each safekeeper passes it on.
-    pub fn wish_for(&mut self, members: &[Node]) {
-        let seats = members.iter().map(|member| seat(self.safekeeper(*member).id)).collect();
-        self.pass_on(Wish { edition: self.roster().edition(), seats });
-    }
-
-    /// One look of a primary that has spares: every machine that is no member. It hears those that run and that `is_seen`.
-    pub fn replace_absent(&mut self, absences: &mut Absences, is_seen: impl Fn(Node) -> bool) {
-        let report = |member: MemberId| {
-            let acceptor = self.safekeepers[member.0].acceptor.as_ref()?;
-            Some((member, acceptor.report(self.time_of(member.into()), 0)))
-        };
-        let reports =
-            self.machines().filter(|it| is_seen((*it).into())).filter_map(report).collect();
-        let (roster, spares) = (self.roster(), Vec::from_iter(self.machines().map(seat)));
-        absences.look(self.now, roster, &reports);
-        if let Some(wish) = absences.wish(roster, &reports, &spares, |_, _| false) {
-            self.pass_on(wish);
-        }
-    }
-
-    fn pass_on(&mut self, wish: Wish) {
-        let wish = Message::Request(Request::Note(Note::Wish(wish)));
-        let wishes = self.machines().map(|member| (member.into(), wish.clone())).collect();
-        self.send(Node::Analyst, wishes);
-    }
-
     // Looking and waiting.
 
     /// The newest that any node has.
@@ -461,7 +335,7 @@ impl World {
         self.events.insert((Time(self.now.0 + after_micros), self.events_made), event);
     }
 
-    fn send(&mut self, from: Node, messages: Vec<(Socket, Message)>) {
+    pub(super) fn send(&mut self, from: Node, messages: Vec<(Socket, Message)>) {
         for (Socket(to, mut campaign), message) in messages {
             if let Node::Primary(index) = from {
                 campaign = self.primaries[index].campaign;
@@ -530,6 +404,12 @@ impl World {
         let Packet { from, to, campaign, message } = packet;
         let now = self.time_of(to);
         match (from, to, message) {
+            // It waits for no sync, and begins none.
+            (_, Node::Safekeeper(member), Message::RollCall(term, number)) => {
+                let Some(acceptor) = &self.safekeepers[member.0].acceptor else { return };
+                let answer = Message::Present(term, number, acceptor.allegiance());
+                self.send(to, vec![(Socket(from, campaign), answer)]);
+            }
             (_, Node::Safekeeper(member), message) => {
                 self.safekeepers[member.0].receive(
                     now,
@@ -550,14 +430,10 @@ impl World {
                 self.run_primary(index);
             }
             (Node::Safekeeper(member), Node::Analyst, Message::Reply(Reply::Report(report))) => {
-                if let Some((number, latest, must_include)) = &mut self.question
-                    && report.token == *number
-                    && let Some(answer) = latest.add(member, report)
-                {
-                    let right = *must_include..=self.checker.committed.len();
-                    assert!(right.contains(&offset(answer)), "the latest position is wrong");
-                    self.question = None;
-                }
+                self.hear_report(member, report);
+            }
+            (Node::Safekeeper(member), Node::Analyst, Message::Present(term, number, answer)) => {
+                answer.into_iter().for_each(|it| self.hear_present(member, term, number, it));
             }
             other => unreachable!("{other:?}"),
         }
@@ -570,7 +446,7 @@ impl World {
         }
     }
 
-    fn run_primary(&mut self, index: usize) {
+    pub(super) fn run_primary(&mut self, index: usize) {
         let node = Node::Primary(index);
         let now = self.time_of(node);
         let requests = self.primaries[index].requests(now, self.safekeepers.len());
@@ -593,12 +469,5 @@ impl World {
         if leader.is_deposed() {
             self.restart(node);
         }
-    }
-
-    fn run_analyst(&mut self) {
-        let Some((token, ..)) = self.question else { return };
-        let poll = Message::Request(Request::Poll(Poll { token, known: Gossip::default() }));
-        let polls = self.machines().map(|member| (member.into(), poll.clone())).collect();
-        self.send(Node::Analyst, polls);
     }
 }

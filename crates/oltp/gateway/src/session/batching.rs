@@ -219,8 +219,8 @@ impl<'a> Session<'a> {
     }
 
     fn take_answer(&mut self, answer: Answer, errand: Errand) -> Result<(), End> {
-        if answer.needed > base::Lsn::ZERO {
-            self.client.hold(&answer.leader.gate, answer.needed, true);
+        if let Some(need) = answer.need {
+            self.client.hold(&answer.leader.gate, need, true);
         }
         self.client.output.extend_from_slice(&answer.replies);
         self.luggage.habit.note_visit(&self.client.input[..errand.bytes]);
