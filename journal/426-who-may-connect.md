@@ -33,3 +33,5 @@ That takes 101 ns, measured alone. 200 pooled sessions from one host inserted si
 | With the client's address | 248 | 316 | 316 |
 
 The difference is within the noise, which was large. The cost of the question to the supervisor, once for each login, was not measured.
+
+Two fault tests, of C31 and C32, found the gateway's connection by `inet_client_port()`, and would now have cut the client's. They read the same port from the backend's title, and on 9a38e50d the two were equal.

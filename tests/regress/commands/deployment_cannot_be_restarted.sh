@@ -5,6 +5,8 @@
 # holds up no REVOKE; and the status gives advice that works in a deployment. The machines' addresses are not loopback's, where a
 # primary can see for itself that a node has gone.
 . "$(dirname "$0")/../lib.sh"
+# It adds addresses, so it runs only in a network namespace of its own, as `run` gives it.
+[ "$(ip -o link show up | wc -l)" = 1 ] || exit 2
 ip link add machines type dummy 2>/dev/null || ip link add machines type bridge || exit 2
 for n in 1 2 3; do ip address add 10.7.0.$n/32 dev machines || exit 2; done; ip link set machines up
 layout() { cat >"$DIR/layout.toml" <<TOML

@@ -12,9 +12,11 @@ up --query-nodes 0 --own-backends "${OWN:-0}"
 q "$OLTP" -c "CREATE TABLE t AS SELECT 0 AS n" || exit 2
 "$PY" - "$OLTP" <<'PYTHON'
 import os, psycopg, subprocess, sys, time
+# The port of the backend's own peer is in its title. inet_client_port() would give that of the gateway's client.
+PEER = "substring(encode(pg_read_binary_file('/proc/self/cmdline'), 'escape') FROM '[(]([0-9]+)[)]')::int"
 holder, waiter = (psycopg.connect(sys.argv[1], autocommit=True) for _ in range(2))
 holder.execute("BEGIN; UPDATE t SET n = 1")
-port = holder.execute("SELECT inet_client_port()").fetchone()[0]
+port = holder.execute(f"SELECT {PEER}").fetchone()[0]
 time.sleep(2)  # Or the primary sends its last reply again, and learns of the reset.
 rules = f"table inet once {{ chain arriving {{ type filter hook input priority 0; tcp sport {port} reject with tcp reset; }}; }}"
 subprocess.run(["nft", "-f", "-"], input=rules if "CONTROL" not in os.environ else "table inet once", text=True).returncode and sys.exit(2)

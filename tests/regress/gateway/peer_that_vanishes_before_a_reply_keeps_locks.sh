@@ -11,12 +11,14 @@ up --query-nodes 0 --own-backends 0
 q "$OLTP" -c "CREATE TABLE t AS SELECT id, 0 AS n FROM generate_series(0, 1) id" || exit 2
 "$PY" - "$OLTP" "$(tm status --json)" "$(st "n['gateway-1']['pids'][0]")" <<'PYTHON'
 import json, os, psycopg, signal, subprocess, sys, time
+# The port of the backend's own peer is in its title. inet_client_port() would give that of the gateway's client.
+PEER = "substring(encode(pg_read_binary_file('/proc/self/cmdline'), 'escape') FROM '[(]([0-9]+)[)]')::int"
 nodes = json.loads(sys.argv[2])["nodes"]
 direct = next(node["url"] for node in nodes if node["state"] == "leading")
 *holders, waiter, slow = (psycopg.connect(url, autocommit=True) for url in (sys.argv[1], direct, direct, direct))
 rows = slow.cursor().stream("SELECT repeat('x', 1000) FROM generate_series(1, 100000)")
 next(rows)
-ports = [db.execute("BEGIN") and db.execute(f"UPDATE t SET n = 1 WHERE id = {i} RETURNING inet_client_port()").fetchone()[0] for i, db in enumerate(holders)]
+ports = [db.execute("BEGIN") and db.execute(f"UPDATE t SET n = 1 WHERE id = {i} RETURNING {PEER}").fetchone()[0] for i, db in enumerate(holders)]
 for db in holders:
     db.pgconn.send_query(b"SELECT pg_sleep(2)")
 time.sleep(0.5)
