@@ -286,6 +286,14 @@ bench-queries: build
 	dir=$$(mktemp -d); trap 'target/release/tidemark down --now --dir $$dir/cluster; rm -rf $$dir' EXIT; \
 	scripts/python crates/test/benchmarks/queries.py target/release/tidemark $$dir/cluster $(BOOKINGS)
 
+# DuckDB and pyiceberg just after a commit, on a slow store. ARGS is the rows, the changes a second, the reads and the engines.
+.PHONY: bench-other-engines
+bench-other-engines: build
+	dir=$$(mktemp -d); trap 'target/release/tidemark down --now --dir $$dir/cluster; rm -rf $$dir' EXIT; chmod a+x $$dir; \
+	target/release/tidemark up --detach --dir $$dir/cluster --store-latency 2s..5s >/dev/null; \
+	target/release/tidemark status --json --dir $$dir/cluster >$$dir/status.json; \
+	scripts/python crates/test/benchmarks/other_engines.py $$dir/status.json $(or $(ARGS),2200000 4000 30 duckdb pyiceberg)
+
 # TPC-H, TPC-DS, ordinary and untuned queries beside DuckDB. About half an hour, and 60 GB of disk.
 # ARGS picks suites, scales and queries: ARGS="tpch=1 tpcds=1 --only 1,18".
 .PHONY: bench-suites

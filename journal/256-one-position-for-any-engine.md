@@ -21,4 +21,6 @@ Snapshots made from the query node's tail took 0.4 to 0.7 s in that proxy. They 
 **A wrong guess.** DuckDB seemed to go by its clock only if `last-updated-ms` is after its transaction began, so a pin's answer had 0 there. A DuckDB 120 s behind failed all the same: it always looks its start up in the log.
 Dating the snapshot earlier would answer `AT (TIMESTAMP => …)` with later rows. So such a DuckDB gets an error until its clock reaches the cut's time.
 
+**Since then** `@now` is [a position that the query node serves](400-snapshots-from-a-query-node.md), and a pinned cut is `DATABASE@cut`, which asks for no checkpoint.
+
 **Tests.** `tests/regress/lake/warehouse_at_now_*.sh`, with DuckDB and pyiceberg. The first also passed with `ENGINE=spark`.

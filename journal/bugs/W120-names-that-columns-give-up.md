@@ -62,3 +62,15 @@ A proxy changed the schema of a real table with an enum `level`, for DuckDB 1.5.
 The last comes nearest, since Spark finds the name ambiguous and `*` does not go by names. But its rows then have a `level` that is null, which a program or an export takes for the value.
 
 For DuckDB no other type can do. What `*` can read can be cast to text, and has a `max`. For the cast to be right the value must be the label, and then its `max` goes by the alphabet.
+
+## With a snapshot for each reader
+
+A query node now [makes the snapshot and serves its files](../400-snapshots-from-a-query-node.md), so it sees every read and could write any field for any reader. That was to be the next try. It does not help.
+
+| DuckDB 1.5.5 runs | It asks the node for |
+|---|---|
+| `SELECT * FROM ticket` | The table, the list, the manifest, the file's footer, and the column |
+| The subquery that takes the alias, and answers 2 for 1 | The same but the column, as any right query does that needs no column |
+
+The name is bound from the schema, which is the answer to the first request, and that request is the same for every query. So the choices are still those of the table above.
+Serving the label as `level`, and refusing a read of it without `level__text`, was weighed and not built: `max(level), max(level__text)` would be wrong, and DuckDB got all of that small file with its footer. It stays open.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use base::Lsn;
-use node::{ClusterConfig, Member, Role, State, Status, admin};
+use node::{ClusterConfig, Member, Role, State, Status};
 use pageclient::PageClient;
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir};
@@ -23,24 +23,10 @@ pub async fn checkpoint(dir: &ClusterDir, compact: bool) -> Result<()> {
         if compact { reclaim(&cluster, pages).await } else { Ok(()) }
     };
     let position = until_stored(&cluster, checkpoint).await?;
-    until_catalogs_settle(&cluster).await;
     for table in status::ask_all(&cluster).await.iter().flat_map(|status| &status.held_back) {
         progress(format_args!("Note: {table}."));
     }
     output(position)
-}
-
-/// A catalog that DuckDB has just read goes on giving it the same cut for a moment. One that does not say
-/// when that is over gets the longest that it can take.
-async fn until_catalogs_settle(cluster: &ClusterConfig) {
-    let settle = async |node| {
-        let request = admin::request(cluster, node, Default::default(), lake::rest::SETTLED_PATH);
-        if !request.send().await.is_ok_and(|answer| answer.status().is_success()) {
-            std::future::pending().await
-        }
-    };
-    let all = futures::future::join_all(cluster.with_role(Role::Query).map(settle));
-    tokio::time::timeout(lake::rest::LEAD, all).await.ok();
 }
 
 /// Gives a position that includes every commit so far, once the bucket has it.

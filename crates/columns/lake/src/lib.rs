@@ -15,6 +15,7 @@ mod extent;
 mod file_list;
 mod first_format;
 mod follower;
+mod fresh;
 #[doc(hidden)]
 pub mod fuzz;
 mod garbage;
@@ -43,6 +44,7 @@ pub use data_file::{
 };
 pub use digest::{Digest, StoredRows};
 pub use extent::Extent;
+pub use fresh::{Born, OwnRows};
 pub use garbage::{DIRECTORY, Kept};
 pub use head::{Deposed, KEY as HEAD_KEY, check_format, newest_position};
 pub use iceberg::Warehouse;

@@ -29,6 +29,8 @@ pub struct Metrics {
     pub cache_bytes: IntGauge,
     pub cache_damaged: IntCounter,
     pub memory_bytes: IntGauge,
+    pub made_bytes: IntGauge,
+    pub made_rows: IntCounter,
 }
 
 pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
@@ -60,6 +62,8 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     cache_bytes: gauge("cache_bytes", "Files cached on local disk"),
     cache_damaged: counter("cache_damaged_total", "Cached files that had to be fetched again"),
     memory_bytes: gauge("memory_bytes", "Parsed listings, indexes and deletion vectors"),
+    made_bytes: gauge("made_bytes", "Files on local disk that were made for other engines"),
+    made_rows: counter("made_rows_total", "Rows written to those"),
 });
 
 /// What the publisher's process has counted, for the pageserver that shows its metrics.

@@ -15,7 +15,7 @@ use rows::{HeapAddress, TableId};
 
 use crate::bucket::{Lost, Request, Uploads};
 use crate::cache::Cache;
-use crate::cut::{Cut, DataFile, Stamp};
+use crate::cut::{Cut, DataFile, DeletionVector, Stamp};
 use crate::data_file::FileIndex;
 use crate::extent::{Blob, Extent};
 use crate::head::{Entry, Head, StoredHead};
@@ -299,7 +299,14 @@ impl Lake {
     }
 
     pub(crate) async fn vector(&self, file: &DataFile) -> Result<Arc<RoaringBitmap>> {
-        let Some(vector) = &file.deleted else { return Ok(Arc::default()) };
+        self.rows_of(file.deleted.as_ref()).await
+    }
+
+    pub(crate) async fn rows_of(
+        &self,
+        vector: Option<&DeletionVector>,
+    ) -> Result<Arc<RoaringBitmap>> {
+        let Some(vector) = vector else { return Ok(Arc::default()) };
         let parse = |blob: Bytes| Ok((puffin::read_vector(&blob)?, blob.len()));
         match (self.parse(&vector.blob, parse).await, &vector.apart) {
             (Err(error), Some(copy)) if error.is::<crate::Lost>() => self.parse(copy, parse).await,

@@ -10,7 +10,7 @@ use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC};
 use tokio::net::TcpListener;
-use wire::{Tls, lobby};
+use wire::{Stream, Tls, lobby};
 
 /// What must be escaped in any part of a URL.
 pub const RESERVED: &AsciiSet =
@@ -21,6 +21,13 @@ const CONNECT_WITHIN: Duration = Duration::from_secs(5);
 const IDLE_MAX: Duration = Duration::from_secs(300);
 
 type AnyError = Box<dyn Error + Send + Sync>;
+
+/// Where a request comes from, and how. Each has it as an extension.
+#[derive(Clone, Copy)]
+pub struct Peer {
+    pub address: std::net::IpAddr,
+    pub is_encrypted: bool,
+}
 
 pub fn url(tls: &Tls, address: &str, path: &str) -> String {
     let scheme = if tls.is_required_at(address) { "https" } else { "http" };
@@ -49,12 +56,15 @@ where
         let (tls, service) = (tls.clone(), service.clone());
         async move {
             let _ = socket.set_nodelay(true);
-            let stream = match tls.accept_http(socket).await {
-                Ok(stream) => TokioIo::new(stream),
+            let (is_encrypted, stream) = match tls.accept_http(socket).await {
+                Ok(stream) => (matches!(stream, Stream::Encrypted(..)), TokioIo::new(stream)),
                 Err(error) => return visitor.refuse(error),
             };
             let answer = service_fn(move |mut request: Request<Incoming>| {
                 request.extensions_mut().insert(visitor.clone());
+                request
+                    .extensions_mut()
+                    .insert(Peer { address: visitor.address().ip(), is_encrypted });
                 service.call(request)
             });
             let mut server = http1::Builder::new();

@@ -56,7 +56,6 @@ use crate::tail::Space;
 /// more than its statement.
 pub const SQL_THREAD: &str = "sql";
 
-const CATALOG_PATH: &str = "/catalog";
 /// For the dashboard, which adds up the nodes' statements and shows fewer.
 const TABLES_LISTED: usize = 15;
 const STATEMENTS_LISTED: usize = 100;
@@ -94,8 +93,9 @@ pub async fn run<F: Future<Output = ()>>(
     let list_statements = async move || axum::Json(costs.costliest(STATEMENTS_LISTED));
     let statements = axum::Router::new().route("/statements", axum::routing::get(list_statements));
     let host = Arc::new(CatalogHost::new(cluster, positions.clone()));
-    let iceberg = lake::rest::routes(lake, cluster, catalog_token(cluster), host, &config.dir);
-    let routes = axum::Router::new().nest(CATALOG_PATH, iceberg.catalog);
+    let threads = Threads::start()?;
+    let routes =
+        lake::rest::routes(lake, &config, catalog_token(cluster), host, threads.large.clone())?;
     let witness = positions.clone();
     let seen = move || witness.available().map(|it| it.position).unwrap_or_default();
     node::admin::serve_with_outsiders(
@@ -103,12 +103,10 @@ pub async fn run<F: Future<Output = ()>>(
         move || watched.status(),
         node::testimony::routes(cluster.epoch, seen)
             .route("/tables", axum::routing::get(list_tables))
-            .merge(node::admin::only_for_nodes(cluster, statements))
-            .merge(iceberg.admin),
+            .merge(node::admin::only_for_nodes(cluster, statements)),
         routes,
     )
     .await?;
-    let threads = Threads::start()?;
     let engine = Engine::new(limits, &spill, &threads)?;
     threads.large.spawn(scan::totals::keep_up(files.clone(), positions.clone()));
     let row_store = Arc::new(RowStore::new(cluster.clone(), spill));
@@ -137,7 +135,7 @@ pub async fn run<F: Future<Output = ()>>(
 
 /// Where a query node serves Iceberg's REST catalog.
 pub fn catalog_url(cluster: &ClusterConfig, member: &Member) -> String {
-    node::http::url(&cluster.tls, &member.admin_address, CATALOG_PATH)
+    node::http::url(&cluster.tls, &member.admin_address, lake::rest::PATH)
 }
 
 /// The same on every node, and no clue to the cluster's secret.

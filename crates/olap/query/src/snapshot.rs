@@ -371,19 +371,30 @@ impl Snapshot {
 
     /// Fills in where the table's own rows are.
     pub fn scan(&self, table: &Table, empty: TableScan) -> types::Result<TableScan> {
+        let (files, tail) = self.own_rows(table)?;
+        let ended = files.as_ref().map(|_| tail.ended()).unwrap_or_default();
+        Ok(TableScan {
+            files,
+            ended,
+            tail: tail.parts(),
+            standing: Some(self.standing(table)),
+            ..empty
+        })
+    }
+
+    /// The cut's files of the table, unless it has been reset since, and its tail.
+    pub fn own_rows(&self, table: &Table) -> types::Result<(Option<Arc<lake::Table>>, Tail)> {
         let name = || format!("table \"{}\" at position {}", table.name, self.position);
         if let Some(why) = self.cursor.failure(table.id) {
             return Err(SqlState::DATA_CORRUPTED.error(format!("cannot read {}: {why}", name())));
         }
         assert!(!self.is_behind(table.id), "{} is read before it is there", name());
         let tail = self.tail(table.id).cloned().unwrap_or_default();
-        let empty = TableScan { standing: Some(self.standing(table)), ..empty };
         if tail.is_reset() {
-            return Ok(TableScan { tail: tail.parts(), ..empty });
+            return Ok((None, tail));
         }
         let lost = || Error::internal(format!("{} is in neither the cut nor the tail", name()));
-        let files = Some(self.cut_of(table.id).tables.get(&table.id).ok_or_else(lost)?.clone());
-        Ok(TableScan { files, ended: tail.ended(), tail: tail.parts(), ..empty })
+        Ok((Some(self.cut_of(table.id).tables.get(&table.id).ok_or_else(lost)?.clone()), tail))
     }
 }
 

@@ -2,8 +2,8 @@
 //!
 //! `differences` checks what pageservers send, with no file and no SQL in between.
 //! `catalogs` checks that reading only what has changed gives the same catalog as reading all.
-//! `cuts` checks what they publish, `outside` what other engines make of that, and `endpoint` what
-//! query nodes answer.
+//! `cuts` checks what they publish, `outside` what other engines make of that, `endpoint` what
+//! query nodes answer, and `fresh` what other engines read from those.
 
 mod catalogs;
 mod churn;
@@ -15,6 +15,7 @@ mod date_filters;
 mod differences;
 mod drawn;
 mod endpoint;
+mod fresh;
 mod mirror;
 mod older_lake;
 mod outside;

@@ -31,7 +31,7 @@ def hold(step):
 
 
 publish("CREATE TABLE debit AS SELECT 1 AS amount; CREATE TABLE credit AS TABLE debit; CREATE TABLE idle AS TABLE debit")
-duck = open_duckdb()
+duck = open_duckdb("postgres")
 
 # The cut begins before DuckDB's transaction, and is published within it.
 files = set(Path(STORE["dir"]).glob("lake/tables/*/*/data/*.parquet"))
@@ -42,10 +42,10 @@ while set(Path(STORE["dir"]).glob("lake/tables/*/*/data/*.parquet")) <= files:
     assert checkpoint.poll() is None
     time.sleep(0.05)
 duck.execute("BEGIN")
-assert total("debit") == 1
+assert total("debit") == 2
 hold("nothing")
 assert checkpoint.wait() == 0
-assert total("credit") == 1
+assert total("credit") == 2
 duck.execute("COMMIT")
 assert total("debit") == total("credit") == 2
 

@@ -4,9 +4,11 @@ Usage: outside.py TIDEMARK DIR [QUERY]...
 
 PostgreSQL itself prints what each engine returns, so that both sides are its own text.
 With queries, DuckDB must instead give PostgreSQL's answer to each, or fail with the words that follow its "--".
+Both read the bucket's files, or with FRESH=1 in the environment the snapshots that the query node makes.
 """
 
 import json
+import os
 import re
 import struct
 import subprocess
@@ -29,6 +31,7 @@ from pyiceberg.expressions import AlwaysTrue, EqualTo, NotEqualTo
 TIDEMARK, DIR = sys.argv[1:3]
 STATUS = json.loads(subprocess.check_output([TIDEMARK, "status", "--json", "--dir", DIR]))
 URL, TOKEN, STORE = STATUS["catalog_url"], STATUS["catalog_token"], STATUS["store"]
+IS_FRESH = "FRESH" in os.environ
 
 WIDE = Context(prec=38)
 JULIAN_1970 = 2440588
@@ -73,17 +76,17 @@ def open_pyiceberg():
         "s3.access-key-id": STORE["access_key"],
         "s3.secret-access-key": STORE["secret_key"],
     }
-    return RestCatalog("lake", uri=URL, token=TOKEN, warehouse="postgres", **settings)
+    return RestCatalog("lake", uri=URL, token=TOKEN, warehouse="postgres@now" if IS_FRESH else "postgres", **settings)
 
 
-def open_duckdb():
+def open_duckdb(warehouse="postgres" if IS_FRESH else "postgres@cut", url=URL):
     duck = duckdb.connect(config={"extension_directory": f"{DIR}/duckdb"})
     for extension in ["httpfs", "avro", "iceberg"]:
         duckdb_extensions.import_extension(extension, con=duck)
     duck.sql(f"""
         CREATE SECRET (TYPE s3, KEY_ID '{STORE["access_key"]}', SECRET '{STORE["secret_key"]}',
             ENDPOINT '{STORE["endpoint"].removeprefix("http://")}', USE_SSL false, URL_STYLE 'path');
-        ATTACH 'postgres' AS lake (TYPE iceberg, ENDPOINT '{URL}', TOKEN '{TOKEN}')""")
+        ATTACH '{warehouse}' AS lake (TYPE iceberg, ENDPOINT '{url}', TOKEN '{TOKEN}')""")
     return duck
 
 
@@ -275,7 +278,7 @@ def main():
     in_use |= {name.lower() for _, name in listed}
     with rows_at(position) as postgres:
         misfits = {oid for (oid,) in postgres.execute(MISFITS)}
-        tables = [table for table in postgres.execute(TABLES) if table[:2] in listed or table[2] not in misfits]
+        tables = [table for table in postgres.execute(TABLES) if IS_FRESH or table[:2] in listed or table[2] not in misfits]
         assert sorted(listed) == sorted(table[:2] for table in tables), listed
         problems = [problem for table in tables for problem in differences(postgres, iceberg, duck, in_use, *table)]
     sys.exit("\n".join(problems) or None)

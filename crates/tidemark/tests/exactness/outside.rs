@@ -51,24 +51,20 @@ async fn read_current(cluster: &Cluster) {
 
 /// See `outside.py`.
 pub async fn ask(cluster: &Cluster, queries: &[&str]) {
-    run_script(cluster, "outside.py", queries).await;
+    run(script(cluster, "outside.py").args(queries)).await;
 }
 
-async fn run_script(cluster: &Cluster, name: &str, arguments: &[&str]) {
+pub fn script(cluster: &Cluster, name: &str) -> Command {
     let package = Path::new(env!("CARGO_MANIFEST_DIR"));
     let mut python = Command::new(package.join("../../scripts/python"));
+    python.arg("-B").arg(package.join("tests/exactness").join(name));
+    python.arg(Cluster::binary()).arg(cluster.dir());
     python
-        .arg("-B")
-        .arg(package.join("tests/exactness").join(name))
-        .arg(Cluster::binary())
-        .arg(cluster.dir())
-        .args(arguments);
-    run(&mut python).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transaction_of_duckdbs_reads_one_cut() {
-    run_script(&Cluster::start().await, "one_cut.py", &[]).await;
+    run(&mut script(&Cluster::start().await, "one_cut.py")).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -21,6 +21,7 @@ use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, TryStreamExt};
 use object_store::{GetOptions, ObjectStore};
 use parking_lot::Mutex;
+use prometheus::IntGauge;
 use tokio::io::AsyncWriteExt;
 
 use crate::bucket::{self, InFlight, Lost};
@@ -40,6 +41,7 @@ pub struct Cache {
     store: Arc<dyn ObjectStore>,
     dir: PathBuf,
     bytes_max: u64,
+    bytes: IntGauge,
     in_flight: InFlight,
     files: Mutex<Files>,
     loads: Mutex<HashMap<Extent, Load>>,
@@ -73,10 +75,21 @@ impl Cache {
         dir: &Path,
         limits: CacheLimits,
     ) -> Result<Arc<Cache>> {
+        Cache::open_as(store, dir, limits, METRICS.cache_bytes.clone())
+    }
+
+    /// With a metric of its own.
+    pub fn open_as(
+        store: Arc<dyn ObjectStore>,
+        dir: &Path,
+        limits: CacheLimits,
+        bytes: IntGauge,
+    ) -> Result<Arc<Cache>> {
         let cache = Cache {
             store,
             dir: dir.to_owned(),
             bytes_max: limits.disk_bytes,
+            bytes,
             in_flight: InFlight::new(limits.memory_bytes),
             files: Mutex::default(),
             loads: Mutex::default(),
@@ -111,9 +124,20 @@ impl Cache {
         self.files.lock().by_name.contains_key(&*file_name(extent))
     }
 
+    /// Notes a use, and says whether the extent is here and checked.
+    pub fn touch(&self, extent: &Extent) -> bool {
+        self.files.lock().touch(&file_name(extent)).is_some()
+    }
+
+    /// Without asking the store. The range is within the extent.
+    pub async fn read_local(self: &Arc<Self>, extent: &Extent, range: Range<u64>) -> Option<Bytes> {
+        (self.touch(extent) || self.recover(extent).await).then_some(())?;
+        self.read_kept(extent, &[range])?.pop()
+    }
+
     /// Brings an extent here, if it is not.
     pub async fn fetch(self: &Arc<Self>, extent: &Extent) -> Result<()> {
-        if self.files.lock().touch(&file_name(extent)).is_none() {
+        if !self.touch(extent) {
             self.load(extent).await?;
         }
         Ok(())
@@ -293,7 +317,7 @@ impl Cache {
                 files.remove(&oldest);
                 evicted.push(oldest);
             }
-            METRICS.cache_bytes.set(files.bytes as i64);
+            self.bytes.set(files.bytes as i64);
         }
         for name in evicted {
             let _ = node::disk::remove(self.dir.join(&*name));

@@ -111,6 +111,20 @@ impl Form {
         }
     }
 
+    /// The one that files of both can be read by. Readers widen a decimal, if the scale is the same.
+    pub fn common(self, other: Form) -> Option<Form> {
+        match (self, other) {
+            (Form::Decimal(a), Form::Decimal(b)) if a.scale == b.scale => {
+                Some(Form::Decimal(a.max(b)))
+            }
+            _ => (self == other).then_some(self),
+        }
+    }
+
+    pub fn widens_to(self, other: Form) -> bool {
+        self.common(other) == Some(other)
+    }
+
     pub fn has_details(self) -> bool {
         self == Form::Trimmed || self.decimal().is_some()
     }

@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use anyhow::Result;
 use apache_avro::{Codec, Writer};
+use base::Lsn;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -94,6 +95,7 @@ impl ManifestWriter<'_> {
 
     pub fn list<'m>(
         &self,
+        position: Lsn,
         first_row_id: u64,
         manifests: impl Iterator<Item = &'m Manifest>,
     ) -> Result<Vec<u8>> {
@@ -118,6 +120,7 @@ impl ManifestWriter<'_> {
             ("snapshot-id", self.stamp.0.to_string()),
             ("sequence-number", self.stamp.0.to_string()),
             ("first-row-id", first_row_id.to_string()),
+            ("tidemark.lsn", position.to_string()),
         ];
         write(&MANIFEST_FILE, &header, &manifests.map(entry).collect::<Vec<_>>())
     }

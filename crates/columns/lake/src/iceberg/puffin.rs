@@ -27,23 +27,39 @@ pub fn write_vector(data_file_url: &str, deleted: &RoaringBitmap) -> (Vec<u8>, R
     deleted.serialize_into(&mut body).expect("writing into memory");
     let (length, checksum) = (body.len() as u32, crc32fast::hash(&body));
     let blob = [&length.to_be_bytes()[..], &body, &checksum.to_be_bytes()].concat();
+    let footer = footer(data_file_url, blob.len() as u64, deleted.len());
+    let (length, flags) = ((footer.len() as u32).to_le_bytes(), [0; 4]);
+    let file = [&FILE_MAGIC[..], &blob, FILE_MAGIC, &footer, &length, &flags, FILE_MAGIC].concat();
+    (file, FIRST_OFFSET..FIRST_OFFSET + blob.len() as u64)
+}
+
+fn footer(data_file_url: &str, vector_bytes: u64, rows: u64) -> Vec<u8> {
     let description = json!({
         "type": "deletion-vector-v1",
         "fields": [POSITION_FIELD],
         "snapshot-id": -1,
         "sequence-number": -1,
         "offset": FIRST_OFFSET,
-        "length": blob.len(),
+        "length": vector_bytes,
         "properties": {
             "referenced-data-file": data_file_url,
-            "cardinality": deleted.len().to_string(),
+            "cardinality": rows.to_string(),
         },
     });
     let footer = json!({"blobs": [description], "properties": {"created-by": "Tidemark"}});
-    let footer = footer.to_string().into_bytes();
-    let (length, flags) = ((footer.len() as u32).to_le_bytes(), [0; 4]);
-    let file = [&FILE_MAGIC[..], &blob, FILE_MAGIC, &footer, &length, &flags, FILE_MAGIC].concat();
-    (file, FIRST_OFFSET..FIRST_OFFSET + blob.len() as u64)
+    footer.to_string().into_bytes()
+}
+
+/// What it takes in its file, with its length and its checksum.
+pub fn vector_bytes(deleted: &RoaringBitmap) -> u64 {
+    let frame = 2 * size_of::<u32>() + VECTOR_MAGIC.len() + ONE_BITMAP_WITH_KEY_ZERO.len();
+    (frame + deleted.serialized_size()) as u64
+}
+
+/// Of the file that [`write_vector`] gives.
+pub fn file_bytes(data_file_url: &str, vector_bytes: u64, rows: u64) -> u64 {
+    let frame = 3 * FILE_MAGIC.len() + 2 * size_of::<u32>();
+    (frame + footer(data_file_url, vector_bytes, rows).len()) as u64 + vector_bytes
 }
 
 pub fn read_vector(blob: &[u8]) -> Result<RoaringBitmap> {

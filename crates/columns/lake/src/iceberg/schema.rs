@@ -214,7 +214,7 @@ impl Schema {
             }
             let mut own = members.iter().map(|member| member.forms.of(number));
             let first = own.next().unwrap_or(Form::of(column, || Evidence::default().decimal()));
-            let common = own.try_fold(first, common_form);
+            let common = own.try_fold(first, Form::common);
             forms.push((number, common.unwrap_or(first)));
             if common.is_none() {
                 pending.push(number);
@@ -282,14 +282,6 @@ impl Schema {
         };
         let fields: Vec<_> = self.fields.iter().map(to_json).collect();
         json!({"type": "struct", "schema-id": self.id, "fields": fields})
-    }
-}
-
-/// Readers widen a file's decimal to the schema's, if the scale is the same.
-fn common_form(one: Form, other: Form) -> Option<Form> {
-    match (one, other) {
-        (Form::Decimal(a), Form::Decimal(b)) if a.scale == b.scale => Some(Form::Decimal(a.max(b))),
-        _ => (one == other).then_some(one),
     }
 }
 

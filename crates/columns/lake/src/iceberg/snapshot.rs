@@ -12,11 +12,11 @@ use crate::cut::{DataFile, Group, Stamp};
 
 /// DuckDB takes a table to be empty before its first snapshot. So one more stands for all earlier
 /// times. Its manifest list does not exist, and the error names it.
-pub(super) const PAST_ID: u64 = 1;
-pub(super) const PAST_LIST: &str =
+pub const PAST_ID: u64 = 1;
+pub const PAST_LIST: &str =
     "no-time-travel-here-begin-again-or-set-tidemark.read_at-on-the-analytic-endpoint";
 /// Since when the log of snapshots has it: DuckDB's `-infinity`, in milliseconds.
-pub(super) const PAST_SINCE_MS: i64 = i64::MIN / 1000;
+pub const PAST_SINCE_MS: i64 = i64::MIN / 1000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {

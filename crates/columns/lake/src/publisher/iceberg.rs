@@ -42,7 +42,8 @@ pub async fn write_snapshot(
 ) -> Result<()> {
     let data = groups.iter().flat_map(|group| &group.data_manifest);
     let manifests = data.chain(groups.iter().flat_map(|group| &group.delete_manifest));
-    let list = manifest_writer(snapshot, output).list(snapshot.first_row_id, manifests)?;
+    let list =
+        manifest_writer(snapshot, output).list(position, snapshot.first_row_id, manifests)?;
     let manifest_list = output.upload_metadata(&snapshot.directory, "list.avro", list).await;
     let metadata =
         snapshot.metadata(&manifest_list, groups, &output.warehouse, position).to_string();

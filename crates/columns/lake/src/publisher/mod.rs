@@ -35,6 +35,7 @@ use crate::sealed::seal;
 use export::{Export, Running};
 use family::Families;
 pub use files::Mismatch;
+pub(crate) use files::OlderFiles;
 pub use images::{StripeImage, image_name};
 use merge::Merging;
 use output::Output;

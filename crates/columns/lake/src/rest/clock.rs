@@ -18,9 +18,9 @@ const SPANS_MAX: usize = 64;
 pub const LEAD_MS: u64 = 1000;
 
 /// The file covers so much more than it must, so that few requests wait for the disk.
-pub const SAVED_AHEAD_MS: u64 = 500;
+const SAVED_AHEAD_MS: u64 = 500;
 
-/// In the node's directory. It has the times for which DuckDB may have been given a cut.
+/// In the node's directory. It has the times for which DuckDB may have been given a position.
 const FILE: &str = "catalog-times.v1.json";
 
 pub struct Clock {

@@ -4,7 +4,7 @@
 //! of few more than the values have. A product may then overflow, which is at least an error.
 //! The scale is always the files': DuckDB would round a filter's constant to theirs.
 
-use super::table::Client;
+use super::client::Client;
 use crate::data_file::DecimalType;
 use crate::iceberg::Type;
 use crate::scales::Digits;

@@ -85,10 +85,16 @@ impl Positions {
             None if known.is_some() => return Ok(view),
             None => view,
         };
-        let mut pasts = self.pasts.lock();
-        pasts.push_front((Instant::now(), past.clone()));
-        pasts.truncate(PASTS_MAX);
+        self.keep(past.clone());
         Ok(past)
+    }
+
+    /// For the next readers that ask for its position.
+    pub fn keep(&self, view: Arc<View>) {
+        let mut pasts = self.pasts.lock();
+        pasts.retain(|it| it.1.position != view.position);
+        pasts.push_front((Instant::now(), view));
+        pasts.truncate(PASTS_MAX);
     }
 
     async fn open_past(&self, position: Lsn, newest: Arc<View>) -> anyhow::Result<View> {

@@ -59,6 +59,20 @@ impl Verifier {
             server_key: rand::random(),
         }
     }
+
+    pub fn iterations(&self) -> u32 {
+        self.iterations
+    }
+
+    /// Logs in as a client with that password would, which takes all its iterations.
+    pub fn accept(self, password: &[u8]) -> Option<()> {
+        let mut client = ScramSha256::new(password, ChannelBinding::unsupported());
+        let (exchange, challenge) =
+            Exchange::begin(self, Binding::NotOffered, client.message(), b"own").ok()?;
+        client.update(challenge.as_bytes()).ok()?;
+        let proof = exchange.finish(client.message())?;
+        client.finish(proof.as_bytes()).ok()
+    }
 }
 
 /// Whether a login with `password` would succeed against `stored`. Never so for an unusual number of
@@ -69,12 +83,7 @@ pub fn is_verifier_of(stored: &str, password: &[u8]) -> bool {
         stored.strip_prefix(&format!("{MECHANISM}${USUAL_ITERATIONS}:"))?;
         let verifier = Verifier::parse(stored)?;
         BASE64.decode(&verifier.salt).ok().filter(|salt| salt.len() == USUAL_SALT_BYTES)?;
-        let mut client = ScramSha256::new(password, ChannelBinding::unsupported());
-        let (exchange, challenge) =
-            Exchange::begin(verifier, Binding::NotOffered, client.message(), b"own").ok()?;
-        client.update(challenge.as_bytes()).ok()?;
-        let proof = exchange.finish(client.message())?;
-        client.finish(proof.as_bytes()).ok()
+        verifier.accept(password)
     };
     log_in().is_some()
 }

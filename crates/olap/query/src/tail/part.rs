@@ -1,6 +1,7 @@
 //! Some of a tail's rows, in the order of their addresses, with a mask of those that still live.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::Result;
 use base::Lsn;
@@ -31,6 +32,7 @@ pub struct Part {
 }
 
 struct Rows {
+    serial: u64,
     columns: Arc<[Column]>,
     /// An array for each column, and one more: for each row, the step in which it was born.
     values: Kept,
@@ -62,7 +64,9 @@ impl Part {
         };
         let (live_rows, known) =
             (addresses.len(), columns.iter().zip(&arrays).map(known).collect());
+        static SERIALS: AtomicU64 = AtomicU64::new(0);
         let rows = Rows {
+            serial: SERIALS.fetch_add(1, Relaxed),
             columns,
             values: space.keep(arrays)?,
             statistics: Statistics::new(live_rows as u64, known),
@@ -193,6 +197,25 @@ impl Part {
             *self = Part::merged(&[self], space)?;
         }
         Ok(())
+    }
+}
+
+impl lake::Born for Part {
+    fn serial(&self) -> u64 {
+        self.rows.serial
+    }
+
+    fn live(&self) -> BooleanBuffer {
+        Part::live(self)
+    }
+
+    fn value_bytes(&self) -> usize {
+        Part::value_bytes(self)
+    }
+
+    fn read(&self) -> Result<Batch> {
+        let arrays = (0..self.columns().len()).map(|column| self.array(column)).try_collect()?;
+        Ok(Batch::new(self.columns().clone(), arrays, self.addresses().to_vec().into())?)
     }
 }
 

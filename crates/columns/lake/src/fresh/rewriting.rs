@@ -1,0 +1,103 @@
+//! Writes a part of a tail, or a cut's file, as a data file with given columns and forms.
+//!
+//! The new file has the dead rows too, each in its place. So it serves all later positions, with another
+//! deletion vector, and a row is written once however many readers ask.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use arrow_array::{ArrayRef, BooleanArray, UInt64Array};
+use arrow_buffer::BooleanBuffer;
+use roaring::RoaringBitmap;
+use rows::{Batch, Column};
+
+use super::{Born, Maker, fingerprint};
+use crate::cut::{DataFile, Stamp};
+use crate::data_file::{FileWriter, Forms};
+use crate::metrics::METRICS;
+
+const BATCH_ROWS: usize = 8192;
+
+pub enum Source {
+    File(Box<DataFile>),
+    Born(Arc<dyn Born>),
+}
+
+pub struct Rewriting {
+    pub source: Source,
+    /// The source's table's columns, for each of `columns`.
+    pub own: Arc<[Column]>,
+    pub columns: Arc<[Column]>,
+    pub forms: Forms,
+}
+
+impl Maker {
+    /// The file is on the shelf. One in which a value has overflowed has only live rows, since a dead
+    /// one must not rename its column.
+    pub(super) async fn rewrite(self: Arc<Self>, it: Rewriting) -> Result<DataFile> {
+        let (identity, dead) = match &it.source {
+            Source::File(file) => (Ok(&file.contents), self.lake.deleted_rows(file).await?),
+            Source::Born(born) => {
+                let dead = RoaringBitmap::from_iter((!&born.live()).set_indices_u32());
+                (Err(born.serial()), dead.into())
+            }
+        };
+        let key = fingerprint(&(identity, &it.own, &it.columns, &it.forms));
+        let mut file = self.write_once(key, &it, &RoaringBitmap::new()).await?;
+        if !dead.is_empty() {
+            if file.statistics.columns.iter().any(|column| column.overflowed > 0) {
+                return self.write_once(fingerprint(&(key, &*dead)), &it, &dead).await;
+            }
+            file.lose(Arc::unwrap_or_clone(dead), file.live.clone(), Stamp::default());
+        }
+        Ok(file)
+    }
+
+    async fn write_once(
+        &self,
+        key: super::Fingerprint,
+        it: &Rewriting,
+        left_out: &RoaringBitmap,
+    ) -> Result<DataFile> {
+        self.files.remove_if(&key, |file| !self.shelf.renew(&file.contents));
+        self.files.get_or_insert_async(&key, self.write(it, left_out)).await
+    }
+
+    async fn write(&self, it: &Rewriting, left_out: &RoaringBitmap) -> Result<DataFile> {
+        // The store may be slow, and a writer's turn is not for waiting.
+        let reader = match &it.source {
+            Source::File(file) => Some(self.lake.open_whole_file(file).await?),
+            Source::Born(_) => None,
+        };
+        let _turn = self.writers.acquire().await?;
+        let mut writer = FileWriter::new(it.columns.clone(), it.forms.clone())?.without_strays();
+        // Nothing looks for these rows by their addresses.
+        let mut write = |arrays: Vec<ArrayRef>, rows: usize| {
+            let first = u64::from(writer.addresses().rows());
+            let addresses = UInt64Array::from_iter_values(first..first + rows as u64);
+            METRICS.made_rows.inc_by(rows as u64);
+            writer.write(&Batch::new(it.columns.clone(), arrays, addresses)?)
+        };
+        let kept = |rows: std::ops::Range<u32>| {
+            BooleanBuffer::from_iter(rows.map(|row| !left_out.contains(row)))
+        };
+        if let Source::Born(born) = &it.source {
+            let all = born.read()?.conform(&it.own)?.values;
+            let kept = BooleanArray::new(kept(0..all.num_rows() as u32), None);
+            let rows = arrow_select::filter::filter_record_batch(&all, &kept)?;
+            write(rows.columns().to_vec(), rows.num_rows())?;
+        }
+        if let Some(reader) = reader {
+            for row_group in 0..reader.row_groups().len() {
+                let kept = kept(reader.rows_of(row_group));
+                for values in
+                    reader.read_selected(row_group.into(), &it.own, kept, BATCH_ROWS).await?
+                {
+                    values.and_then(|values| write(values.arrays, values.rows))?;
+                }
+            }
+        }
+        let (file, contents) = writer.finish(String::new(), Default::default())?;
+        Ok(DataFile { contents: self.shelf.put(&contents)?, ..file })
+    }
+}
