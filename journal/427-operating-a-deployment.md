@@ -20,6 +20,7 @@ A gateway under a service manager cannot give its sessions to an heir, so they e
 A leader that is elected while a query node is down still assumes that it has a lease.
 
 `restart` first refused a deployment with a `store-1`, since it looked for that node's directory on the operator's machine.
+Once, in a debug build at a load of 100, it refused because `store-1` was down, though nothing had stopped it. By reading, a status had one second to arrive. A deployment's silent nodes are now asked again, for ten.
 
 ## What was seen
 

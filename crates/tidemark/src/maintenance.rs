@@ -22,6 +22,8 @@ use crate::{output, progress, status};
 
 const HANDOVER_WITHIN: Duration = Duration::from_secs(60);
 
+const SECOND_ANSWER_WITHIN: Duration = Duration::from_secs(10);
+
 /// How long a node that was restarted may get no further in catching up.
 const STALL_MAX: Duration = Duration::from_secs(120);
 
@@ -149,6 +151,11 @@ pub async fn restart_those(
     }
     unlogged.check(dir, &cluster, None).await?;
     let mut nodes: Vec<_> = cluster.members.iter().zip(status::ask_all(&cluster).await).collect();
+    for (member, status) in nodes.iter_mut().filter(|it| is_deployed && it.1.state == State::Down) {
+        // A busy machine can take over a second for its first TLS handshake.
+        let answer = node::admin::status_of(&cluster, member, SECOND_ANSWER_WITHIN).await;
+        *status = answer.unwrap_or_default();
+    }
     if let Some((member, _)) = nodes.iter().find(|(_, status)| status.state == State::Down) {
         bail!(
             "{} is down, and a restart of the others could stop the cluster; start it first",

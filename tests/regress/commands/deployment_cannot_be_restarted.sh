@@ -51,6 +51,7 @@ touch "$DIR/etc/query-2.stopped"; kill -TERM "$(<"$DIR/etc/query-2.pid")"
 while [ -e "/proc/$(<"$DIR/etc/query-2.pid")" ]; do sleep 0.1; done
 q "$OLTP" -c "REVOKE SELECT ON t FROM u" || exit 2
 ! grep -h "waits for query-2, or for its lease to end in [1-6][0-9]s" <(tail -n 3 "$DIR"/primary-*.log) || bad "REVOKE has waited for a node that was stopped"
-[[ $(tm status) == *'"systemctl start tidemark-query-2" on 10.7.0.3'* ]] || bad "$(tm status | tail -n 2)"
+advises() { for _ in {1..100}; do [[ $(tm status) == *"$1"* ]] && return; sleep 0.2; done; false; }
+advises '"systemctl start tidemark-query-2" on 10.7.0.3' || bad "$(tm status | tail -n 2)"
 said=$(tm deploy restart 2>&1); [[ $said == *"query-2 is down"* ]] || bad "with a node down: $said"
 exit $FAILED
