@@ -3,7 +3,8 @@
 use anyhow::Result;
 use clap::{Args, value_parser};
 use futures::FutureExt;
-use import::{Import, Imported};
+pub use import::Step;
+use import::{Import, Imported, Outcome};
 use node::Role;
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir};
@@ -19,14 +20,6 @@ pub struct ImportOptions {
     /// How many connections to use on each side
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u16).range(1..=64))]
     jobs: u16,
-}
-
-#[derive(Clone, Copy)]
-pub enum Step {
-    Copy,
-    Follow,
-    CutOver,
-    Abandon,
 }
 
 pub async fn import(dir: &ClusterDir, options: ImportOptions, step: Step) -> Result<()> {
@@ -47,19 +40,19 @@ pub async fn import(dir: &ClusterDir, options: ImportOptions, step: Step) -> Res
         scratch: &dir.scratch(),
         tell: &|news| progress(news),
     };
-    let Imported { database, tables, rows } = match step {
-        Step::Copy => import.run(interruption()?).await?,
-        Step::CutOver => import.cut_over().await?,
-        Step::Follow => {
-            let mut interrupted = std::pin::pin!(interruption()?);
-            import.begin_following(&mut interrupted).await?;
-            return output(tokio::select! {
-                ended = import.follow() => ended.map(|()| "The copy has been cut over.")?,
-                () = interrupted => "The source keeps its WAL until you follow it again, cut over, or run \"tidemark import --abandon\".",
-            });
+    let interrupted = match step {
+        Step::Copy | Step::Follow => interruption()?.boxed_local(),
+        Step::CutOver | Step::Abandon => std::future::pending().boxed_local(),
+    };
+    let Imported { database, tables, rows } = match import.run(step, interrupted).await? {
+        Outcome::Equal(imported) => imported,
+        Outcome::CutOverByAnother => return output("The copy has been cut over."),
+        Outcome::Interrupted => {
+            return output(
+                "The source keeps its WAL until you follow it again, cut over, or run \"tidemark import --abandon\".",
+            );
         }
-        Step::Abandon => {
-            let copy = import.abandon().await?;
+        Outcome::Abandoned(copy) => {
             let rest = copy
                 .map(|it| format!(" {it} stays read-only until you drop it."))
                 .unwrap_or_default();

@@ -29,7 +29,7 @@ DELETE FROM pg_cast WHERE castsource = 'int'::regtype AND casttarget = 'money'::
 SQL
 names=("sum(integer)" "(integer AS boolean)" "~~(name,text)" "type money" "type public.citext" "max(public.citext)" "(inet AS public.citext)"
     "earth()" on_surface "hstore(text,text)" "view public.pg_buffercache")
-[ "$TO $AS_ROLE" = "18 reader" ] || names+=("(integer AS money)")
+names+=("(integer AS money)")
 tm import "${SOURCE/postgres@/$AS_ROLE@}/changed" >"$DIR/told" 2>&1; tail -n 1 "$DIR/told"
 for name in "${names[@]}"; do grep 'no dump has' "$DIR/told" | grep -qF "$name" || bad "$name is not named"; done
 tm import "${SOURCE/postgres@/$AS_ROLE@}/sound" >"$DIR/told" 2>&1 || bad "the sound source is refused"

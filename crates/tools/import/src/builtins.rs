@@ -44,10 +44,10 @@ pub fn listing() -> String {
     )
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, Hash)]
 pub struct Builtin {
     name: String,
-    major: u32,
+    pub major: u32,
     definition: String,
     portable: String,
     is_renewed: bool,

@@ -16,6 +16,7 @@ mod labels;
 mod locks;
 mod members;
 mod omissions;
+mod passing;
 mod paths;
 mod precautions;
 mod roles;
@@ -28,6 +29,7 @@ mod twin;
 mod undumped;
 mod values;
 
+use std::collections::BTreeMap;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
@@ -92,19 +94,61 @@ struct Name {
 /// A draft that is whole and checked.
 struct Filled {
     imported: Imported,
+    /// Of each table.
+    rows: BTreeMap<String, u64>,
+    /// See [`Omissions::require_none`].
+    vouched: Option<String>,
     source: Properties,
     replaced: Option<Properties>,
 }
 
+#[derive(Clone, Copy)]
+pub enum Step {
+    Copy,
+    Follow,
+    CutOver,
+    Abandon,
+}
+
+pub enum Outcome {
+    Equal(Imported),
+    CutOverByAnother,
+    Interrupted,
+    /// With the name of the copy, if that stays read-only.
+    Abandoned(Option<String>),
+}
+
 impl Import<'_> {
+    /// It is boxed, so that it is compiled here and not with its caller. A cutover takes no notice of `interrupted`.
+    pub fn run<'a>(
+        &'a self,
+        step: Step,
+        mut interrupted: LocalBoxFuture<'a, ()>,
+    ) -> LocalBoxFuture<'a, Result<Outcome>> {
+        Box::pin(async move {
+            match step {
+                Step::Copy => Box::pin(self.copy(interrupted)).await.map(Outcome::Equal),
+                Step::CutOver => Box::pin(self.cut_over()).await.map(Outcome::Equal),
+                Step::Abandon => Box::pin(self.abandon()).await.map(Outcome::Abandoned),
+                Step::Follow => {
+                    Box::pin(self.begin_following(Box::pin(&mut interrupted))).await?;
+                    tokio::select! {
+                        ended = Box::pin(self.follow()) => ended.map(|()| Outcome::CutOverByAnother),
+                        () = interrupted => Ok(Outcome::Interrupted),
+                    }
+                }
+            }
+        })
+    }
+
     /// If it fails, or `interrupted` completes, the cluster's databases are as they were.
-    pub async fn run(&self, interrupted: impl Future<Output = ()>) -> Result<Imported> {
+    async fn copy(&self, interrupted: impl Future<Output = ()>) -> Result<Imported> {
         let cluster = self.cluster()?;
         let fill = async |draft: &Draft<'_>| {
             giving_way(&self.source()?, GiveWay::WhileWaiting, async |source| {
                 let source = Snapshot::take(source, self.version, None).await?;
                 let inherited = Inherited::of(&source.server, &cluster).await?;
-                self.fill(source, &inherited, &cluster, draft).await
+                self.fill(source, &inherited, &cluster, draft, async || Ok(())).await
             })
             .await
         };
@@ -139,7 +183,7 @@ impl Import<'_> {
     ) -> Result<Imported> {
         let draft = Draft::new(cluster);
         let outcome = async {
-            let Filled { imported, source, replaced } = tokio::select! {
+            let Filled { imported, source, replaced, .. } = tokio::select! {
                 outcome = fill(&draft) => outcome?,
                 () = interrupted => anyhow::bail!("the import was interrupted"),
             };
@@ -163,6 +207,7 @@ impl Import<'_> {
         inherited: &Inherited,
         cluster: &Server,
         draft: &Draft<'_>,
+        before_reading_back: impl AsyncFnOnce() -> Result<()>,
     ) -> Result<Filled> {
         let name = &self.database.unwrap_or(&source.database).to_owned();
         let replaced = Properties::of(cluster, name).await?;
@@ -257,18 +302,19 @@ impl Import<'_> {
         if let Some(source) = source {
             copies.push(rows::copy(&source, late, &target, None, self.jobs).await?);
         }
-        omissions.require_none(&target, self.tell).await?;
+        let vouched = omissions.require_none(&target, None, self.tell).await?;
         constants.require_in(&target).await?;
         heirs::require_same_columns(&heirs, &target).await?;
         unproven.require_steady(&target, self.jobs).await?;
         target.execute(ANALYZE).await?;
         (self.tell)("Reading the rows back.");
-        let mut rows = 0;
+        before_reading_back().await?;
+        let mut rows = BTreeMap::new();
         for copy in copies {
-            rows += copy.check(&target, self.jobs).await?;
+            rows.extend(copy.check(&target, self.jobs).await?);
         }
         precautions.end().await?;
-        let imported = Imported { database: name.to_owned(), tables, rows };
-        Ok(Filled { imported, source: properties, replaced })
+        let imported = Imported { database: name.to_owned(), tables, rows: rows.values().sum() };
+        Ok(Filled { imported, rows, vouched, source: properties, replaced })
     }
 }

@@ -67,7 +67,7 @@ pub fn listing() -> String {
     )
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, Hash)]
 pub struct Member {
     extension: String,
     /// The versions of the extension and of PostgreSQL.
@@ -129,6 +129,18 @@ impl Extension<'_> {
         });
         changed.extend(twin.select(Some(self), |made, it| it.is_none() && made.would_come_back()));
         (self.any().release == twin.any().release).then_some(changed)
+    }
+
+    /// What only one of the two has, or the `copy` defines otherwise.
+    pub fn unlike(&self, copy: Option<&Extension>) -> BTreeSet<String> {
+        let mut unlike = self.select(copy, |it, kept| {
+            !it.is_entry && kept.is_none_or(|kept| kept.portable != it.portable)
+        });
+        let lacking = |copy: &Extension| {
+            copy.select(Some(self), |kept, it| it.is_none() && kept.would_come_back())
+        };
+        unlike.extend(copy.into_iter().flat_map(lacking));
+        unlike
     }
 
     /// What the `copy` must have as the source has it, whatever a twin shows.

@@ -79,13 +79,26 @@ impl Omissions {
     }
 
     /// Fails unless the `copy` has it too, or it is as PostgreSQL or an extension made it.
-    pub async fn require_none(&self, copy: &Server, tell: &dyn Fn(&str)) -> Result<()> {
+    ///
+    /// If twins have vouched for all of that, it gives a digest of it. With the same digest, none is made again.
+    pub async fn require_none(
+        &self,
+        copy: &Server,
+        vouched: Option<&str>,
+        tell: &dyn Fn(&str),
+    ) -> Result<Option<String>> {
         let kept = BTreeSet::from_iter(copy.query::<Trait>(LISTING).await?);
         let lost = self.traits.iter().filter(|it| !kept.contains(it));
         let mut omitted = BTreeSet::from_iter(lost.map(|it| it.name.clone()));
         let session = run(copy.psql(&[])?, &format!("{BEGIN};")).await?;
         let (_, kept) = Contents::read(session).await?;
-        omitted.extend(self.changes(copy, &kept, tell).await?.into_values().flatten());
+        let (digest, mut unchecked) = (self.contents.digest(), Vec::new());
+        if vouched != Some(&digest) {
+            omitted.extend(
+                self.changes(copy, &kept, &mut unchecked, tell).await?.into_values().flatten(),
+            );
+        }
+        unchecked.iter().for_each(|it| tell(&format!("Not checked: {it}")));
         let kept = by_extension(&kept.members);
         let extensions = by_extension(&self.contents.members);
         omitted.extend(extensions.iter().flat_map(|(name, it)| it.unguarded(kept.get(name))));
@@ -105,7 +118,7 @@ impl Omissions {
                 ));
             }
         }
-        Ok(())
+        Ok(unchecked.is_empty().then_some(digest))
     }
 
     /// The copy is a twin too, as far as it has the source's versions. The source is written only if the cluster cannot vouch for it.
@@ -113,6 +126,7 @@ impl Omissions {
         &self,
         copy: &Server,
         kept: &Contents,
+        unchecked: &mut Vec<String>,
         tell: &dyn Fn(&str),
     ) -> Result<Changes<'_>> {
         let extensions = by_extension(&self.contents.members);
@@ -137,12 +151,20 @@ impl Omissions {
             }
         }
 
+        if !is_same_major && lacks_twin(&changes) {
+            match twin::of_installation(self.contents.major(), &self.recipe).await {
+                Ok(twin) => self.compare(&twin, &mut changes),
+                Err(error) => tell(&format!("Nor can this machine: {error:#}.")),
+            }
+        }
+
         if let Entry::Vacant(built_in) = changes.entry(None) {
+            unchecked.push("whether the source has dropped a built-in function, operator, cast, type or view. The copy has them all.".to_owned());
             let [changed, doubtful] = builtins::doubtful(&self.contents.builtins, &kept.builtins);
             built_in.insert(changed);
             if !doubtful.is_empty() {
-                tell(&format!(
-                    "The copy has these as its PostgreSQL defines them. If the source has changed more than a grant or a cost, repeat that: {}.",
+                unchecked.push(format!(
+                    "whether the source has changed more than a grant or a cost of these, which the copy has as its PostgreSQL defines them: {}.",
                     listed(&doubtful)
                 ));
             }
@@ -158,10 +180,13 @@ impl Omissions {
             }
             let made = by_extension(made.as_ref().map_or(&[], |it| &it.members));
             let alike = made.get(name).or(kept.get(name)).filter(is_alike);
-            if alike.is_none() {
-                tell(&format!(
-                    "Neither server can install {name} {}. If the source has redefined one of its members, repeat that in the copy.",
-                    extension.version()
+            let unlike = extension.unlike(kept.get(name));
+            if alike.is_none() && !unlike.is_empty() {
+                unchecked.push(format!(
+                    "whether the source has changed or dropped these members of {name}, which differ in the copy's version, \
+                     since no server can install {}: {}.",
+                    extension.version(),
+                    Vec::from_iter(unlike).join(", ")
                 ));
             }
             changes

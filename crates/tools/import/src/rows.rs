@@ -9,6 +9,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::process::Child;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::server::{AS_STORED, Server, finish, literal};
 use crate::snapshot::{BEGIN, Snapshot, Table};
@@ -45,14 +46,25 @@ impl Key {
 
 /// Of a bag of rows, in any order.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct Digest {
-    rows: u64,
+pub struct Digest {
+    pub rows: u64,
     sum: u64,
 }
 
 impl Digest {
-    fn add(&mut self, other: Digest) {
+    pub fn add(&mut self, other: Digest) {
         *self = Digest { rows: self.rows + other.rows, sum: self.sum.wrapping_add(other.sum) };
+    }
+
+    /// For that of the copy's `table`.
+    pub fn require(self, sources: Digest, table: &str) -> Result<()> {
+        ensure!(
+            self == sources,
+            "the copy of {table} differs from the source: it has {} rows, and the source {}",
+            self.rows,
+            sources.rows
+        );
+        Ok(())
     }
 }
 
@@ -70,11 +82,9 @@ pub async fn copy(
     });
     let copy_piece = async |(index, table, condition, bytes): Piece<'_>| {
         let reader = open(source, table, &table.values, &condition)?;
-        let destination = table.with_columns();
         // As after a refresh, older snapshots must see the new rows, since the old ones are gone.
         let freeze = table.is_view && replacing.is_some();
-        let write =
-            format!("COPY {destination} FROM STDIN (ENCODING '{encoding}', FREEZE {freeze})");
+        let write = copy_in(table, &encoding, &format!(", FREEZE {freeze}"));
         let mut statements = around(write, table, replacing);
         statements.extend(freezing(table, "SKIP_LOCKED").filter(|_| replacing.is_none()));
         let mut writer = target.psql(&Vec::from_iter(statements.iter().map(String::as_str)))?;
@@ -84,10 +94,8 @@ pub async fn copy(
         let digest = finish(writer).await.and(passed);
         let mut digest = digest.with_context(|| format!("cannot copy {}", table.name))?;
         if checked_columns(table) != table.values {
-            let reader = open(source, table, &table.all_values, &condition)?;
-            let read = pass(reader, tokio::io::sink(), key, bar.clone(), 0);
-            digest =
-                tokio::spawn(read).await?.with_context(|| format!("cannot read {}", table.name))?;
+            let read = digest_of_source(source, table, &condition, key).await;
+            digest = read.with_context(|| format!("cannot read {}", table.name))?;
         }
         anyhow::Ok((index, digest))
     };
@@ -99,6 +107,10 @@ pub async fn copy(
         rest.map(Ok).try_for_each_concurrent(jobs, freeze).await?;
     }
     Ok(Copy { key, encoding, tables, digests })
+}
+
+pub fn copy_in(table: &Table, encoding: &str, more_options: &str) -> String {
+    format!("COPY {} FROM STDIN (ENCODING '{encoding}'{more_options})", table.with_columns())
 }
 
 /// For rows that are still cached, and not imaged yet. Otherwise one process would soon have to fetch and
@@ -134,13 +146,41 @@ pub async fn read(source: &Snapshot, tables: Vec<Table>, key: Key, jobs: usize) 
     let (bar, encoding) = (bar(&tables), source.encoding.clone());
     let pieces = pieces(&tables, |table| source.scans_page_ranges && table.is_safe_to_plan);
     let read = async |(index, table, condition, bytes): Piece<'_>| {
-        let reader = open(source, table, checked_columns(table), &condition)?;
-        let read = pass(reader, tokio::io::sink(), key, bar.clone(), bytes);
-        let digest = tokio::spawn(read).await?;
+        let digest = digest_of_source(source, table, &condition, key).await;
+        bar.inc(bytes);
         Ok((index, digest.with_context(|| format!("cannot read {}", table.name))?))
     };
     let digests = totals(pieces.map(read), tables.len(), jobs).await?;
     Ok(Copy { key, encoding, tables, digests })
+}
+
+pub async fn digest_of_source(
+    source: &Snapshot,
+    table: &Table,
+    condition: &str,
+    key: Key,
+) -> Result<Digest> {
+    digest(open(source, table, checked_columns(table), condition)?, key).await
+}
+
+/// The transaction's first statement is `enter`.
+pub async fn digest_of_copy(
+    copy: &Server,
+    enter: &str,
+    table: &Table,
+    condition: &str,
+    encoding: &str,
+    key: Key,
+) -> Result<Digest> {
+    let query = select(table, checked_columns(table), condition);
+    let read = format!("COPY ({query}) TO STDOUT ENCODING '{encoding}'");
+    digest(copy.psql(&[&format!("{BEGIN}; {enter}"), &read])?, key).await
+}
+
+/// The reader ends if this is given up.
+async fn digest(reader: Child, key: Key) -> Result<Digest> {
+    let read = pass(reader, tokio::io::sink(), key, ProgressBar::hidden(), 0);
+    AbortOnDropHandle::new(tokio::spawn(read)).await?
 }
 
 /// Each table's, from those of its pieces.
@@ -169,18 +209,12 @@ impl Copy {
         Copy { tables, digests, ..self }
     }
 
-    /// Gives the number of rows, if each table has just those that were read from the source.
-    pub async fn check(&self, target: &Server, jobs: usize) -> Result<u64> {
-        let totals = self.read_back(target, jobs).await?;
-        for (name, (sent, found)) in &totals {
-            ensure!(
-                found == sent,
-                "the copy of {name} differs from the source: it has {} rows, and the source {}",
-                found.rows,
-                sent.rows
-            );
-        }
-        Ok(totals.values().map(|(_, found)| found.rows).sum())
+    /// Gives each table's number of rows, if it has just those that were read from the source.
+    pub async fn check(&self, target: &Server, jobs: usize) -> Result<BTreeMap<String, u64>> {
+        let check = |(name, (sent, found)): (&str, (Digest, Digest))| {
+            found.require(sent, name).map(|()| (name.to_owned(), found.rows))
+        };
+        self.read_back(target, jobs).await?.into_iter().map(check).collect()
     }
 
     /// The tables that would pass [`Copy::check`].
@@ -197,11 +231,9 @@ impl Copy {
     ) -> Result<BTreeMap<&str, (Digest, Digest)>> {
         let bar = bar(&self.tables);
         let check = async |(index, table, condition, bytes): Piece<'_>| {
-            let query = select(table, checked_columns(table), &condition);
-            let copy = format!("COPY ({query}) TO STDOUT ENCODING '{}'", self.encoding);
-            let reader = target.psql(&[BEGIN, &copy])?;
-            let read = pass(reader, tokio::io::sink(), self.key, bar.clone(), bytes);
-            let found = tokio::spawn(read).await?;
+            let found =
+                digest_of_copy(target, "", table, &condition, &self.encoding, self.key).await;
+            bar.inc(bytes);
             let found = found.with_context(|| format!("cannot read {} back", table.name))?;
             anyhow::Ok((index, found))
         };
@@ -227,7 +259,7 @@ fn pieces(
 }
 
 /// One for each piece of the table. Together they select every row once.
-fn conditions(table: &Table, scans_page_ranges: bool) -> Vec<String> {
+pub fn conditions(table: &Table, scans_page_ranges: bool) -> Vec<String> {
     // A view cannot be locked from one piece to the next, and a refresh shows in every snapshot.
     let has_pieces = scans_page_ranges && !table.is_view && table.extensions_filter.is_none();
     let count = table.bytes.div_ceil(PIECE_BYTES);
@@ -252,7 +284,7 @@ fn checked_columns(table: &Table) -> &str {
 fn open(source: &Snapshot, table: &Table, values: &str, condition: &str) -> Result<Child> {
     let is_whole =
         condition == ALL_ROWS && table.extensions_filter.as_deref().is_none_or(str::is_empty);
-    if !table.is_view && values == table.columns && is_whole {
+    if !table.needs_query && values == table.columns && is_whole {
         return source.read(table);
     }
     source.select(table, &select(table, values, condition))

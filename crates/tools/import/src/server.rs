@@ -1,7 +1,7 @@
 //! Running PostgreSQL's client programs against one database.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{Seek, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
@@ -42,6 +42,8 @@ const SESSION: &str = "SET xmloption = content; SET row_security = off; \
     SET constraint_exclusion = off; \
     SELECT FROM unnest('{transaction_timeout,idle_session_timeout,jit}'::text[]) name \
     WHERE CASE WHEN current_setting(name, true) <> '0' THEN set_config(name, '0', false) = '' END";
+
+const ARGUMENT_BYTES_MAX: usize = 120 << 10;
 
 const PSQL: [&str; 6] =
     ["--no-psqlrc", "--quiet", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=1", "--command"];
@@ -162,6 +164,13 @@ impl Server {
         command
     }
 
+    /// For a program that does not connect.
+    pub fn offline(&self, program: &str) -> Command {
+        let mut command = Command::new(self.programs.join(program));
+        command.kill_on_drop(true).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+    }
+
     fn lasting_command(&self, program: &str) -> Command {
         let mut command = Command::new(self.programs.join(program));
         command.args(["--no-password", "--dbname", self.url.as_str()]);
@@ -179,10 +188,19 @@ impl Server {
     }
 
     /// A session that runs these statements and ends. With none, it runs its standard input.
+    /// One of them may be too long for an argument, and then takes the place of that input.
     pub fn psql(&self, statements: &[&str]) -> Result<Child> {
         let mut psql = self.command("psql");
         psql.args(PSQL).arg(printing() + SESSION);
-        psql.args(statements.iter().flat_map(|statement| ["--command", statement]));
+        for statement in statements {
+            if statement.len() <= ARGUMENT_BYTES_MAX {
+                psql.args(["--command", statement]);
+            } else {
+                let mut file = Arc::into_inner(private_file(statement)?).expect("it is new");
+                file.rewind()?;
+                psql.arg("--file=-").stdin(file);
+            }
+        }
         psql.args(statements.is_empty().then_some("--file=-")).spawn().context("cannot run psql")
     }
 
@@ -281,6 +299,11 @@ pub async fn send(mut psql: Child, script: &str) -> Result<Child> {
 
 async fn failure(psql: Child) -> anyhow::Error {
     finish(psql).await.err().unwrap_or(anyhow!("it gave no answer")).context("a session failed")
+}
+
+/// Ends a session that is idle. One that is only dropped leaves a line in its server's log.
+pub async fn close(psql: Child) {
+    let _ = finish(psql).await;
 }
 
 /// Waits for a program. Gives the rest of its output, or fails with its complaint.

@@ -11,7 +11,7 @@ use crate::extensions::{self, ExtensionTable};
 use crate::heirs::{self, Heir, Mould};
 use crate::indexes::{self, Index};
 use crate::sequences::{self, Sequence};
-use crate::server::{Server, as_json, ask, finish, literal, run};
+use crate::server::{Server, as_json, ask, close, finish, literal, run};
 use crate::values::{self, EXACT_CAST, Part};
 
 pub const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
@@ -88,7 +88,7 @@ fn tables_query(version: u32) -> String {
     format!(
         "SELECT c.oid::bigint, format('%I.%I', nspname, relname) AS name,
            {columns} AS columns, {values} AS values, {all_values} AS all_values,
-           relkind = 'm' AS is_view, extensions_filter,
+           relkind = 'm' AS is_view, relkind = 'm' AND {version} < 180000 AS needs_query, extensions_filter,
            c.oid NOT IN ({unsafe_to_plan}) AND ({IS_READERS} OR {CAN_ACT_AS_OWNER}) AS is_safe_to_plan,
            CASE WHEN NOT ({IS_READERS}) THEN quote_ident(pg_get_userbyid(relowner)) END AS planner,
            pg_table_size(c.oid) AS bytes,
@@ -142,6 +142,8 @@ pub struct Table {
     pub all_values: String,
     /// A materialized one, whose rows need not be those that its query would give now.
     pub is_view: bool,
+    /// Before 18, `COPY` takes no view.
+    pub needs_query: bool,
     /// Only of an extension's table: the end of a query for the rows that are its users', which is empty if all are.
     pub extensions_filter: Option<String>,
     /// The planner may call what an index or a statistics object names, as whoever runs the query.
@@ -230,8 +232,8 @@ pub struct Snapshot {
     of_extensions: Vec<ExtensionTable>,
     moulds: Vec<Mould>,
     not_dumped: Vec<Name>,
-    id: String,
-    _holder: Child,
+    pub id: String,
+    holder: Option<Child>,
 }
 
 impl Snapshot {
@@ -241,22 +243,9 @@ impl Snapshot {
         cluster: pgformat::Version,
         exported: Option<&str>,
     ) -> Result<Snapshot> {
-        let (mut server, version) = server.fitted(cluster).await?;
-        let listing = tables_query(version);
-        // A table that is truncated or rewritten after a snapshot looks empty to it. So the locks
-        // come first, which takes knowing the tables before.
-        let is_users = |table: &Table| table.extensions_filter.is_none();
-        let known = Vec::from_iter(server.query(&listing).await?.into_iter().filter(is_users));
-        let lock = |table: &Table| format!("LOCK ONLY {} IN ACCESS SHARE MODE;\n", table.name);
-        let locks = String::from_iter(known.iter().filter(|table| !table.is_view).map(lock));
-        let enter = exported
-            .map(|id| format!("SET TRANSACTION SNAPSHOT {};", literal(id)))
-            .unwrap_or_default();
-        let script = format!("{BEGIN};\n{locks}{enter}{}", as_json(FACTS));
-        let (holder, mut facts) = ask::<Facts>(server.psql(&[])?, &script).await?;
-        let facts = facts.pop().context("the source did not describe itself")?;
-        let (holder, tables) = ask::<Table>(holder, &as_json(&listing)).await?;
-        let (tables, extensions_tables): (Vec<_>, _) = tables.into_iter().partition(is_users);
+        let (server, version) = server.fitted(cluster).await?;
+        let mut it = Snapshot::begin(server, version, exported, &tables_query(version), "").await?;
+        let holder = it.holder.take().expect("it has just begun");
         let (holder, sequences) = ask(holder, &as_json(sequences::LISTING)).await?;
         let (holder, indexes) = ask(holder, &as_json(&indexes::listing())).await?;
         let (holder, parts) = ask(holder, &as_json(&values::listing(version))).await?;
@@ -265,6 +254,59 @@ impl Snapshot {
         let (holder, of_extensions) = ask(holder, &as_json(&extensions::listing())).await?;
         let (holder, not_dumped) = ask(holder, &as_json(NOT_DUMPED)).await?;
         let (holder, with_row_security) = ask(holder, &as_json(WITH_ROW_SECURITY)).await?;
+        let holder = Some(holder);
+        Ok(Snapshot {
+            sequences,
+            indexes,
+            parts,
+            heirs,
+            with_row_security,
+            of_extensions,
+            moulds,
+            not_dumped,
+            holder,
+            ..it
+        })
+    }
+
+    /// As of now, but it locks and knows only those tables, and waits for no lock.
+    pub async fn of_tables(
+        server: Server,
+        cluster: pgformat::Version,
+        tables: &[u32],
+    ) -> Result<Snapshot> {
+        let (server, version) = server.fitted(cluster).await?;
+        let tables = Vec::from_iter(tables.iter().map(u32::to_string)).join(",");
+        let listing = format!(
+            "SELECT * FROM ({}) it WHERE oid = ANY ('{{{tables}}}')",
+            tables_query(version)
+        );
+        Snapshot::begin(server, version, None, &listing, "SET lock_timeout = '50ms';").await
+    }
+
+    async fn begin(
+        mut server: Server,
+        version: u32,
+        exported: Option<&str>,
+        listing: &str,
+        settings: &str,
+    ) -> Result<Snapshot> {
+        // A table that is truncated or rewritten after a snapshot looks empty to it. So the locks
+        // come first, which takes knowing the tables before.
+        let is_users = |table: &Table| table.extensions_filter.is_none();
+        let (holder, known) =
+            ask(server.psql(&[])?, &format!("{settings}{}", as_json(listing))).await?;
+        let known = Vec::from_iter(known.into_iter().filter(is_users));
+        let lock = |table: &Table| format!("LOCK ONLY {} IN ACCESS SHARE MODE;\n", table.name);
+        let locks = String::from_iter(known.iter().filter(|table| !table.is_view).map(lock));
+        let enter = exported
+            .map(|id| format!("SET TRANSACTION SNAPSHOT {};", literal(id)))
+            .unwrap_or_default();
+        let script = format!("{BEGIN};\n{locks}{enter}{}", as_json(FACTS));
+        let (holder, mut facts) = ask::<Facts>(holder, &script).await?;
+        let facts = facts.pop().context("the source did not describe itself")?;
+        let (holder, tables) = ask::<Table>(holder, &as_json(listing)).await?;
+        let (tables, extensions_tables): (Vec<_>, _) = tables.into_iter().partition(is_users);
         let (holder, rewritten) = ask(holder, &as_json(REWRITTEN)).await?;
         let is_copied = |it: &&Name| tables.iter().any(|table| table.name == it.name);
         if let Some(Name { name }) = rewritten.iter().find(is_copied) {
@@ -274,7 +316,8 @@ impl Snapshot {
         if let Some(new) = tables.iter().find(|table| !locked.contains(&table.name)) {
             anyhow::bail!("{} was created just as the import began; try again", new.name);
         }
-        if let Some(view) = tables.iter().find(|table| table.is_view && !table.is_safe_to_plan) {
+        if let Some(view) = tables.iter().find(|table| table.needs_query && !table.is_safe_to_plan)
+        {
             anyhow::bail!(
                 "reading {} could run a user's function with another's rights; {HOW_TO_PLAN}",
                 view.name
@@ -289,19 +332,25 @@ impl Snapshot {
             database,
             tables,
             extensions_tables,
-            sequences,
-            indexes,
-            parts,
-            heirs,
-            with_row_security,
+            sequences: vec![],
+            indexes: vec![],
+            parts: vec![],
+            heirs: vec![],
+            with_row_security: vec![],
             scans_page_ranges: version >= 140000,
             encoding,
-            of_extensions,
-            moulds,
-            not_dumped,
+            of_extensions: vec![],
+            moulds: vec![],
+            not_dumped: vec![],
             id,
-            _holder: holder,
+            holder: Some(holder),
         })
+    }
+
+    pub async fn close(self) {
+        if let Some(holder) = self.holder {
+            close(holder).await;
+        }
     }
 
     /// A session that reads in the snapshot, and stays open.

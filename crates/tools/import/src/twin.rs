@@ -10,14 +10,16 @@
 //! | The whole machine, once the twin is being read | The server, where `DROP DATABASE` is waiting for the reader's lock |
 //! | The whole machine, before that | The next import |
 
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
 
 use anyhow::{Context, Result};
+use pgformat::Version;
 use serde::Deserialize;
 use tokio::process::Child;
 
 use crate::builtins::{self, Builtin};
 use crate::members::{self, Member};
+use crate::passing::Passing;
 use crate::server::{Server, as_json, ask, finish, first_line, literal, run};
 use crate::{Name, paths};
 
@@ -65,6 +67,18 @@ impl Contents {
         let (session, builtins) = ask(session, &unlocking(&builtins::listing())).await?;
         let (session, members) = ask(session, &unlocking(&members::listing())).await?;
         Ok((session, Contents { builtins, members }))
+    }
+
+    pub fn major(&self) -> u32 {
+        self.builtins.first().map_or(0, |it| it.major)
+    }
+
+    /// In any order.
+    pub fn digest(&self) -> String {
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
+        let builtins = self.builtins.iter().map(|it| hasher.hash_one(it));
+        let members = self.members.iter().map(|it| hasher.hash_one(it));
+        builtins.chain(members).fold(0, u64::wrapping_add).to_string()
     }
 }
 
@@ -118,6 +132,16 @@ pub async fn contents(server: &Server, recipe: &Recipe, tell: &dyn Fn(&str)) -> 
     };
     let contents = read.await;
     discard(server, &format!("datname = '{name}'"), tell).await;
+    contents
+}
+
+/// Makes one in a passing server on this machine, for a source that can make none and is older than the cluster.
+pub async fn of_installation(major: u32, recipe: &Recipe) -> Result<Contents> {
+    let version = Version::ALL.into_iter().find(|it| *it as u32 == major);
+    let server =
+        Passing::start(version.with_context(|| format!("it has no PostgreSQL {major}"))?).await?;
+    let contents = contents(&server.server, recipe, &|_| {}).await;
+    server.stop().await;
     contents
 }
 

@@ -1,6 +1,8 @@
 //! `tidemark import --follow` and `tidemark cutover`.
 
+mod additions;
 mod changes;
+mod comparing;
 mod cutover;
 mod source;
 
@@ -166,12 +168,12 @@ async fn a_copy_takes_no_write_until_the_source_has_no_writer() {
 #[tokio::test]
 async fn a_change_of_the_schema_stops_it_and_loses_nothing() {
     let (it, mut follower) = Move::followed().await;
-    psql(&it.shop, "CREATE INDEX by_n ON item (n)").await;
+    psql(&it.shop, "CREATE STATISTICS by_n ON n, id FROM item").await;
     assert!(!patiently("it to stop", follower.wait()).await.unwrap().success());
     let said = it.refusal(&["cutover"]).await;
-    assert!(said.contains("schema has changed: by_n, INDEX"), "{said}");
+    assert!(said.contains("schema has changed: by_n, STATISTICS"), "{said}");
 
-    psql(&it.shop, &format!("{ROUND}; DROP INDEX by_n")).await;
+    psql(&it.shop, &format!("{ROUND}; DROP STATISTICS by_n")).await;
     follower = it.follow();
     it.write_and_wait().await;
     let before = psql(&it.copy, SUMS).await;

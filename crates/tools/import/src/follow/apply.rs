@@ -1,249 +1,285 @@
 //! Applies the source's transactions in their order, many in each of the copy's, until something fails.
+//!
+//! Three stages run side by side: one gathers a batch, one reads ahead for the batch before it, and one applies the
+//! batch before that. Only one session writes, since two transactions could not become visible at the same instant.
 
 use std::cell::Cell;
+use std::collections::HashMap;
 use std::convert::Infallible;
+use std::mem::take;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use base::Lsn;
-use futures::{Stream, TryStreamExt, stream};
-use indicatif::HumanBytes;
 use serde::Deserialize;
-use tokio::io::BufReader;
 use tokio::process::Child;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::sync::mpsc::{Receiver, Sender, channel};
+use tokio::time::{Instant, sleep, timeout_at};
 
-use super::messages::{Message, Messages};
-use super::progress::{AS_REPLICA, Origin, Progress};
-use super::schema::SIGNS_OF_CHANGE;
-use super::slot::Reader;
-use super::statements::Script;
-use super::tables::{self, Shape};
-use super::{Sides, Stopped};
-use crate::Name;
-use crate::locks::{GiveWay, giving_way};
-use crate::server::{AS_STORED, as_json, ask, finish, send};
+use super::Sides;
+use super::additions::Additions;
+use super::ahead::Readers;
+use super::batch::Batch;
+use super::messages::Message;
+use super::progress::{AS_REPLICA, Progress};
+use super::reader::{Reader, Relay};
+use super::statements::BY_INDEX;
+use super::tables::{self, Shape, Table};
+use super::visibility::Visibility;
+use crate::server::{AS_STORED, as_json, ask, literal, printing, run, send};
 
 const BATCH_MIN: Duration = Duration::from_millis(100);
 const BATCH_MAX: Duration = Duration::from_secs(1);
-const STATEMENT_BYTES: usize = 256 << 10;
-const REPORT_EVERY: Duration = Duration::from_secs(10);
-/// A look at the source's definitions is followed by a rest of this many times its length.
-const REST_FACTOR: u32 = 10;
-/// A table that was empty when it was planned would be scanned for each change, however it grew.
-const BY_INDEX: &str =
-    "SET enable_seqscan = off; SET jit = off; SET plan_cache_mode = force_generic_plan;";
+/// A batch lasts this many times as long as the question to the source that it takes.
+const BATCH_FACTOR: u32 = 4;
+const BUSY_STEP: Duration = Duration::from_millis(10);
+/// No more of a batch is held in memory.
+const PART_BYTES: usize = 4 << 20;
+const VISIBLE_WITHIN: Duration = Duration::from_secs(10);
+const POLL_EVERY: Duration = Duration::from_millis(2);
+const CLOCK_LEAD_MAX_S: u32 = 10;
 
 /// See [`error_code`].
 const WITH_CODES: &str = "\\set VERBOSITY verbose\n";
-/// The classes of errors that come from a change itself: a value, a constraint, a name or right, a limit, a `RAISE`.
-const REFUSALS: [&str; 5] = ["22", "23", "42", "54", "P0"];
-const LOCK_NOT_AVAILABLE: &str = "55P03";
-/// The source keeps its WAL from where a reader has started.
-const READER_LIFE: Duration = Duration::from_secs(30);
-const HORIZON: &str =
-    "SELECT pg_current_wal_insert_lsn() AS position, extract(epoch FROM clock_timestamp()) AS time";
-const CLOCK_LEAD_MAX_S: u32 = 10;
 
-/// A moment of the source's. A batch has only what was committed before one, and begins after it.
-/// So a check finds no row that was made later than `now()`.
-#[derive(Deserialize)]
-struct Horizon {
+/// Of a batch. Only its last has an `end`.
+struct Part {
+    statements: String,
+    lookups: Vec<String>,
+    xids: Vec<u32>,
+    /// The additions are made after its statements.
+    then_adds: bool,
+    end: Option<End>,
+}
+
+struct End {
     position: Lsn,
-    time: f64,
+    changes: u64,
+    /// By the source's clock.
+    first_commit_s: f64,
 }
 
-pub struct Follower<'a> {
+/// The source, after a part was read from it.
+#[derive(Deserialize)]
+struct Now {
+    #[serde(flatten)]
+    shape: Shape,
+    snapshot: Visibility,
+    time_s: f64,
+    #[serde(skip, default = "Instant::now")]
+    asked_at: Instant,
+}
+
+pub struct Applier<'a> {
     pub sides: &'a Sides,
-    pub applied: Cell<Lsn>,
-    pub worked_at: &'a Cell<Instant>,
-    pub tell: &'a dyn Fn(&str),
+    /// With the `additions`, which the first batch makes.
+    pub shape: &'a Shape,
+    pub additions: Option<&'a Additions>,
+    pub relay: &'a Relay<'a>,
+    pub jobs: usize,
+    pub is_in_order: bool,
+    /// Is told of each commit: how far the copy has come, and how long the oldest of those transactions has waited.
+    pub committed: &'a dyn Fn(Lsn, Duration),
 }
 
-impl Follower<'_> {
-    pub async fn run(&self) -> Result<Infallible> {
+impl Applier<'_> {
+    pub async fn run(&self, reader: Reader) -> Result<Infallible> {
         let Sides { slot, copy, .. } = self.sides;
-        let origin = Origin::of(copy).await?;
-        if !origin.shape.holds_in(&slot.shape().await?) {
-            self.look_at_schema(&origin).await?;
-            anyhow::bail!(Stopped::Shape);
-        }
-        let apply = async {
-            loop {
-                let Reader { program, start, slot: name } = slot.stream(self.applied.get()).await?;
-                self.apply(program, start, &origin.shape).await?;
-                slot.drop_readers_slot(&name).await?;
-            }
+        let tables = match self.additions {
+            Some(additions) => additions.tables.clone(),
+            None => slot.source.query::<Table>(&tables::descriptions(&slot.name)).await?,
         };
-        let Err(error): Result<Infallible> = tokio::select! {
-            failure = apply => failure,
-            failure = self.report() => failure,
-            failure = self.watch(&origin) => failure,
-        };
-        let complaint = error.root_cause().to_string();
-        match error_code(&complaint) {
-            Some(LOCK_NOT_AVAILABLE) => Err(self.sides.naming_lock_holders(error).await),
-            Some(code) if REFUSALS.contains(&&code[..2]) => {
-                let progress = Progress::of(copy).await?.filter(|it| !it.is_cut_over);
-                let is_alone = progress.is_some_and(|it| it.applied == self.applied.get());
-                ensure!(is_alone, "another command has changed the copy");
-                self.look_at_schema(&origin).await?;
-                Err(Stopped::Refused(complaint).into())
-            }
-            _ => Err(error),
+        let tables = HashMap::from_iter(tables.into_iter().map(|it| (it.oid, it)));
+        let settings = format!("{AS_REPLICA} {AS_STORED}");
+        let readers = Readers::start(copy, &settings, self.jobs).await?;
+        let session =
+            send(copy.psql(&[])?, &format!("{WITH_CODES}{settings} {BY_INDEX}\n")).await?;
+        let (from, length) = (self.relay.read.get(), &Cell::new(BATCH_MIN));
+        let ((gathered, to_prepare), (prepared, to_apply)) = (channel(1), channel(1));
+        tokio::select! {
+            failure = self.gather(reader, &tables, length, gathered) => failure,
+            failure = self.prepare(to_prepare, readers, length, prepared) => failure,
+            failure = self.apply(to_apply, session, from) => failure,
         }
     }
 
-    /// Ends well when it is time for a new reader.
-    async fn apply(&self, reader: Child, start: Lsn, shape: &Shape) -> Result<()> {
-        let Sides { slot, copy, .. } = self.sides;
-        let began = Instant::now();
-        let describe = as_json(&tables::descriptions(&slot.name));
-        let (mut source, tables) = ask(slot.source.psql(&[])?, &describe).await?;
-        let (mut script, ask_shape) = (Script::new(tables), as_json(&tables::shape(&slot.name)));
-        let settings = format!("{WITH_CODES}{AS_REPLICA} {AS_STORED} {BY_INDEX}\n");
-        let mut session = send(copy.psql(&[])?, &settings).await?;
-        let mut messages = Box::pin(messages(reader));
-        pass_over(&mut messages, start, self.applied.get()).await?;
-        let mut next = messages.try_next().await?;
-        let renew_at = Instant::now() + READER_LIFE.max(began.elapsed() * REST_FACTOR);
-        let (mut length, mut deadline, mut horizon) = (BATCH_MIN, began, start);
-        while Instant::now() < renew_at {
-            let commit = loop {
-                match next.context("the source has stopped sending")? {
-                    Message::Begin { commit } => break commit,
-                    Message::Other => next = messages.try_next().await?,
-                    _ => anyhow::bail!("the source sent a change outside a transaction"),
-                }
-            };
-            if commit >= horizon {
-                sleep_until(deadline).await;
-                let mut now: Vec<Horizon>;
-                (source, now) = ask(source, &as_json(HORIZON)).await?;
-                let Horizon { position, time } =
-                    now.pop().context("the source gave no position")?;
-                let await_clock = format!(
-                    "SELECT FROM (SELECT {time} - extract(epoch FROM clock_timestamp())) its (lead)
-                     WHERE CASE WHEN lead BETWEEN 0 AND {CLOCK_LEAD_MAX_S} THEN pg_sleep(lead) IS NULL END;\n"
-                );
-                (session, horizon) = (send(session, &await_clock).await?, position);
-            }
-            session = send(session, "BEGIN;\n").await?;
-            deadline = Instant::now() + length;
-            // It ends only between two of the source's transactions.
-            let (mut whole_to, mut changes) = (None, 0);
-            let end = loop {
-                next = match whole_to {
-                    None => messages.try_next().await?,
-                    Some(_) => {
-                        let in_time = timeout_at(deadline, messages.try_next()).await;
-                        in_time.unwrap_or(Ok(Some(Message::Other)))?
+    async fn gather(
+        &self,
+        mut reader: Reader,
+        tables: &HashMap<u32, Table>,
+        length: &Cell<Duration>,
+        parts: Sender<Part>,
+    ) -> Result<Infallible> {
+        let mut batch = Batch::new(self.is_in_order, self.jobs);
+        let pass_on = async |batch: &mut Batch<'_>, xids, then_adds, end: Option<End>| {
+            let (statements, lookups) = batch.take(end.is_some())?;
+            let part = Part { statements, lookups, xids, then_adds, end };
+            parts.send(part).await.ok().context("nothing applies")
+        };
+        let (mut deadline, mut additions) = (Instant::now(), self.additions);
+        loop {
+            let (mut xids, mut changes, mut first_commit_s) = (Vec::new(), 0, None);
+            // A batch ends only between two of the source's transactions.
+            let (mut whole_to, mut is_within, mut is_full) = (None, false, additions.is_some());
+            // The changes of new partitions that their snapshot does not show.
+            let (mut later, mut xid) = (Vec::new(), 0);
+            let position = loop {
+                let message = match whole_to
+                    .filter(|end| !is_within && additions.is_none_or(|it| *end >= it.until))
+                {
+                    None => reader.next().await?,
+                    Some(end) if is_full => break end,
+                    Some(end) => {
+                        // While the next stage is busy the batch grows, and more of its changes undo each other.
+                        if Instant::now() >= deadline {
+                            if parts.capacity() > 0 {
+                                break end;
+                            }
+                            deadline += BUSY_STEP;
+                        }
+                        match timeout_at(deadline, reader.next()).await {
+                            Ok(message) => message?,
+                            Err(_) => continue,
+                        }
                     }
                 };
-                match (next.as_ref().context("the source has stopped sending")?, whole_to) {
-                    (_, Some(end)) if Instant::now() >= deadline => break end,
-                    (Message::Begin { commit }, Some(end)) if *commit >= horizon => break end,
-                    (Message::Other, _) => {}
-                    (Message::Begin { .. }, _) => whole_to = None,
-                    (Message::Commit { end }, _) => whole_to = Some(*end),
-                    (Message::Change(change), _) => {
-                        script.change(change)?;
-                        changes += 1;
+                match message {
+                    Message::Other => {}
+                    Message::Begin { xid: its, commit_s } => {
+                        first_commit_s.get_or_insert(commit_s);
+                        xid = its;
+                        xids.push(xid);
+                        is_within = true;
                     }
-                    (Message::Truncate(tables), _) => {
-                        script.truncate(tables)?;
+                    _ if !is_within => bail!("the source sent a change outside a transaction"),
+                    Message::Commit { end } => {
+                        self.relay.read.set(end);
+                        (whole_to, is_within) = (Some(end), false);
+                    }
+                    Message::Writes(writes) => {
                         changes += 1;
+                        for write in writes {
+                            match additions.filter(|it| it.partitions.contains(&write.table())) {
+                                Some(it) if it.snapshot.shows(xid) => {}
+                                Some(_) => later.push(write),
+                                None => batch.add(tables, write)?,
+                            }
+                        }
                     }
                 }
-                if script.bytes >= STATEMENT_BYTES {
-                    session = send(session, &script.take()).await?;
+                if batch.bytes >= PART_BYTES {
+                    pass_on(&mut batch, take(&mut xids), false, None).await?;
+                    is_full = true;
                 }
             };
-            let step = Progress::step(self.applied.get(), end, changes);
-            session = send(session, &format!("{}{step}\n", script.take())).await?;
-
-            let asked_at = Instant::now();
-            let now: Vec<Shape>;
-            (source, now) = ask(source, &ask_shape).await?;
-            ensure!(now.iter().any(|it| shape.holds_in(it)), "a table of the source has changed");
-            length = (asked_at.elapsed() * REST_FACTOR).clamp(BATCH_MIN, BATCH_MAX);
-
-            let commit = format!("COMMIT; {}", as_json("SELECT 'done' AS name"));
-            (session, _) = ask::<Name>(session, &commit).await.context("cannot change the copy")?;
-            self.applied.set(end);
-            self.worked_at.set(Instant::now());
-        }
-        Ok(())
-    }
-
-    /// The marks also move the slot past the WAL of the source's other databases, when this one is idle.
-    async fn report(&self) -> Result<Infallible> {
-        loop {
-            sleep(REPORT_EVERY).await;
-            let (end, applied) = (self.sides.slot.mark().await?, self.applied.get());
-            let lag = HumanBytes(end.0.saturating_sub(applied.0));
-            (self.tell)(&format!("Following the source at {applied}, {lag} of its WAL behind."));
-            self.sides.slot.advance(applied).await?;
-        }
-    }
-
-    /// So that the cutover, with the writers stopped, is not the first to notice a new index or function.
-    async fn watch(&self, origin: &Origin) -> Result<Infallible> {
-        let mut cleared = None;
-        loop {
-            let asked_at = Instant::now();
-            let signs = self.sides.slot.source.execute(SIGNS_OF_CHANGE).await.ok();
-            if (signs.is_none() || signs != cleared) && self.look_at_schema(origin).await? {
-                cleared = signs;
+            if additions.take().is_some() {
+                pass_on(&mut batch, take(&mut xids), true, None).await?;
+                later.into_iter().try_for_each(|write| batch.add(tables, write))?;
+                changes += 1;
             }
-            sleep(REPORT_EVERY + asked_at.elapsed() * REST_FACTOR).await;
+            let end = End { position, changes, first_commit_s: first_commit_s.unwrap_or_default() };
+            pass_on(&mut batch, xids, false, Some(end)).await?;
+            reader = self.relay.renewed(reader).await?;
+            deadline = Instant::now() + length.get();
         }
     }
 
-    /// Fails only if it sees a change. Gives whether it could look: the source's locks may keep it from that.
-    async fn look_at_schema(&self, origin: &Origin) -> Result<bool> {
-        let look = async |source| origin.schema.require_unchanged(&source).await;
-        match giving_way(&self.sides.slot.source, GiveWay::ToAnyWaiter, look).await {
-            Err(error) if error.is::<Stopped>() => Err(error),
-            outcome => Ok(outcome.is_ok()),
+    async fn prepare(
+        &self,
+        mut parts: Receiver<Part>,
+        mut readers: Readers,
+        length: &Cell<Duration>,
+        prepared: Sender<(Part, Now)>,
+    ) -> Result<Infallible> {
+        let slot = &self.sides.slot;
+        let question = as_json(&format!(
+            "SELECT *, pg_current_snapshot()::text AS snapshot, extract(epoch FROM clock_timestamp()) AS time_s FROM ({}) it",
+            Shape::default().query(&slot.name)
+        ));
+        let mut source =
+            send(slot.source.psql(&[])?, &format!("PREPARE now AS {question}")).await?;
+        loop {
+            let mut part = parts.recv().await.context("nothing gathers")?;
+            let now;
+            (readers, (source, now)) = tokio::try_join!(
+                readers.run(take(&mut part.lookups)),
+                ask_once_visible(source, &part.xids, length)
+            )?;
+            ensure!(self.shape.is_still(&now.shape), "the source's definitions have changed");
+            prepared.send((part, now)).await.ok().context("nothing applies")?;
+        }
+    }
+
+    async fn apply(
+        &self,
+        mut parts: Receiver<(Part, Now)>,
+        mut session: Child,
+        mut applied: Lsn,
+    ) -> Result<Infallible> {
+        let (mut has_begun, mut layout) = (false, self.shape.layout.clone());
+        let mut columns = self.additions.map(|it| &*it.columns);
+        loop {
+            let (part, now) = parts.recv().await.context("nothing prepares")?;
+            if !has_begun {
+                // So a check finds no row that was made later than `now()`. A batch of several parts ends with
+                // the transaction that was being read then.
+                let begin = format!(
+                    "SELECT FROM (SELECT {} - extract(epoch FROM clock_timestamp())) its (lead)
+                     WHERE CASE WHEN lead BETWEEN 0 AND {CLOCK_LEAD_MAX_S} THEN pg_sleep(lead) IS NULL END; BEGIN;\n",
+                    now.time_s
+                );
+                session = send(session, &(begin + columns.take().unwrap_or_default())).await?;
+            }
+            session = send(session, &part.statements).await?;
+            if let Some(additions) = self.additions.filter(|_| part.then_adds) {
+                let settings =
+                    format!("{} {AS_STORED} SET client_min_messages = error;", printing());
+                session = send(additions.make(session).await?, &settings).await?;
+            }
+            has_begun = part.end.is_none();
+            if let Some(End { position, changes, first_commit_s }) = part.end {
+                let mut commit = Progress::step(applied, position, changes);
+                if layout != now.shape.layout {
+                    layout = now.shape.layout;
+                    commit += &format!(
+                        "UPDATE tidemark_import.origin SET layout = {};",
+                        literal(&layout)
+                    );
+                }
+                commit += "COMMIT;";
+                session = run(session, &commit).await.context("cannot change the copy")?;
+                applied = position;
+                let before = Duration::try_from_secs_f64(now.time_s - first_commit_s);
+                (self.committed)(applied, before.unwrap_or_default() + now.asked_at.elapsed());
+            }
         }
     }
 }
 
-/// Reads up to the last transaction that the copy has. A source that was put back to an earlier state has none that ends there.
-async fn pass_over(
-    messages: &mut (impl Stream<Item = Result<Message>> + Unpin),
-    mut position: Lsn,
-    applied: Lsn,
-) -> Result<()> {
-    while position < applied {
-        if let Message::Commit { end } =
-            messages.try_next().await?.context("the source has stopped sending")?
-        {
-            position = end;
+/// A transaction is sent before it shows in snapshots, and so before a change of a table that it has made.
+/// A comparison relies on this too: what the copy has, every later snapshot of the source has.
+async fn ask_once_visible(
+    mut source: Child,
+    xids: &[u32],
+    length: &Cell<Duration>,
+) -> Result<(Child, Now)> {
+    let began = Instant::now();
+    while began.elapsed() < VISIBLE_WITHIN {
+        let (asked_at, mut answer): (_, Vec<Now>);
+        asked_at = Instant::now();
+        (source, answer) = ask(source, "EXECUTE now;\n").await?;
+        length.set((asked_at.elapsed() * BATCH_FACTOR).clamp(BATCH_MIN, BATCH_MAX));
+        let now = answer.pop().context("the source did not describe itself")?;
+        if xids.iter().all(|xid| now.snapshot.shows(*xid)) {
+            return Ok((source, now));
         }
+        sleep(POLL_EVERY.max(began.elapsed() / BATCH_FACTOR)).await;
     }
-    ensure!(position == applied, Stopped::WentBack);
-    Ok(())
+    bail!("a commit of the source's has not ended, as when it waits for a synchronous standby")
 }
 
 /// The SQLSTATE in a complaint of the applying session, which alone prints it: `ERROR:  23505: duplicate key`.
-fn error_code(complaint: &str) -> Option<&str> {
+pub fn error_code(complaint: &str) -> Option<&str> {
     let (code, _) = complaint.split_once(":  ")?.1.split_once(": ")?;
     Some(code).filter(|it| it.len() == 5 && it.is_ascii())
-}
-
-/// A stream keeps a message that is half read when a wait for it is given up.
-fn messages(mut reader: Child) -> impl Stream<Item = Result<Message>> {
-    let output = reader.stdout.take().expect("it is a pipe");
-    let messages = Messages(BufReader::with_capacity(STATEMENT_BYTES, output));
-    stream::try_unfold((messages, reader), async |(mut messages, reader)| {
-        match messages.next().await {
-            Ok(message) => Ok(Some((message, (messages, reader)))),
-            Err(error) if error.is::<std::io::Error>() => {
-                finish(reader).await.context("cannot read the source's changes").map(|_| None)
-            }
-            Err(error) => Err(error),
-        }
-    })
 }

@@ -6,15 +6,16 @@ use anyhow::{Context, Result, anyhow, ensure};
 use backon::{ExponentialBuilder, Retryable};
 use tokio::process::Child;
 
+use super::compare::{self, Verdict};
 use super::progress::{AS_REPLICA, Comparison, Origin, Progress, WHILE_READ_ONLY};
 use super::unfollowed::{self, Digests};
-use super::{Sides, Stopped, rights, tables};
+use super::{Sides, checker, proofs, rights, tables};
+use crate::definitions::Constants;
 use crate::omissions::Omissions;
 use crate::server::run;
 use crate::snapshot::Snapshot;
-use crate::{Import, Imported, Name, heirs, indexes, rows, sequences, twin, undumped, values};
+use crate::{Import, Imported, Name, heirs, indexes, sequences, twin, undumped, values};
 
-const POLL_EVERY: Duration = Duration::from_millis(50);
 /// The source's writers are waiting.
 const FAILING_MAX: Duration = Duration::from_secs(30);
 const STILL_WRITTEN: &str = "the source is still being written; stop its writers first";
@@ -29,21 +30,28 @@ const WRITERS: &str = "
 
 impl Import<'_> {
     /// For when the source's writers have stopped. It applies what is left, unless another command is following.
-    pub async fn cut_over(&self) -> Result<Imported> {
+    pub(crate) async fn cut_over(&self) -> Result<Imported> {
         self.while_leading(async {
             let sides = self.sides().await?;
-            let progress = sides.progress().await?.context("that database follows no source; if it did, its cutover is complete")?;
+            let progress = sides
+                .progress()
+                .await?
+                .context("that database follows no source; if it did, its cutover is complete")?;
             if !progress.is_cut_over {
-                let origin = Origin::of(&sides.copy).await?;
-                let opening = tokio::select! {
-                    opening = sides.giving_way(async |it| self.compare(it, &origin).await) => opening?,
-                    ended = self.follow_for(FAILING_MAX, &|_| {}) => return Err(match ended {
+                let (_alone, ()) =
+                    tokio::try_join!(checker::hold_off(&sides.copy), proofs::upgrade(&sides.copy))?;
+                let (origin, opening) = tokio::select! {
+                    opening = sides.giving_way(async |it| self.compare(it).await) => opening?,
+                    ended = self.follow_for(FAILING_MAX, None, &|_| {}) => return Err(match ended {
                         Ok(()) => anyhow!("another command has cut over"),
                         Err(error) => sides.naming_lock_holders(error).await,
                     }),
                 };
                 if let Err(error) = self.open(&sides, &origin, &opening).await {
-                    return Err(sides.naming_lock_holders(error).await.context("cannot let writers in"));
+                    return Err(sides
+                        .naming_lock_holders(error)
+                        .await
+                        .context("cannot let writers in"));
                 }
             }
             self.release_source(&sides).await
@@ -52,11 +60,13 @@ impl Import<'_> {
     }
 
     /// Gives the statements that let writers in, if the copy equals the source, and that was not written meanwhile.
-    async fn compare(&self, sides: &Sides, origin: &Origin) -> Result<String> {
+    async fn compare(&self, sides: &Sides) -> Result<(Origin, String)> {
         let Sides { slot, copy, database, .. } = sides;
         (self.tell)("Applying the source's last changes.");
         twin::discard_abandoned(&slot.source, self.tell).await;
         let before = sides.at_rest().await?;
+        let stored = Origin::of(copy).await?;
+        let origin = &stored;
         // What is quickly seen must not keep the writers waiting for the rows' comparison.
         // It takes no guard, with which a command that is suspended would hold up another.
         let check_rights = async {
@@ -70,8 +80,9 @@ impl Import<'_> {
         )?;
         let sequences = sequences::read(&source.server, &source.sequences).await?;
         (self.tell)("Comparing every row with the source's.");
-        let imported = match self.compare_rows(source, sides).await {
-            Ok(imported) => imported,
+        let (imported, seal) = match self.compare_rows(source, sides, origin, before.changes).await
+        {
+            Ok(outcome) => outcome,
             Err(error) => {
                 ensure!(sides.at_rest().await?.changes == before.changes, STILL_WRITTEN);
                 return Err(error.context(format!(
@@ -93,7 +104,8 @@ impl Import<'_> {
         let after = sides.at_rest().await?;
         ensure!(after.changes == before.changes, STILL_WRITTEN);
         // No rollback undoes `setval`, so it follows all that can fail.
-        Ok(after.cut_over(&imported, &unfollowed)? + &String::from_iter(sequences.into_values()))
+        let opening = after.cut_over(&imported, &unfollowed, &seal)?;
+        Ok((stored, opening + &String::from_iter(sequences.into_values())))
     }
 
     async fn require_unwritten(&self, sides: &Sides, unfollowed: &Digests) -> Result<()> {
@@ -101,23 +113,49 @@ impl Import<'_> {
         unfollowed.require_unchanged(&source, self.jobs).await
     }
 
-    async fn compare_rows(&self, source: Snapshot, sides: &Sides) -> Result<Imported> {
+    /// Also gives the seal of the copy that was compared. The source must have no more than those `changes`.
+    async fn compare_rows(
+        &self,
+        source: Snapshot,
+        sides: &Sides,
+        origin: &Origin,
+        changes: u64,
+    ) -> Result<(Imported, String)> {
         let Sides { copy, database, .. } = sides;
-        let followed = Vec::from_iter(source.tables.iter().filter(|it| !it.is_view).cloned());
-        let tables = followed.len();
-        heirs::require_same_columns(&source.heirs, copy).await?;
-        Omissions::of(&source).await?.require_none(copy, self.tell).await?;
-        let rows = rows::read(&source, followed, rows::Key::random(), self.jobs)
-            .await?
-            .check(copy, self.jobs)
-            .await?;
+        let definitions = async {
+            heirs::require_same_columns(&source.heirs, copy).await?;
+            Constants::of(&source.server).await?.require_in(copy).await?;
+            Omissions::of(&source)
+                .await?
+                .require_none(copy, origin.vouched.as_deref(), self.tell)
+                .await
+        };
+        let rows = async {
+            let comparison = compare::Comparison::begin(sides, &source, changes, self.jobs).await?;
+            if let Some(tables) = checker::large(comparison.unproven()) {
+                (self.tell)(&format!(
+                    "No earlier comparison holds for {tables}, so all of that is read."
+                ));
+            }
+            let mut imported = Imported { database: database.clone(), tables: 0, rows: 0 };
+            for (_, verdict, _) in comparison.run().await? {
+                imported.tables += 1;
+                match verdict {
+                    Verdict::Equal(rows, _) => imported.rows += rows.unsigned_abs(),
+                    Verdict::Differs(how) => anyhow::bail!(how),
+                    Verdict::Unsettled => anyhow::bail!(STILL_WRITTEN),
+                }
+            }
+            Ok((imported, comparison.seal))
+        };
+        let (_, outcome) = tokio::try_join!(definitions, rows)?;
         // The first copy has vouched only for the rows that there were then.
         values::require_exact(&source, self.jobs).await?;
         indexes::compare(&source, copy, self.jobs, self.tell)
             .await?
             .require_steady(copy, self.jobs)
             .await?;
-        Ok(Imported { database: database.clone(), tables, rows })
+        Ok(outcome)
     }
 
     /// Gives a session whose open transaction has brought the roles up to date.
@@ -182,17 +220,7 @@ impl Import<'_> {
 impl Sides {
     /// Waits until the copy has all that the source has committed by now. Fails if more is on its way.
     async fn at_rest(&self) -> Result<Progress> {
-        let read = async || {
-            let progress = Progress::of(&self.copy).await?.filter(|it| !it.is_cut_over);
-            progress.context("another command has cut over")
-        };
-        let mut progress = read().await?;
-        let end = self.slot.mark().await?;
-        ensure!(end >= progress.applied, Stopped::WentBack);
-        while progress.applied < end {
-            tokio::time::sleep(POLL_EVERY).await;
-            progress = read().await?;
-        }
+        let progress = self.caught_up().await?;
         // One that is in the WAL, and not yet in snapshots, still has its locks.
         ensure!(self.slot.source.query::<Name>(WRITERS).await?.is_empty(), STILL_WRITTEN);
         Ok(progress)

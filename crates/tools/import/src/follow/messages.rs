@@ -4,34 +4,63 @@ use anyhow::{Result, bail, ensure};
 use base::Lsn;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
 
+/// PostgreSQL counts from the year 2000.
+const EPOCH_S: f64 = 946_684_800.0;
+
 pub enum Message {
     Begin {
-        commit: Lsn,
+        xid: u32,
+        /// Since 1970, by the source's clock.
+        commit_s: f64,
     },
     Commit {
         end: Lsn,
     },
-    Change(Change),
-    Truncate(Vec<u32>),
+    /// One `TRUNCATE` can empty many tables.
+    Writes(Vec<Write>),
     /// The descriptions of tables are among these. Nothing is committed once a table differs from its first.
     Other,
+}
+
+pub enum Write {
+    Change(Change),
+    Truncate(u32),
+}
+
+impl Write {
+    pub fn table(&self) -> u32 {
+        let (Write::Change(Change { table, .. }) | Write::Truncate(table)) = self;
+        *table
+    }
 }
 
 pub struct Change {
     pub table: u32,
     pub verb: Verb,
     /// An update lacks it if it keeps the key.
-    pub old: Option<Vec<Value>>,
-    pub new: Vec<Value>,
+    pub old: Option<Row>,
+    pub new: Row,
 }
 
-#[derive(Clone, Copy)]
+impl Change {
+    /// About what it takes in memory.
+    pub fn bytes(&self) -> usize {
+        let length = |it: &Value| if let Value::Text(text) = it { text.len() } else { 0 };
+        let values = self.old.iter().flatten().chain(&self.new);
+        size_of::<Change>() + values.map(|it| size_of::<Value>() + length(it)).sum::<usize>()
+    }
+}
+
+pub type Row = Vec<Value>;
+
+#[derive(Clone, Copy, PartialEq)]
 pub enum Verb {
     Insert,
     Update,
     Delete,
 }
 
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub enum Value {
     Null,
     /// A long value that an update has left alone.
@@ -47,8 +76,9 @@ impl<Input: AsyncBufRead + Unpin> Messages<Input> {
         let mut message = Message::Other;
         match self.0.read_u8().await? {
             b'B' => {
-                message = Message::Begin { commit: Lsn(self.0.read_u64().await?) };
-                let _time_and_xid = self.bytes(12).await?;
+                let _commit = self.0.read_u64().await?;
+                let commit_s = EPOCH_S + self.0.read_i64().await? as f64 / 1e6;
+                message = Message::Begin { commit_s, xid: self.0.read_u32().await? };
             }
             b'C' => {
                 let _flags_and_start = self.bytes(9).await?;
@@ -62,9 +92,9 @@ impl<Input: AsyncBufRead + Unpin> Messages<Input> {
                 let (count, _options) = (self.0.read_u32().await?, self.0.read_u8().await?);
                 let mut tables = Vec::new();
                 for _ in 0..count {
-                    tables.push(self.0.read_u32().await?);
+                    tables.push(Write::Truncate(self.0.read_u32().await?));
                 }
-                message = Message::Truncate(tables);
+                message = Message::Writes(tables);
             }
             b'R' => {
                 let _table = (self.bytes(4).await?, self.name().await?, self.name().await?);
@@ -98,10 +128,10 @@ impl<Input: AsyncBufRead + Unpin> Messages<Input> {
                 (Some(old), self.row().await?)
             }
         };
-        Ok(Message::Change(Change { table, verb, old, new }))
+        Ok(Message::Writes(vec![Write::Change(Change { table, verb, old, new })]))
     }
 
-    async fn row(&mut self) -> Result<Vec<Value>> {
+    async fn row(&mut self) -> Result<Row> {
         let mut row = Vec::new();
         for _ in 0..self.0.read_u16().await? {
             row.push(match self.0.read_u8().await? {

@@ -4,37 +4,55 @@
 //! the same transaction, and only from where the batch began. So no kill, and no second command, can make a
 //! change count twice. The source is let forget only what that row covers.
 
+mod additions;
+mod ahead;
 mod apply;
+mod batch;
+mod changed;
+mod checker;
+mod compare;
 mod cutover;
+mod follower;
 mod messages;
 mod progress;
+mod proofs;
+mod reader;
 mod rights;
 mod schema;
 mod slot;
 mod statements;
 mod tables;
 mod unfollowed;
+mod visibility;
 
 use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
 use tokio::time::{Instant, sleep};
 
 use crate::draft::{Draft, Properties};
 use crate::locks::{GiveWay, giving_way};
-use crate::server::Server;
+use crate::server::{Server, as_json, ask, close};
 use crate::snapshot::Snapshot;
 use crate::{Filled, Import, Name};
-use apply::Follower;
+use checker::Checker;
+use follower::Follower;
 use progress::{Origin, Progress};
+use proofs::Proof;
 use schema::Schema;
 use slot::{Slot, Taken};
+use tables::Shape;
 
 const VERSION_MIN: u32 = 150000;
+const POLL_EVERY: Duration = Duration::from_millis(50);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Long enough for either side to restart or fail over.
 const FAILING_MAX: Duration = Duration::from_secs(600);
+
+const CUT_OVER: &str = "another command has cut over";
 
 const NOT_FOLLOWED: &str = "
     SELECT format('The materialized view %s keeps the rows of the first copy, until the cutover.', oid::regclass) AS name
@@ -99,10 +117,29 @@ impl Sides {
 
     /// Runs `work` with these sides, but so that the source's transactions cannot deadlock with it.
     async fn giving_way<T>(&self, work: impl AsyncFnOnce(&Sides) -> Result<T>) -> Result<T> {
-        giving_way(&self.slot.source, GiveWay::WhileWaiting, async |source| {
-            work(&Sides { slot: Slot { source, ..self.slot.clone() }, ..self.clone() }).await
-        })
-        .await
+        let work = async |source| work(&self.through(source)).await;
+        giving_way(&self.slot.source, GiveWay::WhileWaiting, work).await
+    }
+
+    fn through(&self, source: Server) -> Sides {
+        Sides { slot: Slot { source, ..self.slot.clone() }, ..self.clone() }
+    }
+
+    /// Waits until the copy has all that the source has committed by now.
+    async fn caught_up(&self) -> Result<Progress> {
+        let mut progress = Progress::of(&self.copy).await?.context(CUT_OVER)?;
+        let end = self.slot.mark().await?;
+        ensure!(end >= progress.applied, Stopped::WentBack);
+        let mut session = self.copy.psql(&[])?;
+        while progress.applied < end && !progress.is_cut_over {
+            sleep(POLL_EVERY).await;
+            let mut now;
+            (session, now) = ask(session, &as_json("TABLE tidemark_import.progress")).await?;
+            progress = now.pop().context(CUT_OVER)?;
+        }
+        close(session).await;
+        ensure!(!progress.is_cut_over, CUT_OVER);
+        Ok(progress)
     }
 
     async fn naming_lock_holders(&self, error: anyhow::Error) -> anyhow::Error {
@@ -132,11 +169,11 @@ impl Import<'_> {
     }
 
     /// Makes the first copy, unless an earlier command has.
-    pub async fn begin_following(&self, interrupted: impl Future<Output = ()>) -> Result<()> {
+    pub(crate) async fn begin_following(&self, interrupted: LocalBoxFuture<'_, ()>) -> Result<()> {
         let sides = self.sides().await?;
         let slot = &sides.slot;
         if sides.progress().await?.is_some() {
-            return Progress::keep_private(&sides.copy).await;
+            return proofs::upgrade(&sides.copy).await;
         }
         ensure!(!slot.is_opened().await?, Taken);
         sides.giving_way(async |it| tables::require_followable(&it.slot.source).await).await?;
@@ -171,28 +208,55 @@ impl Import<'_> {
         let published = slot.source.query::<Name>(&tables::descriptions(&slot.name)).await?;
         let tables = source.tables.iter().filter(|table| !table.is_view);
         ensure!(tables.count() == published.len(), Stopped::Shape);
+        // An index that the copy gets must not seem new, nor one that it lacks known.
+        let (_, mut shape) =
+            ask(source.session().await?, &as_json(&Shape::default().query(&slot.name))).await?;
+        let shape: Shape = shape.pop().context("the source did not describe itself")?;
+        ensure!(opened.shape.holds_in(&shape), Stopped::Shape);
+        let shape = Shape { indexes: shape.indexes, layout: shape.layout, ..opened.shape.clone() };
         let schema = Schema::of(&slot.source, snapshot).await?;
         let rights = rights::of_source(sides, self.version).await?;
-        let filled = self.fill(source, &rights.inherited, cluster, draft).await?;
-        let rights = Some(rights.baseline(&cluster.database(&draft.name), self.tell).await?);
-        let origin = Origin { shape: opened.shape.clone(), schema, rights };
-        ensure!(origin.shape.holds_in(&slot.shape().await?), Stopped::Shape);
-        origin.record(opened.start, &cluster.database(&draft.name)).await?;
+        let (_, sources_seals) =
+            ask(source.session().await?, &as_json(&proofs::sources_seals())).await?;
+        let (mut seals, copy) = (Vec::new(), cluster.database(&draft.name));
+        let seal = async || proofs::begin(&copy).await.map(|it| seals = it);
+        let filled = self.fill(source, &rights.inherited, cluster, draft, seal).await?;
+        // Reading the rows back was the first comparison.
+        let (sources_seals, seals) = (proofs::by_name(sources_seals), proofs::by_name(seals));
+        let proof = |(name, rows): (&String, &u64)| {
+            let (sources_seal, seal) = (sources_seals.get(name)?.clone(), seals.get(name)?.clone());
+            let proof = Proof { rows: rows.cast_signed(), sources_seal, seal };
+            Some(proofs::record(name, 0, Some(&proof)))
+        };
+        let proofs = String::from_iter(filled.rows.iter().filter_map(proof));
+        let rights = Some(rights.baseline(&copy, self.tell).await?);
+        let origin = Origin { shape, schema, rights, vouched: filled.vouched.clone() };
+        // What the source has gained meanwhile is added as it is followed.
+        let former = slot.source.one(&origin.shape.query(&slot.name)).await?;
+        ensure!(origin.shape.holds_in(&former), Stopped::Shape);
+        origin.record(opened.start, &proofs, &copy).await?;
         slot.keep(opened).await?;
         Ok(filled)
     }
 
     /// Ends once another command has cut over.
-    pub async fn follow(&self) -> Result<()> {
+    pub(crate) async fn follow(&self) -> Result<()> {
         (self.tell)(
             "Following the source. The copy can be read, and is read-only until the cutover.",
         );
-        self.follow_for(FAILING_MAX, self.tell).await
+        let checker = Checker::new(self.version, self.jobs, self.tell);
+        self.follow_for(FAILING_MAX, Some(&checker), self.tell).await
     }
 
-    async fn follow_for(&self, failing_max: Duration, tell: &dyn Fn(&str)) -> Result<()> {
+    async fn follow_for(
+        &self,
+        failing_max: Duration,
+        checker: Option<&Checker<'_>>,
+        tell: &dyn Fn(&str),
+    ) -> Result<()> {
         let (worked_at, mut said) = (&Cell::new(Instant::now()), String::new());
         let (seen, copys_oid) = (Cell::new(None), OnceCell::new());
+        let (version, jobs, is_in_order) = (self.version, self.jobs, &Cell::new(false));
         let attempt = async || {
             let import = Import { cluster_url: &(self.leader)().await?, ..*self };
             let follow = async {
@@ -209,8 +273,18 @@ impl Import<'_> {
                 if seen.replace(Some(applied)) != Some(applied) {
                     worked_at.set(Instant::now());
                 }
-                let Err(error) =
-                    Follower { sides, applied: applied.into(), worked_at, tell }.run().await;
+                let applied = applied.into();
+                let follower = Follower {
+                    sides,
+                    applied,
+                    version,
+                    jobs,
+                    checker,
+                    worked_at,
+                    is_in_order,
+                    tell,
+                };
+                let Err(error) = follower.run().boxed_local().await;
                 if let Ok(None) = progress().await { Ok(()) } else { Err(error) }
             };
             import.while_leading(follow).await
@@ -232,7 +306,7 @@ impl Import<'_> {
     }
 
     /// Removes what following keeps at the source. Gives the name of the copy, if that stays read-only.
-    pub async fn abandon(&self) -> Result<Option<String>> {
+    pub(crate) async fn abandon(&self) -> Result<Option<String>> {
         let sides = self.sides().await?;
         let Sides { slot, database, copy, .. } = &sides;
         let published = format!(

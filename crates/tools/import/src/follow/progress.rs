@@ -5,6 +5,7 @@ use base::Lsn;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use super::proofs;
 use super::rights::Baseline;
 use super::schema::Schema;
 use super::tables::Shape;
@@ -14,7 +15,7 @@ use crate::{Imported, Name};
 
 /// Triggers and foreign keys have done their work at the source.
 pub const AS_REPLICA: &str = "SET session_replication_role = replica; SET synchronous_commit = on; SET client_min_messages = error; \
-    SET lock_timeout = '10s';";
+    SET lock_timeout = '10s'; SET default_transaction_isolation = 'read committed';";
 
 /// Fails once writers have been let in, and keeps them out until its transaction ends.
 pub const WHILE_READ_ONLY: &str = "
@@ -33,12 +34,22 @@ const KEEP_WRITERS_OUT: &str = r#"
         END IF;
     END $$;
     CREATE EVENT TRIGGER tidemark_import ON ddl_command_start EXECUTE FUNCTION tidemark_import.refuse_definitions();
+"#;
+
+/// Each that has no such trigger yet.
+pub const GUARD_TABLES: &str = r"
     SELECT format('CREATE TRIGGER tidemark_import BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
                    EXECUTE FUNCTION tidemark_import.refuse_rows()', oid::regclass)
-    FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND oid >= 16384 \gexec"#;
+    FROM pg_class c WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND oid >= 16384
+    AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'tidemark_import') \gexec";
+
+/// The columns that an earlier release did not have.
+pub const WIDEN_ORIGIN: &str =
+    "ALTER TABLE tidemark_import.origin ADD IF NOT EXISTS labels text DEFAULT '',
+    ADD indexes text DEFAULT '', ADD layout text DEFAULT '', ADD vouched text;";
 
 /// The source's default privileges apply to what is made here. No grant stays, whoever has it.
-const KEEP_PRIVATE: &str = r"
+pub const KEEP_PRIVATE: &str = r"
     SELECT DISTINCT format('REVOKE ALL ON %s FROM %s CASCADE', what, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC')) FROM (
         SELECT 'SCHEMA ' || nspname, oid, nspowner, nspacl FROM pg_namespace
         UNION ALL SELECT 'TABLE ' || oid::regclass, relnamespace, relowner, relacl FROM pg_class
@@ -55,7 +66,7 @@ pub struct Progress {
     pub is_cut_over: bool,
 }
 
-/// The source, as it was first copied.
+/// The source's definitions, as the copy has them.
 #[derive(Deserialize)]
 pub struct Origin {
     #[serde(flatten)]
@@ -63,6 +74,8 @@ pub struct Origin {
     pub schema: Schema,
     /// A copy that an earlier release made has none.
     pub rights: Option<Baseline>,
+    /// See [`crate::omissions::Omissions::require_none`].
+    pub vouched: Option<String>,
 }
 
 /// What a cutover leaves as it lets writers in, for a command that must finish its work.
@@ -103,30 +116,34 @@ impl Origin {
         copy.one("TABLE tidemark_import.origin").await
     }
 
-    pub async fn record(&self, start: Lsn, draft: &Server) -> Result<()> {
+    pub async fn record(&self, start: Lsn, proofs: &str, draft: &Server) -> Result<()> {
         let create = format!(
-            "{AS_REPLICA} CREATE SCHEMA tidemark_import;
+            "{AS_REPLICA} {proofs}
              CREATE TABLE tidemark_import.origin (shape text, labels text, schema json, rights json);
-             INSERT INTO tidemark_import.origin VALUES ({}, {}, {}, {});
+             {WIDEN_ORIGIN} INSERT INTO tidemark_import.origin (rights, vouched) VALUES ({}, {}); {}
              CREATE TABLE tidemark_import.progress (applied text NOT NULL, changes bigint, is_cut_over bool);
-             INSERT INTO tidemark_import.progress VALUES ('{start}', 0, false); {KEEP_PRIVATE} {KEEP_WRITERS_OUT}",
-            literal(&self.shape.tables),
-            literal(&self.shape.labels),
-            literal(&serde_json::to_string(&self.schema)?),
-            literal(&serde_json::to_string(&self.rights)?)
+             INSERT INTO tidemark_import.progress VALUES ('{start}', 0, false); {KEEP_PRIVATE} {KEEP_WRITERS_OUT} {GUARD_TABLES}",
+            literal(&serde_json::to_string(&self.rights)?),
+            literal(self.vouched.as_deref().unwrap_or_default()),
+            self.update()?
         );
         draft.execute(&create).await.map(drop)
+    }
+
+    /// A statement that stores its shape and schema.
+    pub fn update(&self) -> Result<String> {
+        let Shape { tables, labels, indexes, layout } = &self.shape;
+        let values = [tables, labels, indexes, layout, &serde_json::to_string(&self.schema)?];
+        Ok(format!(
+            "UPDATE tidemark_import.origin SET (shape, labels, indexes, layout, schema) = ({});\n",
+            values.map(|it| literal(it)).join(", ")
+        ))
     }
 }
 
 impl Progress {
     pub async fn of(copy: &Server) -> Result<Option<Progress>> {
         row_of("progress", copy).await
-    }
-
-    /// For a copy that an earlier release made.
-    pub async fn keep_private(copy: &Server) -> Result<()> {
-        copy.execute(&format!("{AS_REPLICA} {KEEP_PRIVATE}")).await.map(drop)
     }
 
     /// A statement that fails unless the copy still stands at `from`.
@@ -137,19 +154,21 @@ impl Progress {
         )
     }
 
-    /// Statements that let writers in. They fail if that is done, or a change has been applied since this was read.
+    /// Statements that let writers in. They fail if that is done, or anything has changed since this was read and the copy had that `seal`.
     pub fn cut_over(
         &self,
         Imported { database, tables, rows }: &Imported,
         unfollowed: &Digests,
+        seal: &str,
     ) -> Result<String> {
         Ok(format!(
-            "DROP FUNCTION tidemark_import.refuse_rows, tidemark_import.refuse_definitions CASCADE;
+            "DROP FUNCTION tidemark_import.refuse_rows, tidemark_import.refuse_definitions CASCADE; {}
              SELECT FROM (SELECT changes FROM tidemark_import.progress OFFSET 0 FOR UPDATE) it
              WHERE CASE WHEN changes <> {} THEN 'the source is still being written' END::int > 0;
              UPDATE tidemark_import.progress SET is_cut_over = true;
              CREATE TABLE tidemark_import.comparison (database text, tables bigint, rows bigint, unfollowed json, is_final bool);
              INSERT INTO tidemark_import.comparison VALUES ({}, {tables}, {rows}, {}, false); {KEEP_PRIVATE}",
+            proofs::end(seal),
             self.changes,
             literal(database),
             literal(&serde_json::to_string(unfollowed)?)

@@ -37,7 +37,7 @@ pub struct Opened {
 }
 
 /// A program that prints the transactions which commit after `start`.
-pub struct Reader {
+pub struct Started {
     pub program: Child,
     pub start: Lsn,
     pub slot: String,
@@ -103,7 +103,15 @@ impl Slot {
     }
 
     pub async fn shape(&self) -> Result<Shape> {
-        self.source.one(&tables::shape(&self.name)).await
+        self.source.one(&Shape::default().query(&self.name)).await
+    }
+
+    pub async fn publish(&self, table: &str) -> Result<()> {
+        self.define(&format!(
+            "SET lock_timeout = '10s'; ALTER PUBLICATION {} ADD TABLE ONLY {table}",
+            self.name
+        ))
+        .await
     }
 
     /// Commits a transaction that changes nothing, and is sent all the same. Gives a position within it.
@@ -114,12 +122,12 @@ impl Slot {
         Ok(self.source.one::<Position>(mark).await?.position)
     }
 
-    /// It starts no later than `applied`.
-    pub async fn stream(&self, applied: Lsn) -> Result<Reader> {
+    /// It starts no later than `applied`. There must be no other reader, but on the slot that it is to run `beside`.
+    pub async fn stream(&self, applied: Lsn, beside: &str) -> Result<Started> {
         let Slot { source, name } = self;
         // The reader of a command that was killed ends when it next has something to print.
         ensure!(self.mark().await? >= applied, Stopped::WentBack);
-        let readers = format!("starts_with(slot_name, '{name}_')");
+        let readers = format!("starts_with(slot_name, '{name}_') AND slot_name <> '{beside}'");
         ensure!(self.position(&format!("{readers} AND active")).await?.is_none(), Taken);
         let kept = self.position(&format!("slot_name = '{name}' AND wal_status <> 'lost'")).await?;
         kept.ok_or_else(|| Stopped::NoSlot(name.clone()))?;
@@ -137,7 +145,7 @@ impl Slot {
         stream.args(["--start", "--no-loop", "--status-interval=0", "--file=-", "--slot", &reader]);
         stream.args(["--option=proto_version=1", "--option=messages=true"]);
         stream.arg(format!("--option=publication_names={name}"));
-        Ok(Reader {
+        Ok(Started {
             program: stream.spawn().context("cannot run pg_recvlogical")?,
             start,
             slot: reader,

@@ -6,14 +6,20 @@ use anyhow::{Result, ensure};
 use serde::Deserialize;
 
 use super::VERSION_MIN;
+use super::messages::Value;
 use crate::Name;
-use crate::server::Server;
+use crate::server::{Server, literal};
 use crate::values::{IS_LOSSY, parts};
 
-const USERS_TABLES: &str = "
+pub const USERS_TABLES: &str = "
     pg_class c WHERE relkind = 'r' AND relpersistence <> 't' AND c.oid >= 16384
     AND relnamespace <> 'information_schema'::regnamespace AND NOT EXISTS (
         SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')";
+
+/// As [`USERS_TABLES`], with the partitioned ones.
+pub fn with_parents() -> String {
+    USERS_TABLES.replace("relkind = 'r'", "relkind IN ('r', 'p')")
+}
 
 /// For `FROM`: how each `key.column` of the table `c` is compared, which is as its index does. The path would not find that.
 ///
@@ -36,7 +42,7 @@ const KEYS: &str = "(
       AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (indkey) AND attgenerated <> '')) key";
 
 /// Why the table `c` cannot be followed. Publishing one that lacks an identity would make the source's own updates fail.
-fn obstacle() -> String {
+pub fn obstacle() -> String {
     format!(
         "CASE
         WHEN relpersistence = 'u' THEN 'is unlogged'
@@ -66,6 +72,12 @@ fn obstacle() -> String {
 
 /// Names all that is in the way at once.
 pub async fn require_followable(source: &Server) -> Result<()> {
+    let listed = String::from_iter(obstacles(source).await?.iter().map(|it| format!("\n  {it}")));
+    ensure!(listed.is_empty(), "the source cannot be followed:{listed}");
+    Ok(())
+}
+
+pub async fn obstacles(source: &Server) -> Result<Vec<String>> {
     let obstacles = format!(
         "SELECT * FROM (SELECT c.oid::regclass::text || ' ' || {} AS name FROM {USERS_TABLES} OFFSET 0) it WHERE name <> ''
          UNION ALL SELECT format('the event trigger %I is enabled for replicas', evtname)
@@ -80,10 +92,7 @@ pub async fn require_followable(source: &Server) -> Result<()> {
         obstacle(),
         parts(VERSION_MIN)
     );
-    let obstacles = source.query::<Name>(&obstacles).await?;
-    let listed = String::from_iter(obstacles.iter().map(|it| format!("\n  {}", it.name)));
-    ensure!(obstacles.is_empty(), "the source cannot be followed:{listed}");
-    Ok(())
+    Ok(source.query::<Name>(&obstacles).await?.into_iter().map(|it| it.name).collect())
 }
 
 /// A query for the end of `CREATE PUBLICATION`.
@@ -96,7 +105,7 @@ pub fn to_publish() -> String {
 }
 
 /// All that decides which changes are sent, and what they mean.
-#[derive(Clone, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 pub struct Shape {
     /// A digest.
     #[serde(rename = "shape")]
@@ -104,6 +113,12 @@ pub struct Shape {
     /// A word for each label of an enum: `type:label:xmin`. A copy that an earlier release made has none.
     #[serde(default)]
     pub labels: String,
+    /// A digest of which indexes and partitioned tables there are. Such a copy has none of this either.
+    #[serde(default)]
+    pub indexes: String,
+    /// JSON of each table's number of columns and its file, by its oid.
+    #[serde(default)]
+    pub layout: String,
 }
 
 impl Shape {
@@ -114,27 +129,44 @@ impl Shape {
         let mut gone = self.labels.split(' ').filter(|it| !kept.contains(it));
         self.tables == now.tables && gone.all(|it| renamed.insert(it.split(':').next()))
     }
-}
 
-/// A query for the [`Shape`]. It is cheap enough to run before each commit.
-///
-/// A rewrite by `USING` sends no change, and shows only in a column's `xmin`, or in a default that is made anew.
-/// The default is the better sign, since `VACUUM FULL` changes the `xmin` of a column that was added with one.
-pub fn shape(publication: &str) -> String {
-    format!(
-        "SELECT md5(concat(string_agg(concat_ws(' ', c.oid, c.oid::regclass, relreplident,
-                    (SELECT (p.xmin, member.oid) FROM pg_publication p JOIN pg_publication_rel member ON prpubid = p.oid
-                     WHERE pubname = '{publication}' AND prrelid = c.oid),
-                    array(SELECT inhparent FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno),
-                    (SELECT indkey FROM pg_index WHERE indrelid = c.oid AND indisvalid
-                     AND CASE relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END LIMIT 1),
-                    array(SELECT coalesce((SELECT oid::text FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum)), xmin::text)
-                          FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum)),
-                ' ' ORDER BY c.oid))) AS shape,
-                array_to_string(array(SELECT concat_ws(':', enumtypid, e.oid, e.xmin) FROM pg_enum e JOIN pg_type t ON t.oid = enumtypid
-                                      WHERE NOT pg_is_other_temp_schema(typnamespace)), ' ') AS labels
-         FROM {USERS_TABLES}"
-    )
+    /// Whether nothing is to be added to a copy that has this one.
+    pub fn is_still(&self, now: &Shape) -> bool {
+        self.holds_in(now) && self.indexes == now.indexes
+    }
+
+    /// As an expression, which is null if it is not known.
+    pub fn layout(&self) -> String {
+        format!("nullif({}, '')::jsonb", literal(&self.layout))
+    }
+
+    /// A query for the shape of the tables and columns that this one has, or for the default, of all.
+    /// It is cheap enough to run before each commit.
+    ///
+    /// A rewrite by `USING` sends no change, and shows only in a column's `xmin`, or in a default that is made anew.
+    /// The default is the better sign, since `VACUUM FULL` changes the `xmin` of a column that was added with one.
+    pub fn query(&self, publication: &str) -> String {
+        let (known, with_parents) = (self.layout(), with_parents());
+        format!(
+            "SELECT md5(concat(string_agg(concat_ws(' ', c.oid, c.oid::regclass, relreplident,
+                        (SELECT (p.xmin, member.oid) FROM pg_publication p JOIN pg_publication_rel member ON prpubid = p.oid
+                         WHERE pubname = '{publication}' AND prrelid = c.oid),
+                        array(SELECT inhparent FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno),
+                        (SELECT indkey FROM pg_index WHERE indrelid = c.oid AND indisvalid
+                         AND CASE relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END LIMIT 1),
+                        array(SELECT coalesce((SELECT oid::text FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum)), xmin::text)
+                              FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
+                              AND attnum <= coalesce(({known} -> c.oid::text ->> 0)::int, relnatts) ORDER BY attnum)),
+                    ' ' ORDER BY c.oid) FILTER (WHERE relkind = 'r'))) AS shape,
+                    array_to_string(array(SELECT concat_ws(':', enumtypid, e.oid, e.xmin) FROM pg_enum e JOIN pg_type t ON t.oid = enumtypid
+                                          WHERE NOT pg_is_other_temp_schema(typnamespace)), ' ') AS labels,
+                    md5(concat(string_agg(concat(CASE relkind WHEN 'p' THEN ROW(c.oid, relnatts) END, array(
+                        SELECT (indexrelid, (SELECT inhparent FROM pg_inherits WHERE inhrelid = indexrelid)) FROM pg_index
+                        WHERE indrelid = c.oid AND (indisvalid OR relkind = 'p') ORDER BY indexrelid)), ' ' ORDER BY c.oid))) AS indexes,
+                    coalesce(jsonb_object_agg(c.oid, ARRAY[relnatts, relfilenode::bigint]), '{{}}')::text AS layout
+             FROM {with_parents} AND coalesce({known} ? c.oid::text, true)"
+        )
+    }
 }
 
 /// A query for each [`Table`].
@@ -145,36 +177,76 @@ pub fn descriptions(publication: &str) -> String {
                 SELECT attnum, quote_ident(attname) AS name, format_type(atttypid, atttypmod) AS type,
                        attidentity = 'a' OR attname IN (
                            SELECT above.attname FROM pg_partition_ancestors(c.oid) JOIN pg_attribute above ON above.attrelid = relid
-                           WHERE above.attidentity = 'a') AS is_always_identity, (
+                           WHERE above.attidentity = 'a') AS is_always_identity,
+                       EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND (indisunique OR indisexclusion)
+                               AND NOT CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary AND indimmediate END
+                               AND (attnum = ANY (indkey) OR indexprs IS NOT NULL OR indpred IS NOT NULL OR EXISTS (
+                                   SELECT FROM pg_attribute made WHERE made.attrelid = c.oid AND made.attnum = ANY (indkey)
+                                   AND made.attgenerated <> ''))) AS is_unique, (
                     SELECT jsonb_build_object('equals', format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname),
                                'cast', concat('::' || format_type(key.type, -1), ' COLLATE ' || key.collation::regcollation::text))
                     FROM {KEYS} WHERE key.column = attnum LIMIT 1) AS key
-                FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') it) AS columns
+                FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') it) AS columns,
+            (SELECT coalesce(jsonb_agg(places), '[]') FROM pg_index, LATERAL (
+                SELECT array_agg((SELECT count(*) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND attnum < indkey[place]
+                                  AND NOT attisdropped AND attgenerated = '') ORDER BY place) AS places
+                FROM generate_subscripts(indclass, 1) place JOIN pg_opclass class ON class.oid = indclass[place]
+                JOIN pg_am method ON method.oid = opcmethod AND amname = 'btree' AND opcdefault AND class.oid < 16384
+                JOIN pg_attribute a ON (a.attrelid, a.attnum, a.attcollation) = (c.oid, indkey[place], indcollation[place])
+                WHERE indoption[place] = 0 AND a.attgenerated = '' AND a.atttypid < 16384 HAVING count(*) = indnkeyatts) its
+             WHERE indrelid = c.oid AND indisvalid AND indpred IS NULL) AS indexes
          FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid AND pubname = '{publication}'
          JOIN pg_class c ON c.oid = prrelid JOIN pg_namespace n ON n.oid = relnamespace"
     )
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct Table {
     pub oid: u32,
     pub name: String,
     pub owner: String,
     /// Those that the source sends, in its order.
     pub columns: Vec<Column>,
+    /// The places among those of the keys of each B-tree that is in their plain order.
+    pub indexes: Vec<Vec<usize>>,
 }
 
-#[derive(Deserialize)]
+impl Table {
+    pub fn has_second_unique_index(&self) -> bool {
+        self.columns.iter().any(|it| it.is_unique)
+    }
+
+    /// Whether one `UPDATE` can give a row these values, if it keeps its key.
+    pub fn can_update(&self, row: &[Value]) -> bool {
+        let (key, rest): (Vec<_>, Vec<_>) =
+            self.columns.iter().zip(row).partition(|(column, _)| column.key.is_some());
+        key.iter().all(|(_, value)| **value != Value::Unchanged)
+            && rest.iter().any(|(_, value)| **value != Value::Unchanged)
+            && rest.iter().all(|(column, _)| !column.is_always_identity)
+    }
+}
+
+#[derive(Clone, Deserialize)]
 pub struct Column {
     pub name: String,
     pub r#type: String,
     /// No `UPDATE` may set it. From 17 on, which the copy may be, a partition has its parent's.
     pub is_always_identity: bool,
+    /// A unique or exclusion index other than the key's may go by it.
+    pub is_unique: bool,
     pub key: Option<Key>,
 }
 
-#[derive(Deserialize)]
+impl Column {
+    /// For a part of the key: a condition that begins with `AND`.
+    pub fn equals(&self, value: &str) -> Option<String> {
+        let Key { equals, cast } = self.key.as_ref()?;
+        Some(format!(" AND {}{cast} {equals} {value}{cast}", self.name))
+    }
+}
+
+#[derive(Clone, Deserialize)]
 pub struct Key {
-    pub equals: String,
-    pub cast: String,
+    equals: String,
+    cast: String,
 }
