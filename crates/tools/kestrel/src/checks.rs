@@ -29,6 +29,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// For the analytic endpoint to take in a load, or a run's backlog.
 const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(600);
 
+/// The row store answers so many of the first queries from an index.
+const INDEXED_QUERIES: usize = 2;
+
 const BUMP_PROBE: &str = "UPDATE kestrel_probe SET n = n + 1 RETURNING n";
 const READ_PROBE: &str = "SELECT n FROM kestrel_probe";
 
@@ -143,14 +146,15 @@ impl Samples {
     pub async fn check_as_they_come(&self, row_store: Option<&RowStore>, tally: &Tally) {
         let row_store = row_store.map(RowStore::reading_one_page_at_a_time);
         while timeout(SAMPLE_INTERVAL, self.closed.cancelled()).await.is_err() {
-            for query in &QUERIES[..2] {
+            for query in &QUERIES[..INDEXED_QUERIES] {
                 self.check(query, row_store.as_ref(), tally).await;
             }
         }
     }
 
-    pub async fn check_the_rest(&self, row_store: Option<&RowStore>, tally: &Tally) {
-        join_all(QUERIES.iter().map(|query| self.check(query, row_store, tally))).await;
+    pub async fn check_the_rest(&self, row_store: Option<&RowStore>, tally: &Tally, is_full: bool) {
+        let queries = if is_full { &QUERIES } else { &QUERIES[..INDEXED_QUERIES] };
+        join_all(queries.iter().map(|query| self.check(query, row_store, tally))).await;
         if *self.has_compared.lock() == Some(false) {
             tally.wrong("no answer could be checked, since the row store gave only errors".into());
         }
@@ -173,13 +177,13 @@ impl Samples {
 }
 
 /// With the writers gone, both endpoints show the same state, whatever they are.
-pub async fn at_the_end(run: &Run, loaded: &Loaded) -> Result<()> {
+pub async fn at_the_end(run: &Run, loaded: &Loaded, is_full: bool) -> Result<()> {
     let last_old_booking = loaded.last_booking;
     wait_until_level(&run.oltp, &run.olap).await?;
     let (oltp, olap) = (run.oltp.connect().await?, run.olap.connect().await?);
     check_bookings(&oltp, &run.tally, last_old_booking).await?;
     let old_count = value::<i64>(
-        &oltp,
+        if is_full { &oltp } else { &olap },
         &format!("SELECT count(*) FROM booking WHERE id <= {last_old_booking}"),
     )
     .await?;
@@ -201,7 +205,7 @@ pub async fn at_the_end(run: &Run, loaded: &Loaded) -> Result<()> {
     if run.olap_is_tidemark {
         olap.batch_execute("SET tidemark.keep_totals = off").await?;
     }
-    for (table, sums) in DIGESTS {
+    for (table, sums) in DIGESTS.iter().filter(|(table, _)| is_full || *table != "booking") {
         let sql = format!("SELECT {sums} FROM {table}");
         let (answer, expected) = tokio::try_join!(rows(&olap, &sql), rows(&oltp, &sql))?;
         run.tally.compared(&format!("the sums of {table}"), &answer, &expected);

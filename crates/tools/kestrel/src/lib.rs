@@ -79,6 +79,9 @@ pub struct Job {
     /// Add two foreign keys and a partial index, and keep a transaction with 100 savepoints open for a minute at a time. This is not the job
     #[arg(long)]
     pub real_schema: bool,
+    /// Leave out the checks that read all bookings from the row store, which take minutes for each 100 GB
+    #[arg(long)]
+    pub no_full_checks: bool,
 }
 
 pub fn parse_time(text: &str) -> Result<Duration, humantime::DurationError> {
@@ -145,6 +148,11 @@ pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<R
     let loaded = schema::prepare(&oltp, job, &progress).await?;
     progress("Waiting for the analytic endpoint to show the data.");
     checks::wait_until_level(&oltp, &olap).await?;
+    // The row store would read the whole table for it. It counts at the end, and must agree.
+    let bookings = match loaded.bookings {
+        Some(bookings) => bookings,
+        None => endpoint::value(&olap.connect().await?, "SELECT count(*) FROM booking").await?,
+    };
     progress(&format!(
         "Opening {} connections for writers and {} for analysts.",
         job.connections, job.analysts
@@ -171,7 +179,7 @@ pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<R
         oltp,
         olap,
         olap_is_tidemark,
-        bookings: loaded.bookings,
+        bookings,
         mix,
         start,
         end: start + job.time,
@@ -211,7 +219,7 @@ pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<R
 
     drop(threads);
     progress("Checking every acknowledged booking, and both views.");
-    let samples = run.samples.check_the_rest(row_store.as_ref(), &run.tally);
-    tokio::join!(samples, checks::at_the_end(&run, &loaded)).1?;
+    let samples = run.samples.check_the_rest(row_store.as_ref(), &run.tally, !job.no_full_checks);
+    tokio::join!(samples, checks::at_the_end(&run, &loaded, !job.no_full_checks)).1?;
     Ok(Report::new(job, seed, &run, transactions.backlog(), roles, seconds))
 }

@@ -29,7 +29,8 @@ pub const REVISIONS: &str = "SELECT coalesce(sum(revision), 0) FROM price";
 
 pub struct Loaded {
     pub revisions: i64,
-    pub bookings: i64,
+    /// Known only if they have just been loaded.
+    pub bookings: Option<i64>,
     pub last_booking: i64,
 }
 
@@ -73,10 +74,7 @@ pub async fn prepare(oltp: &Endpoint, job: &Job, progress: &dyn Fn(&str)) -> Res
     let last_booking = value(&client, "SELECT max(id) FROM booking")
         .await
         .context("Kestrel's tables are empty; use --reload")?;
-    let bookings = match is_new {
-        true => job.bookings,
-        false => value(&client, "SELECT count(*) FROM booking").await?,
-    };
+    let bookings = is_new.then_some(job.bookings);
     Ok(Loaded { revisions: value(&client, REVISIONS).await?, bookings, last_booking })
 }
 
