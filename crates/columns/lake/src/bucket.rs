@@ -182,6 +182,7 @@ pub struct Uploads {
     store: Arc<dyn ObjectStore>,
     in_flight: InFlight,
     tasks: JoinSet<()>,
+    taken_over: Vec<JoinSet<()>>,
     started: u32,
 }
 
@@ -191,7 +192,17 @@ impl Uploads {
     }
 
     pub(crate) fn within(in_flight: InFlight, store: Arc<dyn ObjectStore>) -> Uploads {
-        Uploads { store, in_flight, tasks: JoinSet::new(), started: 0 }
+        Uploads { store, in_flight, tasks: JoinSet::new(), taken_over: Vec::new(), started: 0 }
+    }
+
+    /// Others, in the same room.
+    pub(crate) fn beside(&self) -> Uploads {
+        Uploads::within(self.in_flight.clone(), self.store.clone())
+    }
+
+    pub(crate) fn take_over(&mut self, other: Uploads) {
+        self.taken_over.extend(other.taken_over.into_iter().chain([other.tasks]));
+        self.started += other.started;
     }
 
     /// Waits only for room. No key is ever used for other bytes, so a request whose fate is unknown
@@ -219,8 +230,10 @@ impl Uploads {
 
     /// Returns once everything started so far is in the bucket, and says how many objects that is.
     pub async fn finish(&mut self) -> Result<u32> {
-        while let Some(outcome) = self.tasks.join_next().await {
-            outcome.context("an upload was interrupted")?;
+        for tasks in self.taken_over.iter_mut().chain([&mut self.tasks]) {
+            while let Some(outcome) = tasks.join_next().await {
+                outcome.context("an upload was interrupted")?;
+            }
         }
         Ok(self.started)
     }

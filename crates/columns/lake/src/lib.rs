@@ -52,8 +52,8 @@ pub use inventory::Inventory;
 pub use lost_metadata::LostMetadata;
 pub use proof::Prover;
 pub use publisher::{
-    Draft, Lane, Mismatch, Publisher, StripeImage, TableWriter, Uploaded, Written, image_name,
-    table_directory,
+    Draft, Lane, Mismatch, Publisher, RowWriter, StripeImage, TableWriter, Uploaded, Written,
+    image_name, table_directory,
 };
 pub use reader::{CacheLimits, Lake, get_or_load};
 pub use rewind::{check_rewind, rewind};

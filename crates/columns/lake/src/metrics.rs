@@ -19,6 +19,7 @@ pub struct Metrics {
     pub export_age_seconds: IntGauge,
     pub held_back_tables: IntGaugeVec,
     pub rewritten_tables: IntCounter,
+    pub written_parts: IntCounter,
     pub mismatches: IntCounter,
     pub entered_images: IntCounter,
     pub merged_files: IntCounter,
@@ -52,6 +53,10 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
         &["why"],
     )),
     rewritten_tables: counter("rewritten_tables_total", "Tables whose files were all replaced"),
+    written_parts: counter(
+        "written_parts_total",
+        "Shards' parts of loads that were written side by side",
+    ),
     mismatches: counter("mismatches_total", "Times that an ended row was not in the lake once"),
     entered_images: counter("entered_images_total", "Stripe images that entered a cut"),
     merged_files: counter("merged_files_total", "Small data files merged into larger ones"),
@@ -81,11 +86,12 @@ impl Metrics {
         self.fetched_bytes.inc_by(bytes);
     }
 
-    fn counters(&self) -> [&IntCounter; 8] {
+    fn counters(&self) -> [&IntCounter; 9] {
         let Metrics { cuts, rewritten_tables, mismatches, entered_images, merged_files, .. } = self;
         [
             cuts,
             rewritten_tables,
+            &self.written_parts,
             mismatches,
             entered_images,
             merged_files,

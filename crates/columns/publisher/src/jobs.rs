@@ -16,6 +16,7 @@ use tokio::task::JoinError;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::crew::Crew;
 use crate::rounds::{Progress, Rounds};
 use crate::streams::Streams;
 use crate::{Hold, Step, blame};
@@ -213,12 +214,13 @@ impl Jobs {
         let turn = self.streams.turn(self.rounds.family(table), lane);
         let (feed, prover, target) = (self.feed.clone(), self.prover.clone(), to.clone());
         let (unfinished, hold) = (writer.unfinished(), self.hold.clone());
+        let holder = Holder::new().unwrap_or_else(|| self.overflow.clone());
+        let crew = Crew { table, holder: holder.clone(), turns: self.streams.idle() };
         let work = async move {
             hold.at(Step::Table(table.oid)).await;
-            let done = write(writer, table, source, &target, &feed, &prover, turn).await;
+            let done = write(writer, &crew, source, &target, &feed, &prover, turn).await;
             (done, Instant::now())
         };
-        let holder = Holder::new().unwrap_or_else(|| self.overflow.clone());
         let work = blame::on(table, Work::careful(holder).drive(work));
         let work = AbortOnDropHandle::new(self.threads.spawn(work));
         let job =
@@ -289,7 +291,7 @@ fn is_lost(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(Lost::is_certain)
 }
 
-fn explain(error: JoinError) -> anyhow::Error {
+pub fn explain(error: JoinError) -> anyhow::Error {
     match error.try_into_panic() {
         Ok(stop) if stop.is::<node::memory::Stop>() => anyhow!("writing it takes too much memory"),
         _ => anyhow!("writing it has met a defect, which the pageserver's log shows"),
@@ -298,7 +300,7 @@ fn explain(error: JoinError) -> anyhow::Error {
 
 async fn write(
     mut writer: TableWriter,
-    table: TableId,
+    crew: &Crew,
     source: Source,
     to: &Target,
     feed: &FeedClient,
@@ -322,7 +324,8 @@ async fn write(
                 {
                     from = Cursor::default();
                 }
-                stream(&mut writer, table, Request::only([table].into(), from, to), feed).await?
+                let request = Request::only([crew.table].into(), from, to);
+                stream(&mut writer, crew, request, feed).await?
             }
         };
         if !writer.should_begin_again().await? {
@@ -334,17 +337,15 @@ async fn write(
 
 async fn stream(
     writer: &mut TableWriter,
-    table: TableId,
+    crew: &Crew,
     request: Request,
     feed: &FeedClient,
 ) -> Result<Cursor> {
     let mut diff = feed.diff_or_whole(request).await?;
-    writer.begin(diff.reset.contains(&table)).await?;
-    while let Some(changes) = diff.next().await? {
-        writer.apply(changes).await?;
-    }
+    writer.begin(diff.reset.contains(&crew.table)).await?;
+    crew.write(&mut diff, writer).await?;
     let cursor = diff.into_cursor();
-    match cursor.failure(table) {
+    match cursor.failure(crew.table) {
         Some(why) => Err(anyhow::Error::msg(Unreadable(why.into()))),
         None => Ok(cursor),
     }

@@ -7,6 +7,7 @@
 mod blame;
 mod child;
 mod commits;
+mod crew;
 mod cuts;
 mod hold;
 mod jobs;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use lake::Lane;
 use rows::TableId;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const OF_MANY: usize = 2;
 
@@ -24,7 +24,21 @@ struct Rights {
     to_a_spare: Arc<Semaphore>,
 }
 
+/// Those turns that no table wants.
+pub struct Idle(Arc<Semaphore>);
+
+impl Idle {
+    /// One is left for the next table that comes.
+    pub fn take(&self) -> Option<OwnedSemaphorePermit> {
+        self.0.clone().try_acquire_owned().ok().filter(|_| self.0.available_permits() > 0)
+    }
+}
+
 impl Streams {
+    pub fn idle(&self) -> Idle {
+        Idle(self.usual.clone())
+    }
+
     pub fn new(count: usize) -> Streams {
         let [usual, of_many] = [count, OF_MANY].map(|it| Semaphore::new(it).into());
         Streams { usual, of_many, rights: BTreeMap::new() }

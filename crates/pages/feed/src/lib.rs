@@ -5,6 +5,7 @@
 //! positions are retained, and goes on with whichever replica answers.
 
 pub mod born;
+mod part;
 pub mod protocol;
 mod replicas;
 mod streams;
@@ -20,6 +21,7 @@ pub use pageclient::{Error, ReadAt};
 use rows::diff::{Outline, Place};
 use rows::{Batch, Catalog, Changes, Cursor, HeapAddress, Scope, TableId, Xid};
 
+pub use part::Part;
 use protocol::{Opening, Question, Reply};
 use replicas::Replicas;
 use streams::Streams;
@@ -159,7 +161,18 @@ impl FeedClient {
         cursor.catalog_changes = Some(catalog_changes);
         let Outline { position, reset, fulfilled, .. } = outline;
         let Question { from: start, scope, .. } = question;
-        Ok(Diff { position, age, catalog, reset, fulfilled, scope, start, cursor, streams })
+        Ok(Diff {
+            position,
+            age,
+            catalog,
+            reset,
+            fulfilled,
+            scope,
+            start,
+            cursor,
+            streams,
+            parts: 0,
+        })
     }
 }
 
@@ -182,6 +195,8 @@ pub struct Diff {
     start: Arc<Cursor>,
     cursor: Cursor,
     streams: Streams,
+    /// How many [`Part`]s have yet to come back.
+    parts: usize,
 }
 
 /// One piece of a difference.
@@ -262,7 +277,7 @@ impl Diff {
     /// # Panics
     /// Unless all has been read.
     pub fn into_cursor(self) -> Cursor {
-        assert!(self.streams.are_done(), "the difference is not all read");
+        assert!(self.streams.are_done() && self.parts == 0, "the difference is not all read");
         self.cursor
     }
 }

@@ -60,8 +60,19 @@ impl Streams {
         Ok(take_first(all))
     }
 
+    /// Leaves none here. Each goes on from where it is.
+    pub fn take_apart(&mut self) -> Vec<Streams> {
+        let (routes, first_count) = (&self.routes, self.first_count);
+        let alone = |stream| Streams { routes: routes.clone(), first_count, all: vec![stream] };
+        self.all.drain(..).filter(|stream| !stream.is_done).map(alone).collect()
+    }
+
+    pub fn unfinished(&self) -> usize {
+        self.all.iter().filter(|stream| !stream.is_done).count()
+    }
+
     pub fn are_done(&self) -> bool {
-        self.all.iter().all(|stream| stream.is_done)
+        self.unfinished() == 0
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Each table is written by itself, by a [`TableWriter`]. A cut takes those that are done.
 
+mod births;
 mod export;
 mod family;
 mod files;
@@ -32,6 +33,7 @@ use crate::proof::Prover;
 use crate::reader::Lake;
 use crate::scales::{Evidence, Scales};
 use crate::sealed::seal;
+pub use births::RowWriter;
 use export::{Export, Running};
 use family::Families;
 pub use files::Mismatch;
@@ -451,6 +453,15 @@ impl TableWriter {
 
     pub async fn apply(&mut self, changes: Changes) -> Result<()> {
         self.draft.as_mut().context("it has not begun")?.apply(changes, &mut self.output).await
+    }
+
+    /// It may be given the new rows of any stripes that no other is given from now on. `None` before the first new row.
+    pub fn helper(&self) -> Option<RowWriter> {
+        self.draft.as_ref()?.helper(&self.output)
+    }
+
+    pub async fn take_in(&mut self, helper: RowWriter) -> Result<()> {
+        self.draft.as_mut().context("it has not begun")?.take_in(helper, &mut self.output).await
     }
 
     /// Comes after the last changes. If some numeric would fit only another decimal, the writer should

@@ -31,6 +31,18 @@ pub struct Output {
 }
 
 impl Output {
+    /// For another task's objects of the same table.
+    pub fn beside(&self) -> Output {
+        Output {
+            lake: self.lake.clone(),
+            warehouse: self.warehouse.clone(),
+            lost_metadata: self.lost_metadata.clone(),
+            attempt: rand::random(),
+            uploads: self.uploads.beside(),
+            ..*self
+        }
+    }
+
     pub fn new_key(&mut self, directory: &str, extension: &str) -> String {
         self.keys += 1;
         let (stamp, attempt, number) = (self.stamp.0, self.attempt, self.keys);

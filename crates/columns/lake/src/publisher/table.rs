@@ -4,24 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
-use base::Lsn;
-use pageclient::STRIPE_BLOCKS;
 use rows::{Batch, Changes, Column, HeapAddress, TableId};
 
+use super::births::{Births, RowWriter, by_stripe};
 use super::files::{OlderFiles, Remains};
 use super::{Output, StripeImage, iceberg, images, merge};
 use crate::cut::{DataFile, Group, Stamp, Table};
-use crate::data_file::{FileWriter, Forms};
+use crate::data_file::Forms;
 use crate::iceberg::{Currency, Schema, Snapshot};
 use crate::metrics::METRICS;
 use crate::reader::Lake;
 use crate::scales::{Digits, Evidence};
-
-/// A file of this size ends with its stripe.
-const FILE_BYTES: usize = 32 << 20;
-/// One of this size ends wherever it is. A stripe's out-of-line values have no bound.
-const FILE_BYTES_MAX: usize = 96 << 20;
-const FILE_ROWS_MAX: u32 = 16 << 20;
 
 const FILES_PER_GROUP: usize = 1024;
 
@@ -39,8 +32,7 @@ pub struct TableDraft {
     is_reset: bool,
     ended: Vec<HeapAddress>,
     older: OlderFiles,
-    writer: Option<FileWriter>,
-    born: Vec<DataFile>,
+    born: Births,
     next_row_id: u64,
 }
 
@@ -54,6 +46,7 @@ impl TableDraft {
     ) -> TableDraft {
         let kept = base.as_ref().filter(|_| !is_reset).map(|base| base.groups.clone());
         TableDraft {
+            born: Births::new(columns.clone(), directory(id)),
             columns,
             evidence,
             forms: None,
@@ -63,8 +56,6 @@ impl TableDraft {
             is_reset,
             ended: Vec::new(),
             older: OlderFiles::new(id, kept.unwrap_or_default()),
-            writer: None,
-            born: Vec::new(),
         }
     }
 
@@ -93,10 +84,10 @@ impl TableDraft {
         output: &mut Output,
     ) -> Result<Option<BTreeMap<i16, Evidence>>> {
         self.delete_ended(&output.lake).await?;
-        self.close_file(output).await?;
+        self.born.close_file(output).await?;
         let (mut all, mut is_better) = (self.evidence.clone(), false);
         for (column, decimal) in self.forms(None).decimals() {
-            let digits = Digits::in_files(self.older.all().chain(&self.born), column);
+            let digits = Digits::in_files(self.older.all().chain(&self.born.files), column);
             let evidence = all.remove(&column).unwrap_or_default().with(Some(decimal), digits);
             is_better |= digits.is_some() && evidence.decimal() != decimal;
             all.insert(column, evidence);
@@ -109,24 +100,28 @@ impl TableDraft {
         if self.ended.len() >= ENDED_PER_ROUND {
             self.delete_ended(&output.lake).await?;
         }
-        // A very long row is in memory three times as it is written, so no other file may be meanwhile.
-        let is_long = changes.born.bytes() >= FILE_BYTES;
-        if is_long {
-            self.put_file_away(output).await?;
+        match by_stripe(&changes.born).first() {
+            None => return Ok(()),
+            Some(first) if self.forms.is_none() => {
+                drop(self.forms(Some(&first.conform(&self.columns)?)))
+            }
+            Some(_) => {}
         }
-        for stripe in by_stripe(&changes.born) {
-            self.write(&stripe, output).await?;
-        }
-        drop(changes.born);
-        if is_long {
-            self.put_file_away(output).await?;
-        }
-        Ok(())
+        let forms = self.forms(None);
+        self.born.write(changes.born, &forms, output).await
     }
 
-    async fn put_file_away(&mut self, output: &mut Output) -> Result<()> {
-        self.close_file(output).await?;
-        output.uploads.finish().await.map(drop)
+    /// For some of the new rows. `None` until the first have been written, since those choose the forms.
+    pub fn helper(&self, output: &Output) -> Option<RowWriter> {
+        let births = Births::new(self.columns.clone(), self.directory.clone());
+        Some(RowWriter { births, forms: self.forms.clone()?, output: output.beside() })
+    }
+
+    pub async fn take_in(&mut self, mut helper: RowWriter, output: &mut Output) -> Result<()> {
+        helper.close().await?;
+        self.born.files.append(&mut helper.births.files);
+        output.uploads.take_over(helper.output.uploads);
+        Ok(())
     }
 
     /// Comes before any changes, so that those find the rows where this leaves them.
@@ -142,7 +137,7 @@ impl TableDraft {
         let (lake, forms) = (output.lake.clone(), self.forms(None));
         if let Some(writer) = merge::rewrite(&lake, &small, &self.columns, forms.clone()).await? {
             let latest = small.iter().map(|file| file.position).max().unwrap_or_default();
-            let merged = self.upload(writer, latest, output).await?;
+            let merged = self.born.upload(writer, latest, output).await?;
             self.older.replace(&small, vec![merged]);
         }
         for image in images {
@@ -163,54 +158,11 @@ impl TableDraft {
         self.older.delete(&ended, lake).await
     }
 
-    async fn write(&mut self, stripe: &Batch, output: &mut Output) -> Result<()> {
-        let first = HeapAddress::from_bits(stripe.addresses.value(0));
-        let is_done = |writer: &FileWriter| {
-            let Some(last) = writer.addresses().last() else { return false };
-            let is_large =
-                writer.bytes() >= FILE_BYTES || writer.addresses().rows() >= FILE_ROWS_MAX;
-            let is_new_stripe = last.block / STRIPE_BLOCKS != first.block / STRIPE_BLOCKS;
-            first <= last || writer.bytes() >= FILE_BYTES_MAX || (is_large && is_new_stripe)
-        };
-        if self.writer.as_ref().is_some_and(is_done) {
-            self.close_file(output).await?;
-        }
-        let stripe = stripe.conform(&self.columns)?;
-        let writer = match self.writer.take() {
-            Some(writer) => writer,
-            None => {
-                FileWriter::new(self.columns.clone(), self.forms(Some(&stripe)))?.without_strays()
-            }
-        };
-        self.writer.insert(writer).write(&stripe)
-    }
-
-    async fn close_file(&mut self, output: &mut Output) -> Result<()> {
-        if let Some(writer) = self.writer.take() {
-            let file = self.upload(writer, output.position, output).await?;
-            self.born.push(file);
-        }
-        Ok(())
-    }
-
-    async fn upload(
-        &mut self,
-        writer: FileWriter,
-        position: Lsn,
-        output: &mut Output,
-    ) -> Result<DataFile> {
-        let key = output.new_key(&format!("{}/data", self.directory), "parquet");
-        let (file, contents) = writer.finish(key, position)?;
-        // It is read again when it is merged, or compared with an image.
-        output.lake.keep(&file, &contents);
-        output.uploads.start(&file.contents.key, contents).await;
-        Ok(file)
-    }
-
     pub async fn finish(mut self, currency: Currency, output: &mut Output) -> Result<Arc<Table>> {
         self.delete_ended(&output.lake).await?;
-        self.close_file(output).await?;
-        let has_same_files = !self.is_reset && self.born.is_empty() && self.older.is_unchanged();
+        self.born.close_file(output).await?;
+        let has_same_files =
+            !self.is_reset && self.born.files.is_empty() && self.older.is_unchanged();
         let base = self.base.clone();
         if let Some(base) = base.as_ref().filter(|it| has_same_files && it.columns == self.columns)
             && base.suits_currency(currency)
@@ -223,7 +175,7 @@ impl TableDraft {
         let before = base.as_ref().map(|base| &base.snapshot);
         let (mut kept, mut added) = (self.older.groups.clone(), self.older.take_moved());
         kept.iter_mut().for_each(|group| output.forget_lost_manifests(group));
-        added.append(&mut self.born);
+        added.append(&mut self.born.files);
         for file in &mut added {
             (file.added, file.first_row_id) = (output.stamp, self.next_row_id);
             self.next_row_id += file.rows();
@@ -317,14 +269,4 @@ impl TableDraft {
 
 pub fn directory(table: TableId) -> String {
     format!("lake/tables/{}/{}", table.database, table.oid)
-}
-
-fn by_stripe(batch: &Batch) -> Vec<Batch> {
-    let stripe = |address: &u64| HeapAddress::from_bits(*address).block / STRIPE_BLOCKS;
-    let mut start = 0;
-    let slice = |addresses: &[u64]| {
-        start += addresses.len();
-        batch.slice(start - addresses.len(), addresses.len())
-    };
-    batch.addresses.values().chunk_by(|a, b| stripe(a) == stripe(b)).map(slice).collect()
 }
