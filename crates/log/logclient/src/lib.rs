@@ -15,6 +15,7 @@ mod reader;
 mod replacing;
 mod roles;
 mod roll_calls;
+pub mod share;
 pub mod signpost;
 mod source;
 mod witnesses;

@@ -9,12 +9,17 @@ use node::{ClusterConfig, Role};
 use quorum::{Fetch, MemberId, Request, Seat, Time, Timing, Tip};
 use serde::{Deserialize, Serialize};
 
+use crate::share::Share;
+
 /// The largest frame is a segment's worth of log in front of a trimmed log's start.
 pub const PROTOCOL: wire::Protocol =
     wire::Protocol { name: "safekeeper", version: 2, frame_bytes_max: 17 << 20 };
 
 /// Adds the calls about a safekeeper's disk. Only they ask for it, so that commits go on while the safekeepers are upgraded in turn.
 pub const DISK_PROTOCOL: wire::Protocol = wire::Protocol { version: 3, ..PROTOCOL };
+
+/// Likewise adds reading a shard's share of the log.
+pub const SHARE_PROTOCOL: wire::Protocol = wire::Protocol { version: 4, ..PROTOCOL };
 
 /// After [`Call::MeantFor`], each call is a number. It is answered with that number and an optional [`quorum::Allegiance`].
 pub const ROLL_CALL_PROTOCOL: wire::Protocol =
@@ -41,6 +46,7 @@ impl Call {
     pub(crate) fn protocol(&self) -> wire::Protocol {
         match self {
             Call::Log(LogCall::SetAside { .. } | LogCall::Room) => DISK_PROTOCOL,
+            Call::Log(LogCall::ReadShare { .. }) => SHARE_PROTOCOL,
             _ => PROTOCOL,
         }
     }
@@ -60,6 +66,8 @@ pub enum LogCall {
     SetAside { takes_back: bool },
     /// Answered with [`Room`].
     Room,
+    /// As `Read`, but the answer may be [`Committed::Share`].
+    ReadShare { from: Lsn, share: Share },
 }
 
 /// Where in the log a safekeeper's disk will be nearly full, and full but for its reserve, unless it trims first.
@@ -88,6 +96,12 @@ pub enum Committed {
     },
     Trimmed {
         start: Lsn,
+    },
+    /// A whole run of records, as [`Share::pack`] makes it.
+    Share {
+        packed: Bytes,
+        term: Term,
+        commit: Lsn,
     },
 }
 

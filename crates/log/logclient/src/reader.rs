@@ -21,9 +21,14 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::protocol::{ANSWER_TIMEOUT, Call, Committed, LogCall};
+use crate::share::{Share, unpack};
 use crate::{Directory, Link};
 
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(20);
+
+/// A long answer on a slow link is no silence, and asking the others for it too would only slow the links further.
+const BULK_PATIENCE: u32 = 4;
+const BULK_PATIENCE_MAX: Duration = Duration::from_millis(200);
 
 /// This often all are asked at once, or one that is always a little sooner than that would never be left.
 const RACE_INTERVAL: Duration = Duration::from_secs(1);
@@ -36,6 +41,9 @@ const TRIMMED_AFTER: Duration = Duration::from_millis(200);
 
 /// The report is repeated, because a safekeeper that restarts forgets it.
 const ARCHIVE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// After a shorter chunk a reader is level with small transactions, whose records have nothing to leave out.
+const BULK_CHUNK_BYTES: usize = 64 << 10;
 
 const READ_AHEAD_CHUNKS_MAX: usize = 2;
 
@@ -76,6 +84,15 @@ pub struct LogReader {
 impl LogReader {
     /// `from` is the end of a record, or the start of the log.
     pub fn new(config: &NodeConfig, from: Lsn) -> LogReader {
+        LogReader::start(config, from, None)
+    }
+
+    /// Its records may lack what they do to any page that is not in the share.
+    pub fn of_share(config: &NodeConfig, from: Lsn, share: Share) -> LogReader {
+        LogReader::start(config, from, Some(share).filter(|it| it.shards > 1))
+    }
+
+    fn start(config: &NodeConfig, from: Lsn, share: Option<Share>) -> LogReader {
         let (sender, chunks) = mpsc::channel(READ_AHEAD_CHUNKS_MAX);
         let mut sources = Sources {
             directory: Directory::of(&config.cluster),
@@ -83,6 +100,9 @@ impl LogReader {
             idle: Vec::new(),
             asked: FuturesUnordered::new(),
             position: from,
+            share,
+            is_bulk: false,
+            took: Duration::ZERO,
             raced_at: Instant::now(),
         };
         sources.follow_directory();
@@ -126,12 +146,18 @@ struct Sources {
     idle: Vec<Link>,
     asked: FuturesUnordered<BoxFuture<'static, (Link, Answer)>>,
     position: Lsn,
+    share: Option<Share>,
+    is_bulk: bool,
+    /// How long the last chunk took to come.
+    took: Duration,
     raced_at: Instant,
 }
 
 impl Sources {
     async fn next(&mut self) -> Result<Chunk, Trimmed> {
-        let mut ask_others_at = Instant::now() + ASK_OTHERS_AFTER;
+        let patience = if self.is_bulk { self.took * BULK_PATIENCE } else { Duration::ZERO };
+        let began = Instant::now();
+        let mut ask_others_at = began + patience.clamp(ASK_OTHERS_AFTER, BULK_PATIENCE_MAX);
         let mut trimmed: Option<(Trimmed, Instant)> = None;
         self.ask_one();
         if self.raced_at.elapsed() > RACE_INTERVAL {
@@ -159,13 +185,16 @@ impl Sources {
                         chunk.bytes.slice(self.position.bytes_since(chunk.start) as usize..);
                     chunk.start = self.position;
                     self.position = chunk.end();
+                    self.is_bulk = chunk.bytes.len() >= BULK_CHUNK_BYTES;
+                    self.took = began.elapsed();
                     self.idle.push(link);
                     return Ok(chunk);
                 }
                 Answer::Trimmed(error) if error.wanted == self.position => {
                     trimmed.get_or_insert((error, Instant::now() + TRIMMED_AFTER));
                 }
-                Answer::Chunk(_) | Answer::Trimmed(_) | Answer::Nothing => {}
+                Answer::Nothing => self.is_bulk = false,
+                Answer::Chunk(_) | Answer::Trimmed(_) => {}
             }
             self.idle.insert(0, link);
         }
@@ -184,9 +213,9 @@ impl Sources {
 
     fn ask_one(&mut self) -> bool {
         let Some(mut link) = self.idle.pop() else { return false };
-        let from = self.position;
+        let (from, share) = (self.position, self.share.filter(|_| self.is_bulk));
         let asking = async move {
-            let answer = read(&mut link, from).await.unwrap_or(Answer::Nothing);
+            let answer = read(&mut link, from, share).await.unwrap_or(Answer::Nothing);
             (link, answer)
         };
         self.asked.push(asking.boxed());
@@ -194,14 +223,19 @@ impl Sources {
     }
 }
 
-async fn read(link: &mut Link, from: Lsn) -> Result<Answer> {
+async fn read(link: &mut Link, from: Lsn, share: Option<Share>) -> Result<Answer> {
     let mut earlier_pieces = BytesMut::new();
-    let mut answer = link.call(&Call::Log(LogCall::Read { from }), ANSWER_TIMEOUT).await?;
+    let call = share.map_or(LogCall::Read { from }, |share| LogCall::ReadShare { from, share });
+    let mut answer = link.call(&Call::Log(call), ANSWER_TIMEOUT).await?;
     loop {
         match answer {
             Committed::Nothing => return Ok(Answer::Nothing),
             Committed::Trimmed { start } => {
                 return Ok(Answer::Trimmed(Trimmed { wanted: from, start }));
+            }
+            Committed::Share { packed, term, commit } => {
+                let bytes = unpack(&packed).map_err(|error| link.failed(error))?;
+                return Ok(Answer::Chunk(Chunk { start: from, bytes, term, commit }));
             }
             Committed::Log { bytes, more: true, .. } => earlier_pieces.extend_from_slice(&bytes),
             Committed::Log { mut bytes, more: false, term, commit } => {

@@ -11,6 +11,7 @@ pub struct Metrics {
     pub sync_seconds: Histogram,
     pub syncs: IntCounter,
     pub written_bytes: IntCounter,
+    pub omitted_bytes: IntCounter,
     pub queued_events: IntGauge,
     pub retained_bytes: IntGauge,
     pub room_bytes: IntGauge,
@@ -35,6 +36,10 @@ fn register() -> prometheus::Result<Metrics> {
         written_bytes: register_int_counter!(
             "tidemark_safekeeper_written_bytes_total",
             "Log written to disk"
+        )?,
+        omitted_bytes: register_int_counter!(
+            "tidemark_safekeeper_omitted_bytes_total",
+            "Log that was not sent, since a shard needs only its share"
         )?,
         queued_events: register_int_gauge!(
             "tidemark_safekeeper_queued_events",

@@ -6,9 +6,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use base::{LogEnd, Lsn};
+use base::{ClusterId, LogEnd, Lsn};
 use bytes::Bytes;
-use logclient::protocol::{Call, Committed, DISK_PROTOCOL, LogCall, PROTOCOL, member_id};
+use logclient::protocol::{
+    Call, Committed, DISK_PROTOCOL, LogCall, PROTOCOL, SHARE_PROTOCOL, member_id,
+};
+use logclient::share::{PACKED_LOG_BYTES_MAX, Share};
 use node::NodeConfig;
 use quorum::{Address, Fetch, Fetched, MemberId, Offer, Request};
 use serde::Serialize;
@@ -22,6 +25,7 @@ use wire::{Credentials, Receiver, Sender};
 use crate::disk::{BATCH_BYTES, Records, Store, View};
 use crate::engine::Event;
 use crate::janitor::Chores;
+use crate::metrics::METRICS;
 use crate::roll_calls::Answerer;
 
 pub const QUEUED_REPLIES_MAX: usize = 1024;
@@ -32,6 +36,9 @@ const READ_WAIT: Duration = Duration::from_millis(500);
 /// Log that was only just written is in the kernel's cache, and is read without a change of thread.
 const CACHED_TAIL_BYTES: u64 = 256 << 10;
 
+/// Most of it is left out, so the round trip would cost more than the bytes.
+const SHARE_BATCH_BYTES: u64 = 2 * BATCH_BYTES;
+
 const MISDIRECTED_WAIT: Duration = Duration::from_secs(2);
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(100);
@@ -41,6 +48,7 @@ const IDLE_MAX: Duration = Duration::from_secs(600);
 
 pub struct Server {
     me: MemberId,
+    cluster: ClusterId,
     pub credentials: Credentials,
     ack_delay: Duration,
     store: Arc<Store>,
@@ -68,6 +76,7 @@ impl Server {
         let (me, connections) = (member_id(&config.name), AtomicU64::new(0));
         Arc::new(Server {
             me,
+            cluster: config.cluster.id,
             credentials,
             ack_delay,
             store,
@@ -84,7 +93,8 @@ impl Server {
             async move {
                 let Some(stream) = roll_calls.take(stream, &visitor).await else { return };
                 let handle = |sender, receiver| server.clone().connection(sender, receiver);
-                let (credentials, protocols) = (&server.credentials, [PROTOCOL, DISK_PROTOCOL]);
+                let (credentials, protocols) =
+                    (&server.credentials, [PROTOCOL, DISK_PROTOCOL, SHARE_PROTOCOL]);
                 wire::serve_one(stream, visitor, credentials, &protocols, &[], handle).await;
             }
         };
@@ -191,7 +201,10 @@ impl Server {
     ) -> Result<()> {
         loop {
             match call {
-                LogCall::Read { from } => self.answer_read(&mut sender, from).await?,
+                LogCall::Read { from } => self.answer_read(&mut sender, from, None).await?,
+                LogCall::ReadShare { from, share } => {
+                    self.answer_read(&mut sender, from, Some(share)).await?
+                }
                 LogCall::Fetch(fetch) => self.answer_fetch(&mut sender, fetch).await?,
                 LogCall::Archived(position) => {
                     self.chores.note_archived(position);
@@ -213,7 +226,12 @@ impl Server {
         }
     }
 
-    async fn answer_read(&self, sender: &mut Sender, from: Lsn) -> Result<()> {
+    async fn answer_read(
+        &self,
+        sender: &mut Sender,
+        from: Lsn,
+        share: Option<Share>,
+    ) -> Result<()> {
         timeout(READ_WAIT, self.store.views().wait_for(|view| view.readable() > from)).await.ok();
         let view = self.store.view();
         if from < view.start.end {
@@ -226,10 +244,17 @@ impl Server {
             commit: view.commit,
         };
         let from = LogEnd { end: from, last_record: Lsn::ZERO };
-        if !self.send_records(sender, &view, from, view.readable(), piece).await? {
-            sender.send(&Committed::Nothing).await?;
-        }
-        Ok(())
+        let enough = if share.is_some() { SHARE_BATCH_BYTES } else { BATCH_BYTES };
+        let reading = self.read_records(sender, &view, from, enough, view.readable(), &piece);
+        let Some(log) = reading.await? else { return Ok(sender.send(&Committed::Nothing).await?) };
+        let Some(share) = share.filter(|_| log.len() <= PACKED_LOG_BYTES_MAX) else {
+            return send_records(sender, from.end, log, piece).await;
+        };
+        let (term, cluster) = (view.history.tip(from.end + log.len() as u64).term, self.cluster);
+        let log_bytes = log.len();
+        let packed = spawn_blocking(move || share.pack(cluster, from.end, &log)).await??;
+        METRICS.omitted_bytes.inc_by(log_bytes.saturating_sub(packed.len()) as u64);
+        Ok(sender.send(&Committed::Share { packed, term, commit: view.commit }).await?)
     }
 
     async fn answer_fetch(&self, sender: &mut Sender, fetch: Fetch) -> Result<()> {
@@ -241,8 +266,9 @@ impl Server {
             let piece = |end: Lsn, bytes: Bytes, more| {
                 answer(Offer::Log { start: Lsn(end.0 - bytes.len() as u64), bytes, more })
             };
-            if self.send_records(sender, &view, fetch.from, until, piece).await? {
-                return Ok(());
+            let reading = self.read_records(sender, &view, fetch.from, BATCH_BYTES, until, &piece);
+            if let Some(log) = reading.await? {
+                return send_records(sender, fetch.from.end, log, piece).await;
             }
         } else if view.start.end <= until {
             let (store, start) = (self.store.clone(), view.start);
@@ -254,22 +280,22 @@ impl Server {
         Ok(sender.send(&answer(offer)).await?)
     }
 
-    /// Sends checked records, as pieces that are made from their end, their bytes and whether more
-    /// follow. Says whether there were any.
-    async fn send_records<T: Serialize>(
+    /// Gives checked records, if there are any. While that takes long it sends empty pieces.
+    async fn read_records<T: Serialize>(
         &self,
         sender: &mut Sender,
         view: &View,
         from: LogEnd,
+        enough_bytes: u64,
         until: Lsn,
         piece: impl Fn(Lsn, Bytes, bool) -> T,
-    ) -> Result<bool> {
+    ) -> Result<Option<Bytes>> {
         let until = until.min(view.checked);
         if from.end >= until {
-            return Ok(false);
+            return Ok(None);
         }
         let store = self.store.clone();
-        let read = move || store.read(from, from.end + BATCH_BYTES, until);
+        let read = move || store.read(from, from.end + enough_bytes, until);
         let read = if view.flushed.end.bytes_since(from.end) <= CACHED_TAIL_BYTES {
             read()
         } else {
@@ -282,19 +308,28 @@ impl Server {
             }
         };
         if self.store.view().generation != view.generation {
-            return Ok(false);
+            return Ok(None);
         }
-        let Ok(Records { mut bytes, .. }) = read else {
+        let Ok(Records { bytes, .. }) = read else {
             // Perhaps it is only the caller's position that is wrong. The janitor will know.
             self.chores.suspect_damage();
-            return Ok(false);
+            return Ok(None);
         };
-        let mut end = from.end;
-        while !bytes.is_empty() {
-            let next = bytes.split_to(bytes.len().min(2 * BATCH_BYTES as usize));
-            end = end + next.len() as u64;
-            sender.send(&piece(end, next, !bytes.is_empty())).await?;
-        }
-        Ok(true)
+        Ok(Some(bytes))
     }
+}
+
+/// As pieces that are made from their end, their bytes and whether more follow.
+async fn send_records<T: Serialize>(
+    sender: &mut Sender,
+    mut end: Lsn,
+    mut bytes: Bytes,
+    piece: impl Fn(Lsn, Bytes, bool) -> T,
+) -> Result<()> {
+    while !bytes.is_empty() {
+        let next = bytes.split_to(bytes.len().min(2 * BATCH_BYTES as usize));
+        end = end + next.len() as u64;
+        sender.send(&piece(end, next, !bytes.is_empty())).await?;
+    }
+    Ok(())
 }

@@ -7,7 +7,6 @@ mod holder;
 pub mod protocol;
 mod replicas;
 mod routes;
-mod stripe;
 
 use std::sync::Arc;
 
@@ -22,11 +21,11 @@ use pgformat::relation::{BlockNumber, RelFile, RelFork};
 use pgformat::state::Timestamp;
 
 pub use holder::{Held, Hold, Holder};
+pub use pgformat::stripe::{STRIPE_BLOCKS, Stripe};
 use protocol::{Answer, PAGES_PER_REQUEST_MAX, Question};
 pub use protocol::{Error, ReadAt};
 use replicas::Replicas;
 pub use routes::Routes;
-pub use stripe::{STRIPE_BLOCKS, Stripe};
 
 pub const PAGE_BYTES: usize = 8192;
 

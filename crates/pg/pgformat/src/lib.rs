@@ -12,6 +12,7 @@ pub mod redo;
 pub mod relation;
 mod sealed;
 pub mod state;
+pub mod stripe;
 pub mod toast;
 mod version;
 pub mod view;

@@ -21,6 +21,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use base::Lsn;
 use futures::TryStreamExt;
+use logclient::share::Share;
 use logclient::{Chunk, LogReader};
 use parking_lot::Mutex;
 
@@ -113,7 +114,9 @@ impl Ingest {
     }
 
     async fn feed_log(&self, has_last_copy: bool) {
-        let mut log = LogReader::new(&self.shard.config, self.shard.applied());
+        // In one life a replica only gives stripes up, so this has all that it will ever hold.
+        let share = Share { shard: self.shard.number, shards: self.shard.shards() };
+        let mut log = LogReader::of_share(&self.shard.config, self.shard.applied(), share);
         loop {
             match log.next().await {
                 Ok(chunk) => {
@@ -129,7 +132,7 @@ impl Ingest {
                 }
                 Err(trimmed) if has_last_copy => match self.insist_on_archive(trimmed.wanted).await
                 {
-                    Some(end) => log = LogReader::new(&self.shard.config, end),
+                    Some(end) => log = LogReader::of_share(&self.shard.config, end, share),
                     None => return self.shard.stranded.cancel(),
                 },
                 Err(trimmed) => return self.shard.rebuild(&trimmed.to_string()),

@@ -23,7 +23,7 @@ pub struct Image<'a> {
     pub(super) hole_offset: u16,
     pub(super) hole_bytes: u16,
     #[serde(with = "serde_bytes")]
-    pub(super) bytes: &'a [u8],
+    pub(crate) bytes: &'a [u8],
 }
 
 /// An image's bytes do not amount to a page.

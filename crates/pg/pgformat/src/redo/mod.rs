@@ -207,6 +207,13 @@ pub fn only_tidies(change: &[u8]) -> bool {
     matches!(postcard::from_bytes(change), Ok(Change::Heap(change)) if change.only_tidies())
 }
 
+/// Of the bytes that a record has for one page, the long ones that a [`Splitter`] only copies into that page's change.
+/// Whoever does not keep the page finds the same other changes, and the same effect, whatever these are.
+pub fn cargo<'a>(record: &Record<'_>, block: &BlockRef<'a>) -> [&'a [u8]; 2] {
+    let is_heap = matches!(record.rmgr, Rmgr::Heap | Rmgr::Heap2);
+    [block.image.map_or(&[], |image| image.bytes), if is_heap { block.data } else { &[] }]
+}
+
 /// Cuts records into changes. It reuses its buffers, so keep one for the whole log.
 #[derive(Debug, Default)]
 pub struct Splitter {

@@ -2,6 +2,7 @@
 //!
 //! What a record means is not known here.
 
+mod blank;
 mod encoder;
 mod scanner;
 
@@ -11,6 +12,7 @@ use crate::Version;
 use crate::record::Rmgr;
 
 pub use base::LogEnd;
+pub use blank::{blank, blank_record};
 pub use encoder::{Encoder, page_header};
 pub use scanner::{ScanError, Scanner};
 

@@ -6,10 +6,11 @@
 //!    what images cannot: the visibility map's implied changes, page LSNs, and all that
 //!    PostgreSQL's own masks hide.
 //!
-//! On the way, damaged copies of the records and pages must not make redo panic.
+//! On the way, no record may need what is blanked for a shard. And damaged copies of the records and pages must not make redo panic.
 //!
 //! Run with `--nocapture` to see how often each kind of record was exercised.
 
+mod blanks;
 mod coverage;
 mod handmade;
 mod mask;
@@ -82,6 +83,7 @@ fn check(version: Version, workload: &str, settings: &str) -> Result<Coverage> {
     let log = primary.run(workload)?;
     let mut vandal = Vandal::default();
     log.for_each_record(|raw| {
+        blanks::check(raw)?;
         vandal.redo_damaged_copies(raw, &replay);
         replay.redo_and_check(&Record::parse(raw)?)
     })?;

@@ -5,8 +5,9 @@
 use std::fmt;
 use std::ops::{Range, RangeInclusive};
 
-use pgformat::relation::{BlockNumber, PageId, RelFork};
 use serde::{Deserialize, Serialize};
+
+use crate::relation::{BlockNumber, PageId, RelFork};
 
 /// 64 MB of pages.
 pub const STRIPE_BLOCKS: BlockNumber = 8192;
