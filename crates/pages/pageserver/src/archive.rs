@@ -27,7 +27,7 @@ use tokio::time::timeout;
 use crate::remote::{Root, manifest_path};
 use crate::restore::Restores;
 use crate::sealed::unseal_manifest;
-pub(crate) use history::compare;
+pub(crate) use history::{Compared, compare};
 pub use history::{check_history, upload};
 pub use tail::tail;
 
@@ -36,11 +36,18 @@ pub(crate) const DIRECTORY: &str = "log";
 /// Names the format.
 const SUFFIX: &str = ".v1.zst";
 
+/// Another history has a run with the same ends as one of this length only if it has the same records.
+const LONG_RUN_BYTES: usize = 8 << 20;
+
 const COMPRESSION_LEVEL: i32 = 1;
 
 /// A run is held in memory while it is sent or read, so these bound the memory.
 const UPLOADS_MAX: usize = 4;
 pub(crate) const DOWNLOADS_MAX: usize = 8;
+
+/// One reader has one request under way, and is slower than a load. Each stretch ends with a short run. See journal 396.
+const READERS_MAX: usize = 3;
+const RUNS_PER_STRETCH_MIN: u64 = 3;
 
 /// With those that have been sent, and wait for their names.
 const UNFINISHED_MAX: usize = 4 * UPLOADS_MAX;
@@ -114,33 +121,61 @@ pub(crate) async fn copy(
 }
 
 /// `put` is given the run's room in memory too, and drops it when it no longer holds the bytes.
+/// Before that, `note_bare` is told of a long run that has no commit.
+/// `seams` are ends of records, in order, from which further readers may begin.
 pub(crate) async fn upload_with<F: Future<Output = Result<()>>>(
     config: &NodeConfig,
     range: Range<Lsn>,
+    seams: &[Lsn],
+    note_bare: impl Fn(&Run),
     put: impl Fn(Path, Vec<u8>, OwnedSemaphorePermit) -> F,
 ) -> Result<()> {
     let run_bytes_max = crate::memory::Shares::of(&config.cluster).archived_run;
     let memory = &Arc::new(Semaphore::new(UPLOADS_MAX));
-    let next_run = |(mut reader, start): (LogReader, Lsn)| async move {
+    let next_run = |(mut reader, Range { start, end: last }): (LogReader, Range<Lsn>)| async move {
         let room = memory.clone().acquire_owned().await?;
         let mut log = Vec::new();
-        let left = range.end.bytes_since(start);
+        let left = last.bytes_since(start);
         while (log.len() as u64) < left.min(run_bytes_max) {
             log.extend(&reader.next().await?.bytes[..]);
         }
         log.truncate(left as usize);
         let run = Run::new(config.cluster.epoch, start..start + log.len() as u64);
         let end = run.range.end;
-        anyhow::Ok((start < end).then_some(((run, log, room), (reader, end))))
+        anyhow::Ok((start < end).then_some(((run, log, room), (reader, end..last))))
     };
-    let put = &put;
+    let (put, note_bare, cluster) = (&put, &note_bare, config.cluster.id);
     let upload = |(run, log, room): (Run, Vec<u8>, OwnedSemaphorePermit)| async move {
-        let compressed = crate::chores::block(move || compress(&log));
-        put(run.path, compressed.await??, room).await
+        let start = run.range.start;
+        let is_bare = move |log: &[u8]| {
+            log.len() >= LONG_RUN_BYTES && !history::has_commit(cluster, start, log)
+        };
+        let (is_bare, compressed) =
+            crate::chores::block(move || (is_bare(&log), compress(&log))).await?;
+        if is_bare {
+            note_bare(&run);
+        }
+        put(run.path, compressed?, room).await
     };
-    let reader = LogReader::new(config, range.start);
-    let runs = futures::stream::try_unfold((reader, range.start), next_run);
-    runs.try_for_each_concurrent(UNFINISHED_MAX, upload).await
+    let upload_all = |stretch: Range<Lsn>| {
+        let reader = LogReader::new(config, stretch.start);
+        let runs = futures::stream::try_unfold((reader, stretch), next_run);
+        runs.try_for_each_concurrent(UNFINISHED_MAX, upload)
+    };
+    let stretches = stretches(range, seams, RUNS_PER_STRETCH_MIN * run_bytes_max);
+    futures::stream::iter(stretches).map(Ok).try_for_each_concurrent(READERS_MAX, upload_all).await
+}
+
+/// Cuts the range at those seams that leave nothing shorter than `bytes_min`.
+fn stretches(range: Range<Lsn>, seams: &[Lsn], bytes_min: u64) -> Vec<Range<Lsn>> {
+    let (mut all, mut start) = (Vec::new(), range.start);
+    for &seam in seams {
+        if start + bytes_min <= seam && seam + bytes_min <= range.end {
+            all.push(std::mem::replace(&mut start, seam)..seam);
+        }
+    }
+    all.push(start..range.end);
+    all
 }
 
 fn compress(log: &[u8]) -> std::io::Result<Vec<u8>> {
@@ -309,6 +344,17 @@ async fn write_into_segment(dir: &std::path::Path, at: Lsn, bytes: &[u8]) -> std
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn stretches_cover_the_range_and_none_is_short() {
+        let ends = |seams: &[u64]| {
+            let all =
+                stretches(Lsn(100)..Lsn(200), &Vec::from_iter(seams.iter().map(|it| Lsn(*it))), 20);
+            Vec::from_iter(all.iter().map(|it| (it.start.0, it.end.0)))
+        };
+        assert_eq!(ends(&[]), [(100, 200)]);
+        assert_eq!(ends(&[50, 110, 120, 130, 170, 190, 300]), [(100, 120), (120, 170), (170, 200)]);
+    }
 
     #[test]
     fn stray_and_overlapping_runs_are_left_out() {

@@ -4,6 +4,7 @@ mod bounds;
 mod cold;
 mod damage;
 mod last_copies;
+mod loads;
 mod losses;
 mod merges;
 mod misses;

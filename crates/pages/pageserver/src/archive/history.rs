@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use backon::Retryable;
-use base::{LogEnd, Lsn, OtherHistory};
+use base::{ClusterId, LogEnd, Lsn, OtherHistory};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use logclient::{LogReader, Trimmed};
@@ -91,7 +91,7 @@ pub async fn upload(config: &NodeConfig, range: Range<Lsn>, end: Lsn) -> Result<
         let written = attempt.retry(retry::pauses()).when(may_pass).await;
         written.with_context(|| format!("cannot write {path} in the bucket"))
     };
-    upload_with(config, range, put).await
+    upload_with(config, range, &[], |_| {}, put).await
 }
 
 /// For those that have no manifest of their own by which to know the bucket. Fails if the last of its
@@ -115,12 +115,12 @@ pub async fn check_history(
     };
     let last = Vec::from_iter(runs.iter().take(DOWNLOADS_MAX).take_while(fits));
     let proofs = try_join_all(last.iter().map(|run| compare(&**store, config, run, end))).await?;
-    if proofs.contains(&true) {
+    if proofs.contains(&Compared::Ours) {
         return Ok(());
     }
     let manifest = first_manifest(store.clone()).await?;
     for run in runs[last.len()..].iter().filter(|run| run.range.end > manifest.position) {
-        if compare(&**store, config, run, end).await? {
+        if compare(&**store, config, run, end).await? == Compared::Ours {
             return Ok(());
         }
     }
@@ -128,18 +128,26 @@ pub async fn check_history(
     if manifest.position <= end { check_manifest(config, &manifest, end).await } else { Ok(()) }
 }
 
-/// Fails if the run differs from the safekeepers' log before `end`. True if it has a commit there.
+#[derive(PartialEq)]
+pub(crate) enum Compared {
+    /// It is damaged, or has expired.
+    Unread,
+    /// It has no commit, so it may be of any history that has the same records.
+    Bare,
+    Ours,
+}
+
+/// Fails if the run differs from the safekeepers' log before `end`.
 pub(crate) async fn compare(
     store: &dyn ObjectStore,
     config: &NodeConfig,
     run: &Run,
     end: Lsn,
-) -> Result<bool> {
+) -> Result<Compared> {
     let theirs = match run.read(store).await {
         Ok(log) => log,
         Err(error) => match error.downcast_ref() {
-            // It is damaged, or has expired.
-            None | Some(object_store::Error::NotFound { .. }) => return Ok(false),
+            None | Some(object_store::Error::NotFound { .. }) => return Ok(Compared::Unread),
             Some(_) => return Err(error),
         },
     };
@@ -154,13 +162,17 @@ pub(crate) async fn compare(
         is_same = from_the_start => is_same,
     };
     ensure!(is_same, run.of_another_history());
-    Ok(has_commit(config, range.start, &theirs[..range.end.bytes_since(range.start) as usize]))
+    let compared = &theirs[..range.end.bytes_since(range.start) as usize];
+    Ok(if has_commit(config.cluster.id, range.start, compared) {
+        Compared::Ours
+    } else {
+        Compared::Bare
+    })
 }
 
 /// Two histories can write the same records at the same positions, but for the stamps of commits.
-fn has_commit(config: &NodeConfig, start: Lsn, mut log: &[u8]) -> bool {
-    let mut scanner =
-        Scanner::new(config.cluster.id, LogEnd { end: start, last_record: Lsn::ZERO });
+pub(super) fn has_commit(cluster: ClusterId, start: Lsn, mut log: &[u8]) -> bool {
+    let mut scanner = Scanner::new(cluster, LogEnd { end: start, last_record: Lsn::ZERO });
     while let Ok(Some(record)) = scanner.next(&mut log) {
         if record.is_commit() {
             return true;

@@ -24,8 +24,9 @@ use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use parking_lot::Mutex;
 
+use super::lineage::ComparedRuns;
 use super::lists::{List, ListId, Root};
-use crate::archive::TaggedRun;
+use crate::archive::Run;
 use crate::health::Health;
 use crate::layer::LayerId;
 use crate::manifest::{Generation, Manifest, Published};
@@ -51,8 +52,9 @@ pub struct Bucket {
     outside: Option<Arc<Versions>>,
     /// Those of [`super::staged::Staged`] that are still to be copied.
     pub(super) staged: Arc<Mutex<HashSet<Path>>>,
-    /// The run that last showed the log beyond the manifest to be ours, with its tag.
-    pub(super) proven_run: Arc<tokio::sync::Mutex<Option<TaggedRun>>>,
+    pub(super) compared_runs: Arc<tokio::sync::Mutex<ComparedRuns>>,
+    /// The long ones without a commit that this process has written beyond the manifest.
+    pub(super) own_bare_runs: Arc<Mutex<Vec<Run>>>,
     pub(super) shard: u32,
     pub(super) health: Arc<Health>,
     /// Each shard's manifest as it was last seen. Only what differs from it is transferred.
@@ -124,13 +126,14 @@ enum Found {
 
 impl Bucket {
     pub fn new(store: Arc<dyn ObjectStore>, shard: u32, health: Arc<Health>) -> Bucket {
-        let (staged, proven_run, known) = Default::default();
+        let (staged, compared_runs, own_bare_runs, known) = Default::default();
         Bucket {
             without_retries: store.clone(),
             store,
             outside: None,
             staged,
-            proven_run,
+            compared_runs,
+            own_bare_runs,
             shard,
             health,
             known,

@@ -17,7 +17,7 @@ use pgformat::wal::{SEGMENT_BYTES, Scanner};
 use tokio::time::{sleep, timeout};
 
 use super::POLL_INTERVAL;
-use crate::archive;
+use crate::archive::{self, Compared, TaggedRun};
 use crate::health::Concern;
 use crate::layer::{Layer, LayerKind};
 use crate::ledger::Landmark;
@@ -141,6 +141,14 @@ async fn compare(shard: &Arc<Shard>, manifest: &Manifest) -> Result<Option<bool>
     Ok((from == position).then_some(true))
 }
 
+/// Of those beyond the manifest, with their tags.
+#[derive(Default)]
+pub struct ComparedRuns {
+    /// The one that last showed that log to be ours.
+    proof: Option<TaggedRun>,
+    bare: Vec<TaggedRun>,
+}
+
 /// Compares the runs that the bucket has beyond a manifest with the safekeepers' log. Only the first
 /// shard writes what two histories with equal manifests could differ in.
 pub async fn check_log_beyond(shard: &Shard, published: Lsn) -> Result<()> {
@@ -151,11 +159,18 @@ pub async fn check_log_beyond(shard: &Shard, published: Lsn) -> Result<()> {
     let listed =
         bucket.until_answered(|| archive::list_from(bucket.store(), epoch, published)).await;
     // One run with a commit of ours is proof enough, so a long round's are not all read back.
-    let mut proof = bucket.proven_run.lock().await;
+    let ComparedRuns { proof, bare } = &mut *bucket.compared_runs.lock().await;
+    bare.retain(|(run, _)| run.range.start >= published);
+    bucket.own_bare_runs.lock().retain(|run| run.range.start >= published);
     if proof.as_ref().is_some_and(|it| listed.contains(it)) {
         return Ok(());
     }
     for (run, tag) in listed {
+        // A long statement has no commit for many runs, and each of them takes a look.
+        let is_compared = tag.is_some() && bare.iter().any(|it| it.0 == run && it.1 == tag);
+        if is_compared || bucket.own_bare_runs.lock().contains(&run) {
+            continue;
+        }
         let compare = async {
             // It was committed before it was archived, so only another history's log can be shorter.
             let end = logclient::committed_position(&shard.config.cluster);
@@ -169,11 +184,12 @@ pub async fn check_log_beyond(shard: &Shard, published: Lsn) -> Result<()> {
             never = blame_silent_safekeepers(shard) => match never {},
         };
         match compared {
-            Ok(true) => {
+            Ok(Compared::Ours) => {
                 *proof = Some((run, tag));
                 break;
             }
-            Ok(false) => {}
+            Ok(Compared::Bare) => bare.push((run, tag)),
+            Ok(Compared::Unread) => {}
             Err(error) => {
                 shard.health.report(Concern::Upload, format!("cannot upload: {error:#}"));
                 return Err(error);

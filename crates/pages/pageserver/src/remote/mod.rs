@@ -526,7 +526,9 @@ async fn write_records(shard: &Shard) -> Result<()> {
 /// Runs count without a manifest, so none may be put in a bucket that another history has gone on in.
 async fn archive_log(shard: &Shard, range: Range<Lsn>) -> Result<()> {
     let put = |path, bytes: Vec<u8>, room| own::write(shard, path, bytes.into(), room);
-    archive::upload_with(&shard.config, range, put).await
+    let note_bare = |run: &archive::Run| shard.bucket.own_bare_runs.lock().push(run.clone());
+    let seams = Vec::from_iter(shard.layers().own_changes().map(|layer| layer.span.end));
+    archive::upload_with(&shard.config, range, &seams, note_bare, put).await
 }
 
 pub fn check_fit(manifest: &Manifest, cluster: &ClusterConfig) -> Result<()> {

@@ -110,7 +110,7 @@ async fn fill(shard: &Shard, gap: Range<Lsn>, damaged: Option<&Run>) -> Result<b
         stale.lock().take_if(|stale| *stale == path);
         Ok(())
     };
-    match archive::upload_with(&shard.config, gap, put).await {
+    match archive::upload_with(&shard.config, gap, &[], |_| {}, put).await {
         Err(error) if error.is::<logclient::Trimmed>() => return Ok(false),
         outcome => outcome?,
     }
