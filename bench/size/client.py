@@ -14,9 +14,10 @@ from typing import Any
 from kit import BUCKET, S3_PORT, Plan
 
 HEAP_SESSIONS = 4
+TURN_BYTES = 256 * 8192
 INDEXES = ["booking_pkey", "booking_customer_id_created_at_idx", "booking_sailing_id_idx"]
 FUNCTIONS = {
-    "write_heap": (", regclass, int, int", "void"),
+    "write_heap": (", regclass, int, int, int", "void"),
     "write_map": (", regclass", "void"),
     "write_index": (", regclass", "void"),
     "sold_teu": ("", "bigint[]"),
@@ -62,25 +63,34 @@ class Client:
         say("founded")
 
     def write_pages(self, bookings: int) -> None:
-        """Replaces Kestrel's bookings, by `pages.c`."""
-        self.tidemark("bench", "--load-only", "--reload", "--bookings", "1")
-        url, history = self.status()["oltp_url"], f"{bookings}, '{datetime.now(UTC)}'"
+        """Replaces Kestrel's bookings, by `pages.c`. If that is interrupted, the next call goes on."""
+        url, begun = self.status()["oltp_url"], self.dir / "history"
 
-        def sql(statement: str) -> None:
-            subprocess.run(["psql", url, "-XqAt", "-o/dev/null", "-vON_ERROR_STOP=1", "-c", statement], check=True)
+        def sql(statement: str) -> str:
+            answer = subprocess.check_output(["psql", url, "-XqAt", "-vON_ERROR_STOP=1", "-c", statement], text=True)
             say(statement[:100])
+            return answer
 
+        if not begun.exists():
+            self.tidemark("bench", "--load-only", "--reload", "--bookings", "1")
+            sql("TRUNCATE booking")
+            begun.write_text(f"{bookings}, '{datetime.now(UTC)}'")
+        history = begun.read_text()
+        if not history.startswith(f"{bookings},"):
+            raise SystemExit(f"Another count was interrupted: see {begun}")
         for name, (more, result) in FUNCTIONS.items():
             sql(f"CREATE OR REPLACE FUNCTION {name}(bigint, timestamptz{more}) RETURNS {result} AS '{self.kit}/pages.so' LANGUAGE c")
-        sql("TRUNCATE booking")
-        statements = [f"SELECT write_heap({history}, 'booking', {n}, {HEAP_SESSIONS})" for n in range(HEAP_SESSIONS)]
+        # Each session may have left a hole.
+        turn = max(0, int(sql("SELECT pg_relation_size('booking')")) // TURN_BYTES - 2 * HEAP_SESSIONS)
+        statements = [f"SELECT write_heap({history}, 'booking', {n}, {HEAP_SESSIONS}, {turn})" for n in range(HEAP_SESSIONS)]
         statements += [f"SELECT write_index({history}, '{name}')" for name in INDEXES]
         statements.append(f"""UPDATE sailing SET booked_teu = sold.teu FROM unnest(sold_teu({history}))
                               WITH ORDINALITY sold (teu, id) WHERE sold.id = sailing.id""")
         with ThreadPoolExecutor(len(statements)) as sessions:
             list(sessions.map(sql, statements))
-        sql(f"SELECT write_map({history}, 'booking')")
-        sql(f"ALTER TABLE booking ALTER id RESTART {bookings + 1}; DROP FUNCTION {', '.join(FUNCTIONS)}")
+        finish = f"ALTER TABLE booking ALTER id RESTART {bookings + 1}"
+        sql(f"SELECT write_map({history}, 'booking'); {finish}; DROP FUNCTION {', '.join(FUNCTIONS)}")
+        begun.unlink()
         sql("VACUUM (FREEZE, ANALYZE) sailing")
         sql("ANALYZE booking")
 

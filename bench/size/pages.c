@@ -2,7 +2,8 @@
  * Writes the pages of Kestrel's `booking` and of its indexes into the log, as a load, a vacuum and three index builds
  * would have left them. It is for machines that have no room to sort, and proves nothing about COPY. See journal 393.
  *
- * A row follows from its id, and so does its address. The table must be empty, and nobody may use it meanwhile.
+ * A row follows from its id, and so does its address. So a call that was interrupted can be repeated.
+ * The table must have been empty, and nobody may use it meanwhile.
  */
 #include "postgres.h"
 
@@ -156,7 +157,7 @@ static void make_heap_page(Relation table, BlockNumber block, Page page)
     }
 }
 
-/* write_heap(bookings, end, table, session, sessions). The sessions run side by side, and extend the table in turn. */
+/* write_heap(bookings, end, table, session, sessions, first_turn). The sessions run side by side, and extend the table in turn. */
 PG_FUNCTION_INFO_V1(write_heap);
 Datum write_heap(PG_FUNCTION_ARGS)
 {
@@ -165,7 +166,7 @@ Datum write_heap(PG_FUNCTION_ARGS)
     MemoryContext scratch = new_scratch();
 
     read_history(fcinfo);
-    for (BlockNumber first = PG_GETARG_INT32(3) * PAGES_PER_TURN; first < heap_blocks(); first += PG_GETARG_INT32(4) * PAGES_PER_TURN) {
+    for (BlockNumber first = (PG_GETARG_INT32(5) + PG_GETARG_INT32(3)) * PAGES_PER_TURN; first < heap_blocks(); first += PG_GETARG_INT32(4) * PAGES_PER_TURN) {
         BlockNumber count = Min(PAGES_PER_TURN, heap_blocks() - first);
 
         for (BlockNumber i = 0; i < count; i++) {
@@ -214,6 +215,8 @@ typedef struct {
     BTScanInsert key;
     uint32 level;
     BlockNumber first_block, block;
+    /* An earlier call has written so many. */
+    BlockNumber written_blocks;
     Page page;
     /* Each page's lower bound, with the link to it. */
     List *pivots;
@@ -261,7 +264,9 @@ static void end_page(Tree *tree, IndexTuple high_key)
     links->btpo_next = high_key == NULL ? P_NONE : tree->block + 1;
     links->btpo_level = tree->level;
     links->btpo_flags = (tree->level == 0 ? BTP_LEAF : 0) | (is_first && high_key == NULL ? BTP_ROOT : 0);
-    append_page(tree->index, MAIN_FORKNUM, tree->block++, tree->page);
+    if (tree->block >= tree->written_blocks)
+        append_page(tree->index, MAIN_FORKNUM, tree->block, tree->page);
+    tree->block++;
 }
 
 static bool has_room(Tree *tree, IndexTuple entry, int fill_factor)
@@ -375,6 +380,7 @@ Datum write_index(PG_FUNCTION_ARGS)
                  .page = (Page) TYPEALIGN(BLCKSZ, palloc(2 * BLCKSZ)), .lasting = CurrentMemoryContext, .scratch = new_scratch()};
 
     read_history(fcinfo);
+    tree.written_blocks = RelationGetNumberOfBlocks(index);
     begin_level(&tree);
     if (strcmp(column, "customer_id") == 0)
         add_in_order_of(&tree, customer_of, CUSTOMERS);
