@@ -235,6 +235,7 @@ impl<'a> Session<'a> {
             return None;
         }
         let workers = &self.gateway.workers;
+        workers.note_arrival();
         let better = workers.better_than_this().filter(|it| seat.change_to(&workers.all[*it].pool));
         let worker = &workers.all[better.unwrap_or_else(workers::number)];
         let queued = worker.enqueue();

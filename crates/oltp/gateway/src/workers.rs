@@ -17,9 +17,10 @@ use std::task::Poll;
 use std::time::Duration;
 
 use node::NodeConfig;
-use node::cores::{self, Division};
+use node::cores::{self, Claim, Division};
 use tokio::runtime::{self, Handle};
-use tokio::time::sleep;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
 
 use crate::backend::Dialer;
 use crate::metrics;
@@ -40,6 +41,9 @@ const BUSY_REQUESTS_MIN: usize = 40;
 const BRISK_REQUESTS_MIN: usize = 200;
 /// A claim outlasts a lull of so many reviews.
 const CLAIM_REVIEWS: u32 = 15;
+/// Transactions that arrive at that pace for this part of a review are a *rush*, which claims the cores until the next.
+/// Otherwise every turn of every worker would begin in a backend of its own, and each must first be warmed. See journal 380.
+const RUSH_SHARE: u32 = 10;
 
 /// A session looks at so many other workers, and moves if one's queue is shorter by the margin.
 const CHOICES: usize = 3;
@@ -108,6 +112,11 @@ pub struct Workers {
     requests: AtomicUsize,
     /// Zero unless the cores are divided.
     guest_handicap: AtomicUsize,
+    /// Counted only while the cores could be divided and are not. `arrived` is told of each `rush_size`.
+    arrivals: AtomicUsize,
+    rush_size: Option<usize>,
+    arrived: Notify,
+    rush: Notify,
 }
 
 type Task = Pin<Box<dyn Future<Output = Option<()>> + Send>>;
@@ -139,6 +148,10 @@ impl Workers {
             all: places.into_iter().map(start).collect::<io::Result<_>>()?,
             requests: AtomicUsize::new(0),
             guest_handicap: AtomicUsize::new(0),
+            arrivals: AtomicUsize::new(0),
+            rush_size: division.as_ref().map(|it| requests_to_claim(it) / RUSH_SHARE as usize),
+            arrived: Notify::new(),
+            rush: Notify::new(),
         });
         for (number, worker) in workers.all.iter().enumerate() {
             worker.handle.spawn(workers.clone().keep_placed(number));
@@ -161,6 +174,16 @@ impl Workers {
         }));
     }
 
+    /// A transaction is about to queue.
+    pub fn note_arrival(&self) {
+        if let Some(size) = self.rush_size
+            && self.guest_handicap.load(Relaxed) == 0
+            && self.arrivals.fetch_add(1, Relaxed) + 1 == size
+        {
+            self.arrived.notify_one();
+        }
+    }
+
     /// A worker where a request would begin clearly sooner than at this one.
     pub fn better_than_this(&self) -> Option<usize> {
         let handicap = self.guest_handicap.load(Relaxed);
@@ -175,15 +198,19 @@ impl Workers {
     }
 
     async fn keep_placed(self: Arc<Self>, number: usize) {
-        let Worker { pool, core, .. } = &self.all[number];
+        let Worker { pool, core, is_guest, .. } = &self.all[number];
         NUMBER.set(number);
         CORE.set(*core);
         let Some(core) = *core else { return };
         let (anywhere, own, mut was_busy) = (cores::allowed(), [core], false);
         loop {
-            sleep(REVIEW_EVERY).await;
-            let requests = REQUESTS.take();
-            self.requests.fetch_add(requests, Relaxed);
+            let requests = tokio::select! {
+                () = sleep(REVIEW_EVERY) => {
+                    self.requests.fetch_add(REQUESTS.get(), Relaxed);
+                    REQUESTS.take()
+                }
+                () = self.rush.notified(), if !is_guest => BRISK_REQUESTS_MIN,
+            };
             // On a core that others use too, all the queue would wait while the one backend does.
             let is_divided = self.guest_handicap.load(Relaxed) > 0;
             pool.runner.set_brisk(requests >= BRISK_REQUESTS_MIN && is_divided);
@@ -195,10 +222,17 @@ impl Workers {
     }
 
     async fn claim_while_busy(self: Arc<Self>, division: Division) {
-        let enough = BRISK_REQUESTS_MIN * division.transactions.len();
+        let enough = requests_to_claim(&division);
         let (mut claim, mut calm_reviews, mut saturated_reviews) = (None, 0u32, 0u32);
         loop {
-            sleep(REVIEW_EVERY).await;
+            tokio::select! {
+                () = sleep(REVIEW_EVERY) => {}
+                () = self.claim_in_a_rush(&division, &mut claim), if claim.is_none() => {
+                    // By then each worker has counted a whole review.
+                    sleep(REVIEW_EVERY * 3 / 2).await;
+                    calm_reviews = CLAIM_REVIEWS;
+                }
+            }
             let requests = self.requests.swap(0, Relaxed);
             calm_reviews = if requests < enough / 2 { calm_reviews.saturating_add(1) } else { 0 };
             if requests >= enough && claim.is_none() {
@@ -215,6 +249,24 @@ impl Workers {
             metrics::CORES_DIVIDED.set(claim.is_some().into());
         }
     }
+
+    async fn claim_in_a_rush(&self, division: &Division, claim: &mut Option<Claim>) {
+        while claim.is_none() {
+            self.arrivals.store(0, Relaxed);
+            let began = Instant::now();
+            self.arrived.notified().await;
+            let is_whole = Some(self.arrivals.load(Relaxed)) >= self.rush_size;
+            if is_whole && began.elapsed() <= REVIEW_EVERY / RUSH_SHARE {
+                *claim = division.claim();
+            }
+        }
+        self.guest_handicap.store(CLOSED, Relaxed);
+        self.rush.notify_waiters();
+    }
+}
+
+fn requests_to_claim(division: &Division) -> usize {
+    BRISK_REQUESTS_MIN * division.transactions.len()
 }
 
 /// Returns on that worker's thread. Nothing else of the task may be under way.
