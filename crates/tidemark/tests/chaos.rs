@@ -108,6 +108,12 @@ mod with_probes {
         replay(8).await;
     }
 
+    /// Each fault that may hit a read replica, and then failovers and a hidden rollback.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn read_replicas() {
+        replay(418).await;
+    }
+
     /// From two to four to eight, and no node's file ever says so.
     #[tokio::test(flavor = "multi_thread")]
     async fn splits_of_the_shards() {
