@@ -202,6 +202,7 @@ impl UpOptions {
             (Role::Pageserver, shards * replicas),
             (Role::Store, u32::from(self.store.is_none())),
             (Role::Query, self.query_nodes.unwrap_or(1)),
+            (Role::ReadReplica, self.read_replicas.unwrap_or(0)),
         ] {
             members.extend((0..count).map(|index| Member {
                 name: format!("{role}-{}", index + 1),

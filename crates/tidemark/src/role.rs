@@ -86,7 +86,9 @@ async fn serve(role: Role, config: NodeConfig, takes_over: bool) -> Result<()> {
             let predecessor = takes_over.then(|| gateway::Predecessor::find(&config)).flatten();
             gateway::run(config, dashboard, predecessor, crate::interruption()?).await
         }
-        Role::ReadReplica => replica::run(config, pageserver::archive::tail).await,
+        Role::ReadReplica => {
+            replica::run(config, pageserver::archive::tail, crate::interruption()?).await
+        }
         Role::Query => query::run(config, crate::interruption).await,
     }
 }

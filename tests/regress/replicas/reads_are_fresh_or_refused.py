@@ -3,6 +3,7 @@
 import contextlib
 import signal
 import time
+from pathlib import Path
 
 import psycopg
 from replicas import (
@@ -19,6 +20,7 @@ from replicas import (
     same,
     signal_all,
     status,
+    tm,
     until,
 )
 
@@ -98,6 +100,39 @@ def without_a_majority_only_available_answers() -> None:
     same(one(db, "SELECT n FROM beat"), -1)
     signal_all(signal.SIGCONT, *safekeepers)
     until("writes go on", lambda: primary().execute("UPDATE beat SET n = 0"))
+
+
+def a_read_does_not_wait_for_log_that_is_given_up() -> None:
+    """It has heard of an end that only one safekeeper has."""
+    db, watcher, writer = replica(), replica("tidemark.read_at=available"), primary()
+    alone, second, third = (it["name"] for it in nodes("safekeeper"))
+    primaries, before = nodes("primary"), one(writer, "SELECT pg_current_wal_lsn() - '0/0'")
+    signal_all(signal.SIGKILL, *nodes("safekeeper")[1:])
+    writer.pgconn.send_query(b"SELECT pg_logical_emit_message(true, 'lost', repeat('x', 2000000))")
+    until("one has it", lambda: sum(it.read_bytes().count(b"x") for it in Path(nodes("safekeeper")[0]["dir"]).glob("wal/0*")) > 2_000_000)
+    signal_all(signal.SIGKILL, *primaries)
+    tm("node", "start", second)
+    reading = background.submit(one, db, "SELECT n FROM beat")
+    until("it waits", lambda: one(watcher, "SELECT count(*) FROM pg_stat_activity WHERE pid = %s AND wait_event_type = 'Extension'", db.info.backend_pid))
+    time.sleep(1)
+    tm("node", "stop", alone)
+    for name in [third, *(it["name"] for it in primaries)]:
+        tm("node", "start", name)
+    same(reading.result(), 0)
+    tm("node", "start", alone)
+    assert until("it leads", lambda: one(primary(), "SELECT pg_current_wal_lsn() - '0/0'")) < before + 2_000_000, "it was not given up"
+
+
+def a_read_behind_a_rewrite_sees_its_rows() -> None:
+    owner, db, watcher = primary(), replica(), replica()
+    owner.execute("CREATE TABLE rewritten AS SELECT 1 n")
+    for n, prepare in [(2, False), (3, True)]:
+        owner.execute(f"BEGIN; TRUNCATE rewritten; INSERT INTO rewritten VALUES ({n})")
+        primary().execute("UPDATE beat SET n = 0")
+        reading = background.submit(db.execute, "TABLE rewritten", prepare=prepare)
+        until("it waits", lambda: one(watcher, "SELECT count(*) FROM pg_locks WHERE NOT granted"))
+        owner.execute("COMMIT")
+        same(reading.result().fetchall(), [(n,)])
 
 
 def rights_are_todays() -> None:
@@ -180,6 +215,8 @@ run(
     drivers_find_the_standby,
     a_replica_that_is_behind_refuses,
     without_a_majority_only_available_answers,
+    a_read_does_not_wait_for_log_that_is_given_up,
+    a_read_behind_a_rewrite_sees_its_rows,
     rights_are_todays,
     settings_follow_the_primarys,
     the_primary_keeps_rows_for_a_query,

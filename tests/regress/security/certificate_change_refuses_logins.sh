@@ -15,11 +15,11 @@ issue() { local key=(-newkey "$4") use=basicConstraints=critical,CA:false
     [ "$2" = root ] || cat "$2.pem" >>"$1.pem"; } 2>/dev/null
 issue middle root 99 ec; issue old root 9 ec; issue new middle 90 rsa:2048 -sha384; issue third root 90 ec -sigopt rsa_padding_mode:pss -sha512; issue past root 0 ec
 give() { { tm up --detach --tls-certificate "$1" --tls-key "$2" >/dev/null; } 2>&1; }
-up --postgres "${POSTGRES:-15}" --pageserver-memory 2GB --query-memory 1GB --tls-on-loopback --tls-certificate old.pem --tls-key old.key
+up --postgres "${POSTGRES:-15}" --pageserver-memory 2GB --query-memory 1GB --read-replicas 1 --tls-on-loopback --tls-certificate old.pem --tls-key old.key
 find_doors
 log_in() { local door; for door in "${DOORS[@]}"; do
     q "${OLTP/:${DOORS[0]}\//:$door/}?sslmode=verify-full&sslrootcert=$DIR/root.pem&channel_binding=require" -c "" 2>&1 || return; done; }
-shown() { local door; for door in "${DOORS[@]}"; do
+shown() { local door; for door in "${DOORS[@]:0:4}"; do
     openssl s_client -starttls postgres -connect "127.0.0.1:$door" </dev/null 2>/dev/null | sed -n 's/^subject=CN *= *//p'; done | xargs; }
 # shellcheck disable=SC2053
 says() { for _ in {1..300}; do [[ $(tm status) == $1 ]] && return; sleep 0.1; done; bad "the status is not $1: $(tm status | tail -n 4)"; }

@@ -5,7 +5,7 @@
 # Promised: a pg_hba.conf holds at every port, by the client's own address, without a restart, and never against the cluster itself.
 # The control: before there are rules, all are let in.
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/doors.sh"
-up --postgres "${POSTGRES:-15}" --set wal_level=logical --pageserver-memory 2GB --query-memory 1GB
+up --postgres "${POSTGRES:-15}" --read-replicas 1 --set wal_level=logical --pageserver-memory 2GB --query-memory 1GB
 q "$OLTP" -c "CREATE ROLE staff; CREATE ROLE team NOINHERIT IN ROLE staff; CREATE ROLE ann LOGIN REPLICATION PASSWORD 'p' IN ROLE team;
     CREATE ROLE bob LOGIN SUPERUSER PASSWORD 'p'" -c "CREATE DATABASE shop" || exit 2
 find_doors; relay 2; relay 3

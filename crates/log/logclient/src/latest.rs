@@ -44,8 +44,29 @@ struct Rounds {
     position: Lsn,
 }
 
+/// For a node that follows the committed log, and so sees for itself when a position has been committed.
+pub struct BoundRounds(CommitRounds);
+
+impl BoundRounds {
+    pub fn start(cluster: &ClusterConfig) -> BoundRounds {
+        BoundRounds(CommitRounds::answering(cluster, |latest, _| latest.bound()))
+    }
+
+    /// No commit that was acknowledged before this call ends later. After a failover the log may stay short of it.
+    pub async fn bound(&self) -> Lsn {
+        self.0.committed_position().await
+    }
+}
+
+/// Ends a round, given what is known and the committed position if that is.
+type Verdict = fn(&LatestPosition, Option<Lsn>) -> Option<Lsn>;
+
 impl CommitRounds {
     pub fn start(cluster: &ClusterConfig) -> CommitRounds {
+        CommitRounds::answering(cluster, |_, committed| committed)
+    }
+
+    fn answering(cluster: &ClusterConfig, verdict: Verdict) -> CommitRounds {
         let (rounds, open) = (watch::Sender::default(), watch::Sender::new(None));
         let (reporter, reports) = mpsc::channel(QUEUED_REPORTS_MAX);
         let (directory, opened, mut tasks) =
@@ -53,7 +74,7 @@ impl CommitRounds {
         tasks.spawn(directory.clone().with_each(move |link| {
             poll(directory.clone(), link, opened.clone(), reporter.clone())
         }));
-        tasks.spawn(run_rounds(rounds.clone(), open, reports));
+        tasks.spawn(run_rounds(rounds.clone(), open, reports, verdict));
         CommitRounds { rounds, _tasks: tasks }
     }
 
@@ -75,6 +96,7 @@ async fn run_rounds(
     rounds: watch::Sender<Rounds>,
     open: watch::Sender<Option<u64>>,
     mut reports: mpsc::Receiver<(MemberId, Report)>,
+    verdict: Verdict,
 ) {
     let mut requests = rounds.subscribe();
     for round in 1.. {
@@ -85,9 +107,11 @@ async fn run_rounds(
         let position = loop {
             let Some((member, report)) = reports.recv().await else { return };
             // A safekeeper that was paused answers a round that is long over.
-            if report.token == round
-                && let Some(position) = latest.add(member, report)
-            {
+            if report.token != round {
+                continue;
+            }
+            let committed = latest.add(member, report);
+            if let Some(position) = verdict(&latest, committed) {
                 break position;
             }
         };

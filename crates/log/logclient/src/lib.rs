@@ -22,7 +22,7 @@ mod witnesses;
 
 pub use change::Change;
 pub use directory::{Census, Directory};
-pub use latest::{CommitRounds, committed_position};
+pub use latest::{BoundRounds, CommitRounds, committed_position};
 pub use leader::{Leader, Progress, campaign, campaign_with};
 pub use link::Link;
 pub use messenger::Messenger;

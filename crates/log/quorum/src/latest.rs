@@ -33,6 +33,11 @@ impl LatestPosition {
         (self.committed >= self.goal?).then_some(self.committed.end)
     }
 
+    /// No commit that was acknowledged before the question ends later. It is known sooner than the answer, and may never be committed.
+    pub fn bound(&self) -> Option<Lsn> {
+        Some(self.goal?.max(self.committed).end)
+    }
+
     /// It holds all that was acknowledged, as in an election.
     fn greatest_log_of_majority(&self) -> Option<Tip> {
         let report =

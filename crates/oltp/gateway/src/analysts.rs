@@ -14,6 +14,7 @@ use node::lobby::{self, Visitor};
 use node::roster::{self, Roll};
 use node::{Caller, ClusterConfig, NodeConfig, Role, Stream};
 use parking_lot::Mutex;
+use shim::pooling::{GATEWAY_FOR_LOGIN, GATEWAY_PARAMETER};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional_with_sizes};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -147,8 +148,11 @@ impl Analysts {
             let text = "this gateway takes only encrypted connections; use sslmode=require";
             fatal(protocol::INVALID_AUTHORIZATION, text)
         } else {
-            let voucher = Caller::on(&client, peer).voucher(&self.cluster.secret);
-            let ours = format!("{VOUCHER_PARAMETER}\0{voucher}\0");
+            let caller = Caller::on(&client, peer);
+            let ours = match self.role {
+                Role::ReadReplica => format!("{GATEWAY_PARAMETER}\0{GATEWAY_FOR_LOGIN} {caller}\0"),
+                _ => format!("{VOUCHER_PARAMETER}\0{}\0", caller.voucher(&self.cluster.secret)),
+            };
             let packet = Packet { body: [ours.as_bytes(), &packet.body].concat(), ..packet };
             let mut tried = Vec::new();
             while let Some((address, _counted)) = self.choose(&tried) {
@@ -161,7 +165,10 @@ impl Analysts {
                     continue;
                 };
                 let mut session = Session { client, node, address, _counted };
-                return session.log_in(reply).await.map(|is_in| is_in.then_some(session));
+                return session
+                    .log_in(reply, &self.dialer)
+                    .await
+                    .map(|is_in| is_in.then_some(session));
             }
             let node = if self.role == Role::Query { "query node" } else { "read replica" };
             fatal(protocol::CANNOT_CONNECT_NOW, &format!("no {node} answers"))
@@ -221,15 +228,19 @@ impl Analysts {
 
 impl Session {
     /// Passes messages to and fro until the node has decided, so that a stranger stays in the lobby.
-    async fn log_in(&mut self, mut message: Vec<u8>) -> io::Result<bool> {
+    async fn log_in(&mut self, mut message: Vec<u8>, dialer: &Dialer) -> io::Result<bool> {
         const SASL: u8 = 10;
         const SASL_FINAL: u8 = 12;
-        if matches!(message[..], [b'R', _, _, _, _, _, _, _, SASL, ..])
-            && !self.client.is_encrypted()
-        {
-            message = protocol::offer_without_binding().into();
-        }
         loop {
+            if let Some(proof) = dialer.answer_replica(&message) {
+                pass(&proof, &mut self.node).await?;
+                message = read_message(&mut self.node).await?;
+            }
+            if matches!(message[..], [b'R', _, _, _, _, _, _, _, SASL, ..])
+                && !self.client.is_encrypted()
+            {
+                message = protocol::offer_without_binding().into();
+            }
             pass(&message, &mut self.client).await?;
             match message[..] {
                 _ if message == AUTHENTICATION_OK => return Ok(true),

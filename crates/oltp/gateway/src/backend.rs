@@ -234,6 +234,15 @@ impl Dialer {
         Ok((backend, Report::parse(&report)?.identity()?))
     }
 
+    /// The answer, if this is a read replica's challenge. That names no term, so the proof opens no primary.
+    pub fn answer_replica(&self, message: &[u8]) -> Option<BytesMut> {
+        let body = message.get(HEADER_BYTES..).filter(|_| message[0] == b'R')?;
+        let challenge = body.strip_prefix(&GATEWAY_CHALLENGE.to_be_bytes())?;
+        challenge
+            .starts_with(&[0; TERM_BYTES])
+            .then(|| protocol::message(b'p', &self.prove(challenge)))
+    }
+
     fn prove(&self, challenge: &[u8]) -> Vec<u8> {
         let mac = Hmac::<sha2::Sha256>::new_from_slice(self.key.reveal().as_bytes());
         let mac = mac.expect("a key may have any length").chain_update(challenge);

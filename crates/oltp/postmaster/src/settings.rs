@@ -289,7 +289,8 @@ impl Settings {
         let mut settings = Settings::for_primary(&cluster.postgres, address)?
             .with_status_caches(version)?
             .with_tls(&cluster.tls)
-            .with_rules(&cluster.hba);
+            .with_rules(&cluster.hba)
+            .with_gateway(&cluster.secret);
         settings.adjustable.insert(0, (REPLICA_DELAY.0.into(), REPLICA_DELAY.1.into()));
         settings.pinned.extend(PINNED_IN_REPLICA.iter().map(|&(name, it)| (name, it.to_owned())));
         if version == Version::V18 {

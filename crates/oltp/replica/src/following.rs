@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use base::Lsn;
-use logclient::{CommitRounds, LogSource, RolesLease};
-use node::{State, Status};
+use logclient::{BoundRounds, LogSource, RolesLease};
+use node::{ClusterConfig, State, Status};
 use pageclient::{Hold, PageClient};
 use shim::Channel;
 use tokio::sync::watch;
@@ -93,7 +93,7 @@ impl Replica {
                 report();
             }
         };
-        let answering = answer_rounds(self.rounds.clone(), channel.clone());
+        let answering = answer_rounds(self.config.cluster.clone(), channel.clone());
         let answering = AbortOnDropHandle::new(self.log_thread.spawn(answering));
         let told = channel.clone();
         let lease = RolesLease::telling(move |end, date| told.set_rights_until(end, date));
@@ -101,14 +101,14 @@ impl Replica {
         tokio::select! {
             outcome = answering => outcome?,
             outcome = self.probe(channel, lag) => outcome,
-            never = lease.keep(&self.config, latest) => match never {},
+            () = lease.keep_until(&self.config, latest, self.stop.cancelled()) => bail!("it is stopped"),
             never = reporting => never,
         }
     }
 
     /// Returns once the replay has all that was acknowledged before this call.
     async fn catch_up(&self, channel: &Channel) -> Result<Lsn> {
-        let position = committed_beyond_replay(&self.rounds, channel).await?;
+        let position = beyond_replay(self.rounds.committed_position(), channel).await?;
         until_replayed(channel, position).await;
         Ok(position)
     }
@@ -169,19 +169,19 @@ async fn feed(mut log: LogSource, channel: &Channel) -> Result<Infallible> {
 }
 
 /// All requests that have come since the last round began share the next.
-async fn answer_rounds(rounds: Arc<CommitRounds>, channel: Arc<Channel>) -> Result<Infallible> {
-    let doorbell = channel.doorbell()?;
+async fn answer_rounds(cluster: ClusterConfig, channel: Arc<Channel>) -> Result<Infallible> {
+    let (doorbell, rounds) = (channel.doorbell()?, BoundRounds::start(&cluster));
     loop {
         doorbell.rung(false).await?;
         channel.take_round().ok_or_else(|| anyhow!("a round was rung for, and is not wanted"))?;
-        channel.finish_round(committed_beyond_replay(&rounds, &channel).await?);
+        channel.finish_round(beyond_replay(rounds.bound(), &channel).await?);
         metrics::ROUNDS.inc();
     }
 }
 
-async fn committed_beyond_replay(rounds: &CommitRounds, channel: &Channel) -> Result<Lsn> {
+async fn beyond_replay(round: impl Future<Output = Lsn>, channel: &Channel) -> Result<Lsn> {
     let replayed = channel.replayed();
-    let committed = rounds.committed_position().await;
+    let committed = round.await;
     ensure!(
         committed >= replayed,
         "it has replayed up to {replayed}, which the safekeepers' log lacks"

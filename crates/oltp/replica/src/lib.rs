@@ -18,6 +18,7 @@ use pageclient::Holder;
 use postmaster::Directory;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
 const PAUSE_AFTER_FAILED_BOOT: Duration = Duration::from_millis(500);
 
@@ -26,13 +27,18 @@ struct Replica {
     config: NodeConfig,
     archive: Archive,
     holder: Holder,
-    rounds: std::sync::Arc<CommitRounds>,
+    rounds: CommitRounds,
     /// All that a read waits for runs there, so that it never queues behind page reads.
     log_thread: Handle,
     status: watch::Sender<Status>,
+    stop: CancellationToken,
 }
 
-pub async fn run(config: NodeConfig, archive: Archive) -> Result<()> {
+pub async fn run(
+    config: NodeConfig,
+    archive: Archive,
+    interruption: impl Future<Output = ()>,
+) -> Result<()> {
     let cluster = &config.cluster;
     postmaster::settings::check(&cluster.postgres.settings)?;
     shim::check_imports(&Postgres::of(cluster.id)?)?;
@@ -48,27 +54,42 @@ pub async fn run(config: NodeConfig, archive: Archive) -> Result<()> {
     // Opened here, so that its work stays off the log's thread.
     let _safekeepers = logclient::Directory::of(cluster);
     let log_thread = log_thread()?;
-    let rounds = {
-        let _there = log_thread.enter();
-        CommitRounds::start(cluster).into()
+    let (rounds, holder) = (CommitRounds::start(cluster), Holder::start(cluster));
+    let stop = CancellationToken::new();
+    let replica = Replica { config, archive, holder, rounds, log_thread, status, stop };
+    let stopping = async {
+        interruption.await;
+        replica.stop.cancel();
+        // One that serves has a lease to return first.
+        replica.status.subscribe().wait_for(|it| it.state != State::Up).await.ok();
     };
-    let holder = Holder::start(cluster);
-    let replica = Replica { config, archive, holder, rounds, log_thread, status };
-    let mut is_wary = false;
-    loop {
-        let problem = match replica.boot(is_wary).await {
-            Ok(incarnation) => {
-                is_wary = false;
-                format!("its PostgreSQL starts again: {:#}", replica.follow(incarnation).await)
+    tokio::select! {
+        () = replica.keep_running() => Ok(()),
+        () = stopping => Ok(()),
+    }
+}
+
+impl Replica {
+    async fn keep_running(&self) {
+        let mut is_wary = false;
+        loop {
+            let problem = match self.boot(is_wary).await {
+                Ok(incarnation) => {
+                    is_wary = false;
+                    format!("its PostgreSQL starts again: {:#}", self.follow(incarnation).await)
+                }
+                Err(error) => {
+                    is_wary = !is_wary && error.is::<postmaster::StartError>();
+                    tokio::time::sleep(PAUSE_AFTER_FAILED_BOOT).await;
+                    format!("could not boot: {error:#}")
+                }
+            };
+            if self.stop.is_cancelled() {
+                return;
             }
-            Err(error) => {
-                is_wary = !is_wary && error.is::<postmaster::StartError>();
-                tokio::time::sleep(PAUSE_AFTER_FAILED_BOOT).await;
-                format!("could not boot: {error:#}")
-            }
-        };
-        tracing::warn!("{problem}");
-        replica.status.send_replace(starting(Some(problem)));
+            tracing::warn!("{problem}");
+            self.status.send_replace(starting(Some(problem)));
+        }
     }
 }
 

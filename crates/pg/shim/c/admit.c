@@ -187,8 +187,8 @@ static const char *caller_in(const char *purpose)
 static void on_authentication(Port *port, int status)
 {
     const char *purpose = take_parameter(port, GATEWAY_PARAMETER);
-    const char *core = purpose ? take_parameter(port, GATEWAY_CORE_PARAMETER) : NULL;
-    bool is_for_pool = purpose != NULL && strcmp(purpose, GATEWAY_FOR_POOL) == 0;
+    const char *core = purpose && !channel->replica ? take_parameter(port, GATEWAY_CORE_PARAMETER) : NULL;
+    bool is_for_pool = purpose != NULL && strcmp(purpose, GATEWAY_FOR_POOL) == 0 && !channel->replica;
     const char *detail = NULL;
     char *verifier;
 
@@ -200,6 +200,9 @@ static void on_authentication(Port *port, int status)
         lobby_admit();
     peer_begin(port);
     clients_begin(purpose != NULL ? caller_in(purpose) : NULL);
+    /* To a read replica it only says who its client is, and then passes bytes on. */
+    if (channel->replica)
+        purpose = NULL;
     if (core != NULL)
         take_particulars(core);
     if (purpose != NULL && strcmp(purpose, GATEWAY_FOR_CONTROL) == 0) {

@@ -287,7 +287,7 @@ static ssize_t write_pages(int fd, const char *pages, size_t length, off_t offse
     if (is_copy && replay_is_copying())
         return resize_placeholder(fd, end) ?: (ssize_t) length;
     /* An extension can be refused with no harm, where a changed page has to go somewhere. */
-    if (end > size && !disk_admits_pages(length))
+    if (end > size && !channel->replica && !disk_admits_pages(length))
         return fail(ENOSPC);
     if (size == 0 && first_page.block == 0 && !note_new_file(first_page))
         return fail(ENOMEM);

@@ -72,13 +72,20 @@ static uint64 next_sleep_ns(uint64 deadline_ns)
     return Min(deadline_ns - now, LOOK_EVERY_NS);
 }
 
-static bool await_round(uint64 deadline_ns)
+/* One that has begun may have been told of less than this client has seen acknowledged. */
+static uint64 ask_for_round(void)
 {
-    /* One that has begun may have been told of less than this client has seen acknowledged. */
     const uint64 round = channel->rounds_begun + 1;
 
     raise_to(&channel->rounds_wanted, round);
     ring_doorbell(DOORBELL_FOR_ROUND);
+    return round;
+}
+
+static bool await_round(uint64 deadline_ns)
+{
+    const uint64 round = ask_for_round();
+
     for (uint64 over, sleep_ns; (over = channel->rounds_over) < round; wait_for_change_within(&channel->rounds_over, over, sleep_ns)) {
         if ((sleep_ns = next_sleep_ns(deadline_ns)) == 0)
             return false;
@@ -86,11 +93,21 @@ static bool await_round(uint64 deadline_ns)
     return true;
 }
 
-static bool await_replay(XLogRecPtr position, uint64 deadline_ns)
+/* A failover may give up the end of the log that a round has found. What any later round finds is enough too. */
+static bool await_replay(uint64 deadline_ns)
 {
-    for (uint64 sleep_ns; channel->replayed < position; replay_has_reached(position, sleep_ns)) {
+    XLogRecPtr position = channel->latest;
+
+    for (uint64 asked_ns = now_ns(CLOCK_MONOTONIC), sleep_ns; channel->replayed < position; replay_has_reached(position, sleep_ns)) {
+        const XLogRecPtr later = channel->latest;
+
         if ((sleep_ns = next_sleep_ns(deadline_ns)) == 0)
             return false;
+        position = Min(position, later);
+        if (now_ns(CLOCK_MONOTONIC) - asked_ns >= LOOK_EVERY_NS) {
+            asked_ns = now_ns(CLOCK_MONOTONIC);
+            ask_for_round();
+        }
     }
     return true;
 }
@@ -101,7 +118,7 @@ static void await_latest(int wait_ms)
     const uint64 began_ns = now_ns(CLOCK_MONOTONIC), deadline_ns = began_ns + (is_timed ? StatementTimeout : wait_ms) * MS_IN_NS;
 
     pgstat_report_wait_start(PG_WAIT_EXTENSION);
-    state = !await_round(deadline_ns) ? NO_ROUND : !await_replay(channel->latest, deadline_ns) ? BEHIND : FRESH;
+    state = !await_round(deadline_ns) ? NO_ROUND : !await_replay(deadline_ns) ? BEHIND : FRESH;
     pgstat_report_wait_end();
     if (state != FRESH && (QueryCancelPending || is_timed))
         state = QueryCancelPending ? CANCELLED : TIMED_OUT;
