@@ -6,6 +6,7 @@
  */
 #include "replica.h"
 
+#include "access/xact.h"
 #include "catalog/objectaccess.h"
 #include "executor/executor.h"
 #include "libpq/libpq.h"
@@ -43,6 +44,10 @@ static int read_at, max_wait_ms;
 /* Of the last request. */
 static enum { FRESH, UNTRIED, NO_ROUND, BEHIND, CANCELLED, TIMED_OUT } state;
 static bool has_rights;
+
+/* The last transaction that has kept a snapshot, and whether the request that took it lacked commits. */
+static LocalTransactionId keeper;
+static bool is_kept_stale;
 
 static bool is_admitted;
 static const PQcommMethods *plain_methods;
@@ -124,16 +129,29 @@ static void await_latest(int wait_ms)
         state = QueryCancelPending ? CANCELLED : TIMED_OUT;
 }
 
+/* Before the state changes. A request takes its transaction's snapshot before it can be refused, and a savepoint outlasts the refusal. */
+static void note_kept_snapshot(void)
+{
+    if (FirstSnapshotSet && IsolationUsesXactSnapshot() && keeper != local_transaction_of(MyProc)) {
+        keeper = local_transaction_of(MyProc);
+        is_kept_stale = state != FRESH;
+    }
+}
+
 static bool may_read(Choice choice)
 {
-    return state == FRESH || (choice == AVAILABLE && has_rights);
+    if (choice == AVAILABLE)
+        return state == FRESH || has_rights;
+    return state == FRESH && !(is_kept_stale && FirstSnapshotSet && keeper == local_transaction_of(MyProc));
 }
 
 /* Also when the setting changes between two statements of one request. */
 static void wait_if_needed(int choice, void *unused pg_attribute_unused())
 {
-    if (state == UNTRIED && !may_read(choice))
-        await_latest(max_wait_ms);
+    if (state != UNTRIED || may_read(choice))
+        return;
+    note_kept_snapshot();
+    await_latest(max_wait_ms);
 }
 
 static bool begins_with_any(const char *text, size_t length, const char *const *starts, size_t count)
@@ -195,6 +213,7 @@ void freshness_note_input(const char *bytes, size_t length)
         return;
     /* One that is here already was for an earlier request. */
     QueryCancelPending = false;
+    note_kept_snapshot();
     has_rights = is_lease_held();
     state = is_one_whole && is_blind(bytes, length) ? FRESH : UNTRIED;
     wait_if_needed(read_at, NULL);
@@ -202,12 +221,16 @@ void freshness_note_input(const char *bytes, size_t length)
 
 static int refusal_code(void)
 {
+    if (state == FRESH)
+        return ERRCODE_T_R_SERIALIZATION_FAILURE;
     return state == CANCELLED || state == TIMED_OUT ? ERRCODE_QUERY_CANCELED : ERRCODE_CANNOT_CONNECT_NOW;
 }
 
 static const char *refusal_text(void)
 {
     switch (state) {
+    case FRESH:
+        return "this transaction has a snapshot that may lack the latest commits, and must begin again";
     case CANCELLED:
         return "canceling statement due to user request";
     case TIMED_OUT:
