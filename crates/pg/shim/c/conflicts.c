@@ -20,6 +20,7 @@
 /* A replay that has not been level for so many delays waits only for that part of one, so that it catches up. */
 #define HURRY_AFTER_DELAYS 10
 
+#define UNHEEDED_MS_MAX 2000
 #define WAIT_US 100
 #define WAITS_PER_SIGNAL 50
 
@@ -118,6 +119,20 @@ static TransactionId xmin_of_new_snapshot(void)
     return snapshot.xmin;
 }
 
+/* A backend within one long call heeds no cancel, and cannot be ended alone. A boot is over sooner than the others' waits. */
+static void end_if_unheeded(bool is_anyone_cancelled, uint64 now_ms)
+{
+    static XLogRecPtr stuck_at;
+    static uint64 since_ms;
+
+    if (!is_anyone_cancelled || channel->replayed != stuck_at || replay_under_way() <= stuck_at) {
+        stuck_at = channel->replayed;
+        since_ms = now_ms;
+    } else if (now_ms - since_ms > UNHEEDED_MS_MAX) {
+        end_incarnation("a query is in the way of the replay, and heeds no cancel");
+    }
+}
+
 /* For the unpinner. A snapshot that is taken during this look is no older than the unpinner's own. */
 void conflicts_watch(void)
 {
@@ -129,6 +144,7 @@ void conflicts_watch(void)
     const uint64 now_ms = now_ns(CLOCK_MONOTONIC) / 1000000;
     const XLogRecPtr position = channel->replayed;
     TransactionId needed = xmin_of_new_snapshot(), overdue = InvalidTransactionId;
+    bool is_anyone_cancelled = false;
 
     seen = seen ?: palloc0(MaxBackends * sizeof(*seen));
     for (int number = 0; number < MaxBackends; number++) {
@@ -136,6 +152,7 @@ void conflicts_watch(void)
         const TransactionId xmin = process->xmin;
         int64 age_ms;
 
+        is_anyone_cancelled |= process->recoveryConflictPending && local_transaction_of(process) != InvalidLocalTransactionId;
         if (seen[number].xmin != xmin || seen[number].transaction != local_transaction_of(process))
             seen[number] = (__typeof__(*seen)) {xmin, local_transaction_of(process), now_ms};
         if (!TransactionIdIsValid(xmin))
@@ -145,6 +162,7 @@ void conflicts_watch(void)
         else if (max_standby_streaming_delay >= 0 && age_ms >= max_standby_streaming_delay && TransactionIdFollows(xmin, overdue))
             overdue = xmin;
     }
+    end_if_unheeded(is_anyone_cancelled, now_ms);
     *overdue_xmin = overdue;
     channel->replicas_xmin = needed;
     channel->replicas_xmin_at = position;

@@ -204,6 +204,13 @@ static bool begins_a_message(const char *bytes, size_t length, bool *is_one_whol
     return begins;
 }
 
+/* A block that has its locks already would go on with its plans and rights. PostgreSQL does this during a read too, for a catch-up. */
+static void heed_catalogs(void)
+{
+    if (IsTransactionState())
+        AcceptInvalidationMessages();
+}
+
 /* For the client's bytes, in the clear. */
 void freshness_note_input(const char *bytes, size_t length)
 {
@@ -217,6 +224,7 @@ void freshness_note_input(const char *bytes, size_t length)
     has_rights = is_lease_held();
     state = is_one_whole && is_blind(bytes, length) ? FRESH : UNTRIED;
     wait_if_needed(read_at, NULL);
+    heed_catalogs();
 }
 
 static int refusal_code(void)
@@ -277,15 +285,33 @@ static void on_analysis(ParseState *parser, Query *query, JumbleState *jumble)
 static void on_executor_start(QueryDesc *query, int flags)
 {
     require_reading();
+    rebuilds_check_query(query);
     (next_start_hook ? next_start_hook : standard_ExecutorStart)(query, flags);
+}
+
+/* An export in recovery leaves out all running transactions if their subtransactions overflow. Their rows would be marked as aborted. */
+static void check_imported_snapshot(void)
+{
+    if (GetTransactionSnapshot()->suboverflowed)
+        ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE), errmsg("a read replica cannot import this snapshot"),
+                errdetail("A transaction with many subtransactions was open on the primary."));
 }
 
 static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree, ProcessUtilityContext context,
                        ParamListInfo parameters, QueryEnvironment *environment, DestReceiver *destination,
                        QueryCompletion *completion)
 {
+    const VariableSetStmt *set = (VariableSetStmt *) plan->utilityStmt;
+    const bool is_set = IsA(set, VariableSetStmt), is_import = is_set && set->kind == VAR_SET_MULTI && strcmp(set->name, "TRANSACTION SNAPSHOT") == 0;
+
     require_for(plan->utilityStmt);
+    rebuilds_check_utility(plan->utilityStmt);
     next_utility_hook(plan, text, read_only_tree, context, parameters, environment, destination, completion);
+    if (!is_set)
+        return;
+    if (is_import)
+        check_imported_snapshot();
+    heed_catalogs();
 }
 
 /* A function call of the protocol, as for large objects, meets no other hook. */

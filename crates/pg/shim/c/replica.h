@@ -6,6 +6,9 @@
 
 #include "access/xlogreader.h"
 
+struct Node;
+struct QueryDesc;
+
 #pragma GCC visibility push(hidden)
 
 /* replay.c */
@@ -37,6 +40,10 @@ void conflicts_watch(void);
 
 /* feedback.c */
 void feedback_watch(void);
+
+/* rebuilds.c */
+void rebuilds_check_query(struct QueryDesc *query);
+void rebuilds_check_utility(struct Node *statement);
 
 /* freshness.c */
 void freshness_init(void);

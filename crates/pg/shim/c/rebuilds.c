@@ -1,0 +1,73 @@
+/*
+ * On a read replica, refuses a table or an index that is newer than the query's snapshot.
+ *
+ * A rewrite or a build leaves out the rows that no snapshot of the primary's needs, and logs nothing that would cancel a query here.
+ */
+#include "replica.h"
+
+#include "access/htup_details.h"
+#include "access/parallel.h"
+#include "access/transam.h"
+#include "catalog/namespace.h"
+#include "executor/execdesc.h"
+#include "utils/lsyscache.h"
+#include "utils/rel.h"
+#include "utils/snapmgr.h"
+#include "utils/syscache.h"
+
+/* A cached row is never frozen, so its id may be of an earlier lap. */
+static bool is_newer(int cache, Oid id, Snapshot snapshot)
+{
+    const HeapTuple row = SearchSysCache1(cache, ObjectIdGetDatum(id));
+    TransactionId writer;
+
+    if (row == NULL)
+        return false;
+    writer = HeapTupleHeaderGetXmin(row->t_data);
+    ReleaseSysCache(row);
+    return TransactionIdFollowsOrEquals(writer, snapshot->xmin) && TransactionIdPrecedes(writer, ReadNextTransactionId()) &&
+           XidInMVCCSnapshot(writer, snapshot);
+}
+
+static void check_table(Oid id, Snapshot snapshot)
+{
+    const Relation table = RelationIdGetRelation(id);
+    bool has_changed;
+    List *indexes;
+    ListCell *it;
+
+    if (table == NULL)
+        return;
+    indexes = RelationGetIndexList(table);
+    RelationClose(table);
+    has_changed = is_newer(RELOID, id, snapshot);
+    foreach (it, indexes)
+        has_changed |= is_newer(RELOID, lfirst_oid(it), snapshot) || is_newer(INDEXRELID, lfirst_oid(it), snapshot);
+    list_free(indexes);
+    if (has_changed)
+        ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE), errmsg("canceling statement due to conflict with recovery"),
+                errdetail("\"%s\" or one of its indexes has changed since the snapshot was taken.", get_rel_name(id)));
+}
+
+void rebuilds_check_query(QueryDesc *query)
+{
+    ListCell *it;
+
+    if (query->snapshot == InvalidSnapshot || !IsMVCCSnapshot(query->snapshot) || IsParallelWorker())
+        return;
+    foreach (it, query->plannedstmt->rtable) {
+        const RangeTblEntry *entry = lfirst(it);
+
+        if (entry->rtekind == RTE_RELATION && (entry->relkind == RELKIND_RELATION || entry->relkind == RELKIND_MATVIEW))
+            check_table(entry->relid, query->snapshot);
+    }
+}
+
+/* A table is copied with no executor. */
+void rebuilds_check_utility(Node *statement)
+{
+    const CopyStmt *copy = (CopyStmt *) statement;
+
+    if (IsA(statement, CopyStmt) && copy->relation != NULL && !copy->is_from)
+        check_table(RangeVarGetRelid(copy->relation, AccessShareLock, false), GetActiveSnapshot());
+}
