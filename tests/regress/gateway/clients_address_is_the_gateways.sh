@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/doors.sh"
 up --postgres "${POSTGRES:-15}" --read-replicas 1 --own-backends 1 --pool-size 2 --set "log_line_prefix=<%h %r> " --pageserver-memory 2GB --query-memory 1GB
 find_doors; relay 2; relay 3
-from() { echo "${OLTP/:${DOORS[0]}\//:$(($1 * 10000 + DOORS[$2]))/}"; }
+from() { echo "${OLTP/:${DOORS[0]}\//:$(($1 * 5000 + DOORS[$2]))/}"; }
 [ "$(q "$(from 2 3)" -c "SELECT host(inet_client_addr())")" = 127.0.0.2 ] || exit 2
 cat >"$DIR/each" <<'SQL'
 SELECT inet_client_port() AS port \gset

@@ -13,7 +13,7 @@ find_doors; relay 2; relay 3
 # shellcheck disable=SC2053
 expect() { local door said
     for door in ${AT:-${DOORS[*]}}; do
-        said=$(q "postgresql://$2:p@127.0.0.1:$(($4 * 10000 + door))/$3?sslmode=$5${6:-}" -c "SELECT 'in'" 2>&1)
+        said=$(q "postgresql://$2:p@127.0.0.1:$(($4 * 5000 + door))/$3?sslmode=$5${6:-}" -c "SELECT 'in'" 2>&1)
         [[ $said == $1 ]] || bad "${*:2} at $door: $said"; done; }
 give() { { tm up --detach --hba-file "$DIR/rules" >/dev/null; } 2>&1; }
 expect in bob shop 3 disable; [ $FAILED = 0 ] || exit 2
@@ -40,7 +40,7 @@ holds
 [ "$(st "[x['pids'] for x in s['nodes']]")" = "$before" ] || bad "a node was restarted"
 
 # A client that names itself to the query node does not pass for its gateway, whose address the last line admits.
-said=$(python3 - $((30000 + DOORS[1])) <<'PY'
+said=$(python3 - $((15000 + DOORS[1])) <<'PY'
 import socket, struct, sys
 body = b"\0\3\0\0user\0bob\0database\0postgres\0tidemark_gateway.client\0" b"127.0.0.1 0\0\0"
 with socket.create_connection(("127.0.0.1", int(sys.argv[1]))) as it:
