@@ -33,6 +33,9 @@ Their paths keep the cluster's own bucket name. With any other, a client that ig
 
 These four were built together, and their gains were not measured apart.
 
+**A mistake.** At first a made file's path came from its contents alone. Two parts with the same rows then had one path, and one's deletion vector applied to both. The generated changes never made two such parts.
+It was found by reading, and a path now names its source too (`tests/regress/lake/equal_parts_share_their_deleted_rows.sh`).
+
 ## Result
 
 `make bench-other-engines`: three sums over 2.2 million rows just after a commit, with the store at 2 to 5 s, on ten cores. Seconds are medians, with the worst, and pyiceberg connects for each read.

@@ -89,8 +89,12 @@ impl Maker {
     async fn as_served(&self, share: &Share, paths: &Paths) -> Result<Vec<DataFile>> {
         let (mut files, mut owed) = (share.group.files.to_vec(), Vec::new());
         for (at, file) in files.iter_mut().enumerate() {
-            let place = if share.is_on_shelf { Object::Made } else { Object::Stored };
-            let key = paths.key(place(file.contents.clone()), "data.parquet");
+            // A vector goes by its file's path, so no two files may share one.
+            let (contents, source) = (file.contents.clone(), &file.index.key);
+            let key = match share.is_on_shelf {
+                true => paths.key(Object::Made(contents), &format!("{source}.parquet")),
+                false => paths.key(Object::Stored(contents), "data.parquet"),
+            };
             if file.live_rows() < file.rows() {
                 owed.push((at, file.clone(), paths.warehouse.url(&key)));
             }

@@ -11,7 +11,7 @@ use arrow_buffer::BooleanBuffer;
 use roaring::RoaringBitmap;
 use rows::{Batch, Column};
 
-use super::{Born, Maker, fingerprint};
+use super::{Born, Fingerprint, Maker, fingerprint};
 use crate::cut::{DataFile, Stamp};
 use crate::data_file::{FileWriter, Forms};
 use crate::metrics::METRICS;
@@ -34,6 +34,8 @@ pub struct Rewriting {
 impl Maker {
     /// The file is on the shelf. One in which a value has overflowed has only live rows, since a dead
     /// one must not rename its column.
+    ///
+    /// Two sources can give the same bytes, and so one file on the shelf. Its index's key tells them apart.
     pub(super) async fn rewrite(self: Arc<Self>, it: Rewriting) -> Result<DataFile> {
         let (identity, dead) = match &it.source {
             Source::File(file) => (Ok(&file.contents), self.lake.deleted_rows(file).await?),
@@ -55,15 +57,20 @@ impl Maker {
 
     async fn write_once(
         &self,
-        key: super::Fingerprint,
+        key: Fingerprint,
         it: &Rewriting,
         left_out: &RoaringBitmap,
     ) -> Result<DataFile> {
         self.files.remove_if(&key, |file| !self.shelf.renew(&file.contents));
-        self.files.get_or_insert_async(&key, self.write(it, left_out)).await
+        self.files.get_or_insert_async(&key, self.write(key, it, left_out)).await
     }
 
-    async fn write(&self, it: &Rewriting, left_out: &RoaringBitmap) -> Result<DataFile> {
+    async fn write(
+        &self,
+        key: Fingerprint,
+        it: &Rewriting,
+        left_out: &RoaringBitmap,
+    ) -> Result<DataFile> {
         // The store may be slow, and a writer's turn is not for waiting.
         let reader = match &it.source {
             Source::File(file) => Some(self.lake.open_whole_file(file).await?),
@@ -97,7 +104,7 @@ impl Maker {
                 }
             }
         }
-        let (file, contents) = writer.finish(String::new(), Default::default())?;
+        let (file, contents) = writer.finish(format!("{key:032x}"), Default::default())?;
         Ok(DataFile { contents: self.shelf.put(&contents)?, ..file })
     }
 }
