@@ -27,6 +27,18 @@ All rows are gathered before the first is stored. That costs a copy, but the pri
 The rule for functions denies by default: PostgreSQL's immutable ones, and the stable ones that go only by the settings that are passed on. A cast of text to a date is out, since the text may be `'today'`.
 Users' functions are out even if declared immutable, since one that reads a tenant's setting often is.
 
+## What the printing got wrong
+
+The guess was that PostgreSQL prints a tree so that it means the same, as `pg_dump` relies on. Checked independently, about 70 shapes under 8 sets of settings were equal, and three were not.
+
+| | Stored | Cause, and rule |
+|---|---|---|
+| W401 | Other rows, on 15 | `ORDER BY t.at` is printed as `ORDER BY at`, which names a column of the result if there is one. Forcing the table's name would have left the merged columns of `USING`, which have none. So every result's columns get names that nothing else has |
+| W402 | `public.t` for `t` | A `regclass` prints by the search path, inside `concat` or JSON too. A query with any such value stays on the primary |
+| W403 | Other keys in JSON | A view's whole row has the view's names, and a subquery's has its alias's. Such a query stays on the primary |
+
+`primary/offload_means_another_query` has all three.
+
 ## Measured
 
 20 million of Kestrel's bookings, ten cores of a busy machine, a development build, in turn, with another filter in each run so that no totals are kept. Times are in ms, with psql's start.

@@ -18,6 +18,7 @@
 #include "utils/lsyscache.h"
 #include "utils/ruleutils.h"
 #include "utils/syscache.h"
+#include "utils/typcache.h"
 
 /* Stable only for the sake of settings. So are the functions of dates, timestamps and intervals. */
 static const char *const BY_SETTINGS[] = {
@@ -91,9 +92,40 @@ static bool becomes_constant(Node *node)
            function == F_TRANSACTION_TIMESTAMP || function == F_STATEMENT_TIMESTAMP;
 }
 
+/* Such as regclass, whose text goes by the search path. */
+static bool holds_names(Oid type)
+{
+    const Oid names[] = {REGCLASSOID, REGCOLLATIONOID, REGCONFIGOID, REGDICTIONARYOID, REGOPERATOROID, REGOPEROID, REGPROCEDUREOID, REGPROCOID, REGTYPEOID};
+    const Oid base = getBaseType(type), part = type_is_range(base) ? get_range_subtype(base) : get_element_type(base);
+    bool holds = OidIsValid(part) && holds_names(part);
+
+    for (size_t at = 0; at < lengthof(names); at++)
+        holds |= base == names[at];
+    if (get_typtype(base) == TYPTYPE_COMPOSITE) {
+        const TupleDesc fields = lookup_rowtype_tupdesc_copy(base, -1);
+
+        for (int at = 0; at < fields->natts; at++)
+            holds |= !TupleDescAttr(fields, at)->attisdropped && holds_names(TupleDescAttr(fields, at)->atttypid);
+    }
+    return holds;
+}
+
+/* Any other node has the type of its arguments, or one of PostgreSQL's that holds no names. */
+static bool brings_type(Node *node)
+{
+    return IsA(node, Var) || IsA(node, Const) || IsA(node, Param) || IsA(node, FuncExpr) || IsA(node, RelabelType) || IsA(node, CoerceViaIO);
+}
+
 static bool objects_to(Node *node, void *verdict)
 {
-    if (node == NULL || becomes_constant(node))
+    if (node == NULL)
+        return false;
+    if (brings_type(node) && holds_names(exprType(node)))
+        return object(verdict, "it has a value of a type such as regclass");
+    /* The view has become a subquery, whose row has other names. */
+    if (IsA(node, Var) && ((Var *) node)->varattno == InvalidAttrNumber && get_rel_relkind(get_typ_typrelid(exprType(node))) == RELKIND_VIEW)
+        return object(verdict, "it uses a view's whole row");
+    if (becomes_constant(node))
         return false;
     if (IsA(node, RangeTblEntry))
         return objects_to_source((RangeTblEntry *) node, verdict);
@@ -137,7 +169,12 @@ static Node *with_constants(Node *node, void *state)
     if (!IsA(node, Query))
         return expression_tree_mutator(node, with_constants, state);
     node = (Node *) query_tree_mutator((Query *) node, with_constants, state, 0);
-    /* A view has become a subquery, which has no name, and whose own columns may have other names than the view's. */
+    /* 15 prints `ORDER BY name` for a column that it reads, even if the result has another of that name. */
+    foreach (cell, ((Query *) node)->targetList)
+        lfirst_node(TargetEntry, cell)->resname = psprintf("tidemark result %d", foreach_current_index(cell) + 1);
+    /* So whoever reads the result names its columns. That also names a view, which has become a subquery. */
+    foreach (cell, ((Query *) node)->cteList)
+        lfirst_node(CommonTableExpr, cell)->aliascolnames = lfirst_node(CommonTableExpr, cell)->ctecolnames;
     foreach (cell, ((Query *) node)->rtable) {
         RangeTblEntry *source = lfirst(cell);
 

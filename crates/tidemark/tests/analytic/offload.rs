@@ -22,7 +22,8 @@ const SCHEMA: &str = "CREATE TYPE mood AS ENUM ('calm', 'rough'); CREATE DOMAIN 
 const SESSION: &str = "SET ROLE jobs; SET timezone = 'Asia/Tokyo'; SET datestyle = 'SQL, DMY'; SET extra_float_digits = -3;
     SET intervalstyle = sql_standard; SET app.tenant = 3";
 
-const BY_NODE: [&str; 7] = [
+const BY_NODE: [&str; 8] = [
+    "SELECT x.id, x.old FROM (SELECT a.lane AS id, id AS old FROM booking a FULL JOIN booking b USING (id) ORDER BY old LIMIT 9) x",
     "SELECT * FROM booking",
     "SELECT at::date AS day, sum(amount), max(at::text) AS last, min(share::text) AS least FROM booking GROUP BY 1",
     "SELECT note FROM booking WHERE share > 100.123456789::float8 AND at + '-1 day +2 hours'::interval > '02/01/2024' ORDER BY id DESC LIMIT 9",
