@@ -9,6 +9,7 @@
 #include "access/heapam_xlog.h"
 #include "access/nbtxlog.h"
 #include "access/xlogrecovery.h"
+#include "access/xlogutils.h"
 #include "storage/bufmgr.h"
 #include "storage/proc.h"
 #include "storage/procarray.h"
@@ -91,6 +92,24 @@ void conflicts_prepare(XLogReaderState *reader)
     if (TransactionIdIsValid(overdue) && TransactionIdIsNormal(horizon = horizon_of(reader)))
         cancel_up_to(TransactionIdOlder(horizon, overdue), file_of_block(XLogRecGetBlock(reader, 0)).dbNode);
     count_delay_from_now();
+}
+
+/*
+ * An index-only scan keeps its leaf pinned, so that no vacuum removes the rows of the entries that it has copied.
+ * The primary's vacuum waits for every leaf. Redo waits only for those that change, and a split moves entries to another.
+ */
+void conflicts_finish(XLogReaderState *reader)
+{
+    const uint8 kind = XLogRecGetInfo(reader) & XLR_RMGR_INFO_MASK;
+    const DecodedBkpBlock *left = XLogRecGetBlock(reader, 0);
+    Buffer leaf;
+
+    if (XLogRecGetRmid(reader) != RM_BTREE_ID || (kind != XLOG_BTREE_SPLIT_L && kind != XLOG_BTREE_SPLIT_R) ||
+        ((xl_btree_split *) XLogRecGetData(reader))->level != 0 || BufferIsLocal(left->prefetch_buffer))
+        return;
+    leaf = XLogReadBufferExtended(file_of_block(left), MAIN_FORKNUM, left->blkno, RBM_NORMAL, left->prefetch_buffer);
+    LockBufferForCleanup(leaf);
+    UnlockReleaseBuffer(leaf);
 }
 
 /* Whether the replay has asked this backend to make way. */

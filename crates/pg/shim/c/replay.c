@@ -155,6 +155,7 @@ static void redo(XLogReaderState *reader)
     is_copying = manager == RM_DBASE_ID;
     records_redo(reader, stock_redo[manager]);
     is_copying = false;
+    conflicts_finish(reader);
     skips_note_changes(reader);
     publish(reader->EndRecPtr);
 }

@@ -34,6 +34,7 @@ XLogRecPtr skips_last_change(PageKey first, uint32 count);
 void conflicts_init(void);
 void conflicts_note_level(void);
 void conflicts_prepare(XLogReaderState *reader);
+void conflicts_finish(XLogReaderState *reader);
 bool conflicts_blame_me(void);
 void conflicts_note_sleep(uint32 event);
 void conflicts_watch(void);
