@@ -19,7 +19,7 @@ typedef struct {
 } Ending;
 
 static struct {
-    /* Of commits that any reply may reflect: those that change the catalogs, and those whose ids are not entered. */
+    /* Of commits that any reply may reflect: those that change the catalogs or set a sequence, and those whose ids are not entered. */
     _Alignas(64) Ending of_all;
     _Alignas(64) Ending by_id[ENTRIES];
 } *shared;
@@ -33,7 +33,7 @@ static void announce(Ending *ending)
     announced[announced_count++] = ending;
 }
 
-/* Before COMMIT PREPARED. It lasts until the command's own transaction ends. */
+/* Before a change that is no row version under this transaction's ids. It lasts until the transaction ends. */
 void endings_announce_to_all(void)
 {
     if (announced_count == 0 || announced[0] != &shared->of_all)
@@ -90,7 +90,7 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
     } else if (event == XACT_EVENT_COMMIT && TransactionIdIsValid(id)) {
         conclude(XactLastCommitEnd);
         horizon_note_commit();
-    } else if (event != XACT_EVENT_PRE_COMMIT && announced_count > 0) {
+    } else if (event != XACT_EVENT_PRE_COMMIT && event != XACT_EVENT_PRE_PREPARE && announced_count > 0) {
         conclude(GetXLogWriteRecPtr());
     }
 }

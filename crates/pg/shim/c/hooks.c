@@ -160,6 +160,31 @@ static bool may_read_raw_pages(Oid function)
            GetSysCacheOid1(PROCOID, Anum_pg_proc_prolang, ObjectIdGetDatum(function)) == ClanguageId;
 }
 
+/* The built-in function that this one is, under whatever name. */
+static Oid builtin_behind(Oid function)
+{
+    HeapTuple row = function < FirstNormalObjectId ? NULL : SearchSysCache1(PROCOID, function);
+    bool is_null;
+
+    if (row == NULL)
+        return function;
+    if (((Form_pg_proc) GETSTRUCT(row))->prolang == INTERNALlanguageId) {
+        char *name = TextDatumGetCString(SysCacheGetAttr(PROCOID, row, Anum_pg_proc_prosrc, &is_null));
+
+        function = fmgr_internal_function(name);
+        pfree(name);
+    }
+    ReleaseSysCache(row);
+    return function;
+}
+
+static bool sets_sequence(Oid function)
+{
+    const Oid builtin = builtin_behind(function);
+
+    return builtin == F_SETVAL_REGCLASS_INT8 || builtin == F_SETVAL_REGCLASS_INT8_BOOL;
+}
+
 static void on_object_access(ObjectAccessType access, Oid class, Oid object, int part, void *argument)
 {
     if (next_access_hook)
@@ -170,6 +195,9 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
         return;
     session_note_function(object);
     early_note_function(object);
+    /* Whether an INSERT succeeds shows it, with no row version to tell. */
+    if (sets_sequence(object))
+        endings_announce_to_all();
     if (!channel->read_only && may_read_raw_pages(object))
         gate_note_sequence();
     switch (object) {
@@ -245,24 +273,6 @@ void replace_builtin(Oid function, PGFunction replacement)
     *entry = replacement;
     replaced_builtins = lappend_oid(replaced_builtins, function);
     MemoryContextSwitchTo(outer);
-}
-
-/* The built-in function that this one is, under whatever name. */
-static Oid builtin_behind(Oid function)
-{
-    HeapTuple row = function < FirstNormalObjectId ? NULL : SearchSysCache1(PROCOID, function);
-    bool is_null;
-
-    if (row == NULL)
-        return function;
-    if (((Form_pg_proc) GETSTRUCT(row))->prolang == INTERNALlanguageId) {
-        char *name = TextDatumGetCString(SysCacheGetAttr(PROCOID, row, Anum_pg_proc_prosrc, &is_null));
-
-        function = fmgr_internal_function(name);
-        pfree(name);
-    }
-    ReleaseSysCache(row);
-    return function;
 }
 
 /* Compiled expressions pass that table by, unless the function is said to need a hook. */
@@ -344,6 +354,13 @@ static bool commits_prepared(Node *statement)
     return IsA(statement, TransactionStmt) && ((TransactionStmt *) statement)->kind == TRANS_STMT_COMMIT_PREPARED;
 }
 
+/* Unlike any other abort, a prepared transaction's is not the same as its loss. */
+static bool ends_prepared(Node *statement)
+{
+    return commits_prepared(statement) ||
+           (IsA(statement, TransactionStmt) && ((TransactionStmt *) statement)->kind == TRANS_STMT_ROLLBACK_PREPARED);
+}
+
 /* Requests wait for the note, so it must go before an error is sent to a client that may not read it. */
 static void commit_prepared(PlannedStmt *plan, const char *text, bool read_only_tree, ProcessUtilityContext context,
                             ParamListInfo parameters, QueryEnvironment *environment, DestReceiver *destination,
@@ -351,7 +368,6 @@ static void commit_prepared(PlannedStmt *plan, const char *text, bool read_only_
 {
     PG_TRY();
     {
-        endings_announce_to_all();
         stragglers_begin_commit(true);
         next_utility_hook(plan, text, read_only_tree, context, parameters, environment, destination, completion);
     }
@@ -399,6 +415,8 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     /* It may make PostgreSQL forget which file a sequence had, or that it was used. */
     if (IsTransactionState())
         sequences_note_used(has_set_sequence);
+    if (ends_prepared(plan->utilityStmt))
+        endings_announce_to_all();
     (commits_prepared(plan->utilityStmt) ? commit_prepared : next_utility_hook)(plan, text, read_only_tree, context, parameters,
                                                                                 environment, destination, completion);
     session_note_utility_end(plan->utilityStmt);

@@ -252,7 +252,7 @@ async fn every_reply_waits_for_a_changed_catalog_and_for_a_commit_whose_ids_are_
     }
 }
 
-/// The function lies, so its value can become a constant of a plan that the backend keeps for all sessions.
+/// An unlisted function's value can stay in a plan. This one is built in: after a user's, the next session would go to another backend.
 #[tokio::test]
 async fn sessions_that_share_a_backend_wait_each_for_its_own_and_for_what_it_has_cached() {
     let mut rig = Rig::start(
@@ -293,7 +293,8 @@ async fn sessions_that_share_a_backend_wait_each_for_its_own_and_for_what_it_has
     other_row.query(&other[2..]).await;
     assert!(same_row.has_heard_nothing(), "a read in a batch was answered too early");
 
-    for (held, session, sql) in [(3, &mut *planner, named("Q SELECT v#()")), (4, other_row, other)]
+    for (held, session, sql) in
+        [(3, &mut *planner, "Q SELECT pg_is_in_recovery()".into()), (4, other_row, other)]
     {
         session.send(&encode(&sql)).await;
         let is_over = async || {
