@@ -130,7 +130,8 @@ async fn converse(
     questions: &mut mpsc::Receiver<Question>,
 ) -> io::Result<Infallible> {
     // The primary answers in order. Nobody waits for the answer to a try.
-    let mut waiting: VecDeque<Option<oneshot::Sender<bool>>> = VecDeque::new();
+    let mut waiting: VecDeque<(Instant, Option<oneshot::Sender<bool>>)> = VecDeque::new();
+    let mut survey = gateway.workers.distance.survey(link.socket());
     let mut answering = FuturesUnordered::new();
     let (mut tries, mut has_heard) = (interval(TRY_EVERY), true);
     tries.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -142,8 +143,10 @@ async fn converse(
                 has_heard = true;
                 match message[0] {
                     CONTROL_SESSION => answering.push(answer(gateway, term, message)),
-                    CONTROL_BACKEND => if let Some(asker) = waiting.pop_front().flatten() {
-                        let _ = asker.send(message[HEADER_BYTES..] == [1]);
+                    CONTROL_BACKEND => match waiting.pop_front() {
+                        Some((_, Some(asker))) => drop(asker.send(message[HEADER_BYTES..] == [1])),
+                        Some((asked_at, None)) if survey.note(asked_at.elapsed()) => tries.reset_immediately(),
+                        _ => {}
                     },
                     _ => return Err(violation("the primary has sent something else than an answer")),
                 }
@@ -154,14 +157,14 @@ async fn converse(
                 if !std::mem::take(&mut has_heard) {
                     return Err(io::ErrorKind::TimedOut.into());
                 }
-                waiting.push_back(None);
+                waiting.push_back((Instant::now(), None));
                 protocol::message(CONTROL_BACKEND, &CancelKey::default())
             }
             Some(question) = questions.recv() => {
                 if question.term != term {
                     continue;
                 }
-                waiting.push_back(Some(question.answer));
+                waiting.push_back((Instant::now(), Some(question.answer)));
                 protocol::message(question.kind, &question.backend)
             }
         };

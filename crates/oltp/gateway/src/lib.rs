@@ -9,6 +9,7 @@ mod backend;
 mod batch;
 mod cancel;
 mod control;
+mod distance;
 mod drain;
 #[doc(hidden)]
 pub mod fuzz;

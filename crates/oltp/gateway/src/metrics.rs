@@ -35,6 +35,12 @@ pub static WORKER_CHANGES: LazyLock<IntCounter> = LazyLock::new(|| {
 pub static CORES_DIVIDED: LazyLock<IntGauge> = LazyLock::new(|| {
     gauge("cores_divided", "Whether this machine's nodes keep to their shares of its cores")
 });
+pub static TRAVELLING_TURNS: LazyLock<IntGauge> = LazyLock::new(|| {
+    gauge(
+        "travelling_turns",
+        "Turns that are added to the pool's size, since the leader is on another machine",
+    )
+});
 pub static CROWD_VISITS: LazyLock<IntCounter> = LazyLock::new(|| {
     counter("crowd_visits_total", "Visits of sessions that have lately been one of many at a lock")
 });
@@ -74,6 +80,7 @@ pub fn register() {
         &LONG_VISITS,
         &KEPT,
         &CORES_DIVIDED,
+        &TRAVELLING_TURNS,
     ] {
         LazyLock::force(gauge);
     }

@@ -15,6 +15,7 @@ use crate::link::Link;
 use crate::luggage::{Luggage, Report};
 use crate::pool::Pool;
 use crate::protocol::{End, Header, put_message, violation};
+use crate::shape::{EARLINESS, Shape};
 use crate::silence::{Debt, Wait};
 use crate::workers;
 
@@ -78,6 +79,8 @@ pub struct Relay<'a> {
     has_synced: bool,
     /// Of roll calls, when the last of the client's bytes had come.
     calls_begun: u64,
+    /// Of the request whose reply has yet to begin.
+    asked: Option<Shape>,
     /// How often bytes have passed on the backend's connection.
     progress: u64,
     /// What is left of the message that is passing in each direction.
@@ -116,6 +119,7 @@ impl<'a> Relay<'a> {
             debt: Debt::default(),
             lull: Lull::default(),
             has_synced: false,
+            asked: None,
             progress: 0,
             request_bytes_left: 0,
             reply_bytes_left: 0,
@@ -208,7 +212,15 @@ impl<'a> Relay<'a> {
 
     pub fn pass_requests(&mut self) -> io::Result<()> {
         if !self.client.input.is_empty() {
-            self.calls_begun = self.backend.leader.gate.roll_calls.begun();
+            let roll_calls = &self.backend.leader.gate.roll_calls;
+            self.calls_begun = roll_calls.begun();
+            if self.is_ready_for_query && self.request_bytes_left == 0 {
+                let shape = *self.asked.insert(self.luggage.habit.shape_of(&self.client.input));
+                // The roll call then travels while the request does.
+                if EARLINESS.is_expected(shape) {
+                    roll_calls.want_after(self.calls_begun);
+                }
+            }
         }
         loop {
             let (input, output) = (&mut self.client.input, &mut self.backend.link.output);
@@ -255,6 +267,9 @@ impl<'a> Relay<'a> {
         let Arrival { positions, is_parked, is_asleep, lends_turn } = self.backend.unframe()?;
         self.is_parked |= is_parked;
         (self.is_asleep, self.lends_turn) = (is_asleep, lends_turn);
+        if let Some(shape) = self.asked.take_if(|_| !self.backend.replies.is_empty()) {
+            EARLINESS.note(shape, positions.early < positions.full);
+        }
         let gate = &self.backend.leader.gate;
         if let Some(need) = gate.need(positions, self.calls_begun) {
             self.client.hold(gate, need, self.reply_bytes_left == 0);

@@ -1,6 +1,6 @@
 //! What the outside of a request tells of it. That only decides who waits for whom.
 
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,6 +21,8 @@ const SHAPES_MAX: usize = 4096;
 /// A shape is taken for brief while it has fewer strikes. Each brief visit takes one away.
 const BRIEF_STRIKES_BELOW: u8 = 8;
 const STRIKES_MAX: u8 = 16;
+
+const EARLINESS_BITS: u32 = 16;
 
 /// The messages that begin in `input`. The last may be cut short.
 fn messages(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
@@ -156,6 +158,23 @@ impl Crowds {
     pub fn is_bystander(&self, shape: Shape) -> bool {
         let is_recent = |(at, _): &(Instant, u32)| at.elapsed() < REMEMBERED_FOR;
         self.is_there_one() && !self.0.lock().shapes.get(&shape).is_some_and(is_recent)
+    }
+}
+
+/// Whether the last reply to a request of each shape could leave by a roll call.
+pub struct Earliness([AtomicBool; 1 << EARLINESS_BITS]);
+
+pub static EARLINESS: Earliness = Earliness([const { AtomicBool::new(false) }; _]);
+
+impl Earliness {
+    pub fn is_expected(&self, shape: Shape) -> bool {
+        self.0[shape.index(EARLINESS_BITS)].load(Relaxed)
+    }
+
+    pub fn note(&self, shape: Shape, was_early: bool) {
+        if self.is_expected(shape) != was_early {
+            self.0[shape.index(EARLINESS_BITS)].store(was_early, Relaxed);
+        }
     }
 }
 

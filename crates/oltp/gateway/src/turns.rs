@@ -170,6 +170,7 @@ struct Books {
     /// since those ahead of them in the queue could be about to wait for their locks.
     debt: usize,
     gained_shares: usize,
+    travelling: usize,
     overdue: usize,
     crowded_in_a_row: u32,
     presumed: usize,
@@ -201,6 +202,14 @@ impl Turns {
     /// How many visits can have a share at once.
     pub fn visits_max(&self) -> usize {
         self.count * SHARES
+    }
+
+    /// Adds so many turns for requests that are on [the wire](crate::distance), in place of the last number, which it returns.
+    pub fn set_travelling(&self, count: usize) -> usize {
+        let books = &mut *self.books.lock();
+        let before = std::mem::replace(&mut books.travelling, count);
+        self.withhold(books, count * SHARES, before * SHARES);
+        before
     }
 
     pub fn is_one_free(&self) -> bool {
@@ -389,6 +398,16 @@ mod tests {
         assert_eq!(take_all(&turns).len(), 1);
         drop(open);
         assert_eq!(take_all(&turns).len(), 2);
+    }
+
+    #[test]
+    fn travelling_turns_that_are_withdrawn_are_not_given_out_again() {
+        let turns = Turns::new(2);
+        turns.set_travelling(3);
+        let taken = take_all(&turns);
+        assert_eq!((taken.len(), turns.set_travelling(1)), (5, 3));
+        drop(taken);
+        assert_eq!(take_all(&turns).len(), 3);
     }
 
     #[test]

@@ -23,6 +23,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::backend::Dialer;
+use crate::distance::Distance;
 use crate::metrics;
 use crate::pool::Pool;
 
@@ -109,6 +110,9 @@ impl Drop for Queued<'_> {
 pub struct Workers {
     pub all: Vec<Worker>,
     pub turns: usize,
+    /// An operator's number is kept to.
+    are_turns_chosen: bool,
+    pub distance: Distance,
     requests: AtomicUsize,
     /// Zero unless the cores are divided.
     guest_handicap: AtomicUsize,
@@ -145,6 +149,8 @@ impl Workers {
         };
         let workers = Arc::new(Workers {
             turns: turns_each * places.len(),
+            are_turns_chosen: chosen.is_some(),
+            distance: Distance::default(),
             all: places.into_iter().map(start).collect::<io::Result<_>>()?,
             requests: AtomicUsize::new(0),
             guest_handicap: AtomicUsize::new(0),
@@ -197,23 +203,34 @@ impl Workers {
         others.into_iter().min_by_key(length).filter(|it| *it != number() && length(it) <= wanted)
     }
 
+    fn count_the_wire(&self, pool: &Pool, requests: usize, time: Duration) {
+        if !self.are_turns_chosen {
+            let count = self.distance.travelling_turns(self.turns / self.all.len(), requests, time);
+            metrics::TRAVELLING_TURNS.add(count as i64 - pool.turns.set_travelling(count) as i64);
+        }
+    }
+
     async fn keep_placed(self: Arc<Self>, number: usize) {
         let Worker { pool, core, is_guest, .. } = &self.all[number];
         NUMBER.set(number);
         CORE.set(*core);
-        let Some(core) = *core else { return };
-        let (anywhere, own, mut was_busy) = (cores::allowed(), [core], false);
+        let (anywhere, mut was_busy, mut reviewed_at) = (cores::allowed(), false, Instant::now());
         loop {
             let requests = tokio::select! {
                 () = sleep(REVIEW_EVERY) => {
-                    self.requests.fetch_add(REQUESTS.get(), Relaxed);
-                    REQUESTS.take()
+                    let (requests, now) = (REQUESTS.take(), Instant::now());
+                    self.requests.fetch_add(requests, Relaxed);
+                    self.count_the_wire(pool, requests, now - std::mem::replace(&mut reviewed_at, now));
+                    requests
                 }
                 () = self.rush.notified(), if !is_guest => BRISK_REQUESTS_MIN,
             };
+            let Some(own) = core.map(|core| [core]) else { continue };
             // On a core that others use too, all the queue would wait while the one backend does.
             let is_divided = self.guest_handicap.load(Relaxed) > 0;
-            pool.runner.set_brisk(requests >= BRISK_REQUESTS_MIN && is_divided);
+            // And a backend on another machine would be waited for a whole round trip at a time.
+            let is_near = !self.distance.is_far();
+            pool.runner.set_brisk(requests >= BRISK_REQUESTS_MIN && is_divided && is_near);
             let is_busy = requests >= BUSY_REQUESTS_MIN;
             if std::mem::replace(&mut was_busy, is_busy) != is_busy {
                 cores::bind_this_thread(if is_busy { &own } else { &anywhere });

@@ -8,6 +8,7 @@ mod cores;
 mod draining;
 mod early;
 mod epochs;
+mod far;
 mod following;
 mod generated;
 mod holding;
