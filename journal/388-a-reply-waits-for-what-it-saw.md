@@ -33,3 +33,38 @@ A throw-away prototype had shown the gain, on nine cores. These are its writes a
 | No index-only scans, foreign keys, `ON CONFLICT`, `FOR UPDATE` or `serial`, and not on 18 | All of those | They pass the same door |
 
 A commit now also clears the note that its backend has used a sequence. Before, the next read in that backend, of whichever session, wrote all the log that there was.
+
+## Measured
+
+[Journal 389](389-roll-calls.md#measured) has each part by itself. This is `bench-commit closed-loop --connections 16 --peer-connections 16 --delay-ms 0,2 --seconds 5 --bookings 300000`, before a call began with its request.
+It had ten cores of a machine whose other 22 were compiling, under a load of about 100. The disk was shared too.
+
+| Acknowledgements | Tidemark, writes a second | Replicated PostgreSQL | Ratio | Goal |
+|---|---|---|--:|--:|
+| At once | 7,292 · 5,899 · 5,164 | 7,886 · 7,324 · 7,314 | **0.81, missed** | 1.0 |
+| 2 ms late | 2,676 (2,516 to 2,701) | 3,770 (3,595 to 4,038) | **0.71, missed** | 0.8 |
+
+**It has not been measured on a quiet machine.** There each waking is cheaper, and we have more of them than the peer.
+The second goal is at the edge of the arithmetic. The mix has 1.65 replies that wait for each write, and the peer has one. If a commit takes C and a roll call R, the ratio is at best C / (C + 0.65 R):
+with the peer's 4.2 ms and 2.1 that is 0.75. More needs a commit that is quicker than the peer's, or a reply with no round at all, which the table above rules out.
+
+## Tests, and what they missed
+
+`tests/gateway/early.rs` drops the log between the leader and the safekeepers and lets the heartbeats through, so that a commit stays unsafe for as long as the test likes. Eleven bugs are planted against it, and all are caught. At first two were not:
+
+- The probe for a sequential scan chose its plan by `SET LOCAL`, and that command was doubt already.
+- The probe for a cached value called a user's function. After that the gateway sends the next session to another backend, where it plans anew.
+
+Independent testing then found [two changes that are no row versions](bugs/W420-an-early-reply-showed-a-prepared-rollback.md). Sixty other pairs of a change and a probe held.
+
+Read replicas came to hold rows by the unpinner's `xmin` too, on the same day and in another file. The two merged without a conflict, and would each have overwritten the other. `c/horizon.c` now holds the older of both.
+
+The older bugs that are planted in C do get their name, by the change stream's patch. But the one for snapshot isolation had slid to before the level is set, and did nothing. A hunk that names a line which comes to stand twice still applies.
+
+## Not built
+
+| | |
+|---|---|
+| Sequential and bitmap scans | They skip versions inside the heap. A position for each table's last writer would cover those of quiet tables |
+| `RETURNING id` | It could wait for just the sequence's last record |
+| Replies under a timeout for idleness | They wait in the backend, so that the timer does not run meanwhile |
