@@ -3,9 +3,14 @@
  *
  * The unpinner holds it as its xmin, as a walsender does for a standby. So nothing that a later commit has deleted is pruned
  * or loses its index entry, and nothing that one has made is frozen or called all-visible. See "Why a reply may be early".
+ *
+ * That holds in all databases, while PostgreSQL lets a transaction hold up only its own. So the horizon is given up
+ * for as long as the oldest transaction is in the way of another database, and no reply is early meanwhile.
  */
 #include "shim.h"
 
+#include "access/tableam.h"
+#include "access/twophase.h"
 #include "access/xlog.h"
 #include "nodes/parsenodes.h"
 #include "storage/ipc.h"
@@ -14,13 +19,14 @@
 
 #define ADVANCE_EVERY_NS 500000
 #define CATCH_UP_NS_MAX NS_PER_SECOND
+#define STANDSTILL_NS_MAX NS_PER_SECOND
 #define WAIT_US 200
 
 static struct {
     /* Invalid unless it is held, and all that was pruned without it is safe. */
     _Alignas(64) _Atomic TransactionId horizon;
 
-    _Alignas(64) _Atomic uint64 advanced_ns;
+    _Alignas(64) _Atomic uint64 advanced_ns, moved_ns;
     /* It guards the rest. */
     atomic_flag is_busy;
     volatile PGPROC *holder;
@@ -29,7 +35,11 @@ static struct {
     /* The horizon once the log is safe so far. */
     TransactionId next;
     XLogRecPtr next_after;
+    /* If valid, nothing is held until this transaction has ended. */
+    TransactionId given_up_for;
 } *shared;
+
+static void (*plain_vacuum)(Relation, struct VacuumParams *, BufferAccessStrategy);
 
 TransactionId horizon_now(void)
 {
@@ -50,18 +60,78 @@ static void hold(TransactionId own, TransactionId for_replicas)
     shared->holder->xmin = TransactionIdOlder(own, for_replicas);
 }
 
+/* The first horizon is chosen once the xmin is in force, so it lies beyond all that was pruned before. */
+static void begin_holding(void)
+{
+    shared->given_up_for = InvalidTransactionId;
+    hold(GetOldestActiveTransactionId(), shared->held_for_replicas);
+    choose_next();
+}
+
 static void advance(void)
 {
     if (atomic_flag_test_and_set(&shared->is_busy))
         return;
-    if (shared->holder != NULL && channel->safe_log >= shared->next_after) {
+    if (shared->holder != NULL && TransactionIdIsValid(shared->given_up_for)) {
+        if (GetOldestActiveTransactionId() != shared->given_up_for)
+            begin_holding();
+    } else if (shared->holder != NULL && channel->safe_log >= shared->next_after) {
         if (shared->horizon != shared->next) {
             hold(shared->next, shared->held_for_replicas);
             shared->horizon = shared->next;
+            shared->moved_ns = now_ns(CLOCK_MONOTONIC);
         }
         choose_next();
     }
     atomic_flag_clear(&shared->is_busy);
+}
+
+static void wait_until_free(void)
+{
+    while (atomic_flag_test_and_set(&shared->is_busy))
+        pg_usleep(WAIT_US);
+}
+
+/* Prepared transactions come after the processes. */
+static bool is_of_another_database(TransactionId id)
+{
+    for (uint32 i = 0; i < ProcGlobal->allProcCount + max_prepared_xacts; i++) {
+        const volatile PGPROC *process = &ProcGlobal->allProcs[i];
+
+        if (process->xid == id)
+            return process->databaseId != MyDatabaseId;
+    }
+    return false;
+}
+
+static void give_up_if_held_by_another_database(void)
+{
+    static TransactionId last_looked_up;
+    TransactionId oldest;
+
+    if (shared->holder == NULL || TransactionIdIsValid(shared->given_up_for))
+        return;
+    oldest = GetOldestActiveTransactionId();
+    if (oldest == last_looked_up || oldest == ReadNextTransactionId())
+        return;
+    if (!is_of_another_database(oldest)) {
+        last_looked_up = oldest;
+        return;
+    }
+    wait_until_free();
+    if (shared->holder != NULL) {
+        shared->horizon = InvalidTransactionId;
+        shared->given_up_for = oldest;
+        hold(InvalidTransactionId, shared->held_for_replicas);
+    }
+    atomic_flag_clear(&shared->is_busy);
+}
+
+/* Autovacuum runs no command. */
+static void vacuum(Relation table, struct VacuumParams *parameters, BufferAccessStrategy strategy)
+{
+    give_up_if_held_by_another_database();
+    plain_vacuum(table, parameters, strategy);
 }
 
 void horizon_note_commit(void)
@@ -72,12 +142,8 @@ void horizon_note_commit(void)
         return;
     shared->advanced_ns = now;
     advance();
-}
-
-static void wait_until_free(void)
-{
-    while (atomic_flag_test_and_set(&shared->is_busy))
-        pg_usleep(WAIT_US);
+    if (now > shared->moved_ns + STANDSTILL_NS_MAX)
+        give_up_if_held_by_another_database();
 }
 
 /* For the unpinner, which has only one xmin. */
@@ -90,16 +156,13 @@ void horizon_hold_for_replicas(TransactionId xmin)
     atomic_flag_clear(&shared->is_busy);
 }
 
-/* The first horizon is chosen once the xmin is in force, so it lies beyond all that was pruned before. */
 static void change_holder(PGPROC *holder)
 {
     wait_until_free();
     shared->horizon = InvalidTransactionId;
     shared->holder = holder;
-    if (holder != NULL) {
-        hold(GetOldestActiveTransactionId(), InvalidTransactionId);
-        choose_next();
-    }
+    if (holder != NULL)
+        begin_holding();
     atomic_flag_clear(&shared->is_busy);
 }
 
@@ -123,18 +186,26 @@ void horizon_watch(void)
     advance();
 }
 
+static bool is_held_before(TransactionId id)
+{
+    const TransactionId held = *(volatile TransactionId *) &shared->held;
+
+    return TransactionIdIsValid(held) && TransactionIdPrecedes(held, id);
+}
+
 /* So that these find as much to be dead as they would in PostgreSQL. It is no matter of safety. */
 void horizon_note_utility(Node *statement)
 {
     TransactionId goal;
     uint64 began_ns;
 
-    if (!TransactionIdIsValid(shared->horizon) ||
-        !(IsA(statement, VacuumStmt) || IsA(statement, ClusterStmt) || IsA(statement, IndexStmt) || IsA(statement, ReindexStmt)))
+    if (shared->holder == NULL || !(IsA(statement, VacuumStmt) || IsA(statement, ClusterStmt) || IsA(statement, IndexStmt) ||
+                                    IsA(statement, ReindexStmt) || IsA(statement, AlterTableStmt)))
         return;
+    give_up_if_held_by_another_database();
     goal = GetOldestActiveTransactionId();
     began_ns = now_ns(CLOCK_MONOTONIC);
-    for (int tries = 0; TransactionIdPrecedes(shared->horizon, goal) && now_ns(CLOCK_MONOTONIC) - began_ns < CATCH_UP_NS_MAX; tries++) {
+    for (int tries = 0; is_held_before(goal) && now_ns(CLOCK_MONOTONIC) - began_ns < CATCH_UP_NS_MAX; tries++) {
         CHECK_FOR_INTERRUPTS();
         /* Two steps are enough if all the log is safe. */
         if (tries >= 2)
@@ -145,5 +216,10 @@ void horizon_note_utility(Node *statement)
 
 void horizon_init(void)
 {
+    TableAmRoutine *heap = (TableAmRoutine *) GetHeapamTableAmRoutine();
+
     shared = map_zeros(sizeof(*shared));
+    make_writable(&heap->relation_vacuum);
+    plain_vacuum = heap->relation_vacuum;
+    heap->relation_vacuum = vacuum;
 }
