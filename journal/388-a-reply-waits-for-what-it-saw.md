@@ -55,11 +55,12 @@ with the peer's 4.2 ms and 2.1 that is 0.75. More needs a commit that is quicker
 - The probe for a sequential scan chose its plan by `SET LOCAL`, and that command was doubt already.
 - The probe for a cached value called a user's function. After that the gateway sends the next session to another backend, where it plans anew.
 
-Independent testing then found [two changes that are no row versions](bugs/W420-an-early-reply-showed-a-prepared-rollback.md). Sixty other pairs of a change and a probe held.
+Independent testing then found [two changes that are no row versions](bugs/W420-an-early-reply-showed-a-prepared-rollback.md). Sixty other pairs of a change and a probe held, and so did 517,000 answers under 53 faults, 400,000 of them early.
+It also found that [the horizon kept dead rows](bugs/B424-the-horizon-kept-dead-rows.md) from `ALTER TABLE`, and in other databases.
 
 Read replicas came to hold rows by the unpinner's `xmin` too, on the same day and in another file. The two merged without a conflict, and would each have overwritten the other. `c/horizon.c` now holds the older of both.
 
-The older bugs that are planted in C do get their name, by the change stream's patch. But the one for snapshot isolation had slid to before the level is set, and did nothing. A hunk that names a line which comes to stand twice still applies.
+The older bugs that are planted in C do get their name, by the change stream's patch. Both of the gate's were caught in three minutes, though not in one on this busy machine. But the one for snapshot isolation had slid to before the level is set, and did nothing. A hunk that names a line which comes to stand twice still applies.
 
 ## Not built
 
