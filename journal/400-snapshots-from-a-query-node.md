@@ -46,7 +46,11 @@ It was found by reading, and a path now names its source too (`tests/regress/lak
 | 4,000 | 42,505 | 0.12 (0.15) | 0.17 (0.20) | 41, 34 | 297 |
 | 40,000 | 445,289 | 0.20 (0.33) | 0.24 (0.32) | 72, 54 | 420 |
 
-All 100 reads had the last commit, and were whole. They left 45 MB on the node's disk. At 4,000 changes a second, 9a38e50d took 66, 112 and 129 s for DuckDB, on busier cores, and each answer lacked the commit.
+All 100 reads had the last commit, and were whole. They left 45 MB on the node's disk. At 4,000 changes a second, 9a38e50d took 66, 112 and 129 s for DuckDB, on busier cores, and each answer lacked the commit. pyiceberg took 112 to 124 s. Each rate was run once.
+
+**A small node fails readers.** With `--query-memory 600MB` and `--query-cache 512MB`, six readers ran at once beside 40,000 changes a second. Three ended with 410 for a file that had given way, and none had a wrong answer.
+The node stayed under 390 MB and within its 64 MiB of disk, but wrote 33 million rows for about 7 million changes. The likely cause is that it keeps only eight positions, for 5 s. One that is reached anew has other parts, which are all written again.
+Keeping positions for as long as they are used is the next thing to try. Six readers on a default node were not measured.
 
 **Roofline.** DuckDB waits 50 ms for [its position](401-duckdb-gets-a-position-for-each-transaction.md), which is half of an idle read. The node's work grows with the ended addresses, which it looks up anew for each read.
 
