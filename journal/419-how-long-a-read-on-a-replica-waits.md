@@ -29,7 +29,8 @@ A replica reads only committed log, so its replay can say that for itself. Its r
 The end that they name may be given up in a failover, so a read that has waited for 100 ms asks again.
 
 **No gain has been measured.** The runs after this change were no better (p50 15.9 ms at 38,500 writes, and 6.1 ms at 19,400), on cores that compilers were found to share just afterwards.
-There even `available` had a p50 of 11 ms at 9,300 writes. Rounds are also more frequent now, which the safekeepers pay for. Measure both kinds on a quiet machine.
+There even `available` had a p50 of 11 ms at 9,300 writes. But in a third run it had 0.6 ms, and `latest` 6.3 ms, against the table's 1.0: **the change may be a loss.**
+Rounds are also more frequent now, which the safekeepers pay for. Measure both kinds on a quiet machine: `answer_rounds` works with either.
 
 ## A start
 
@@ -39,5 +40,6 @@ With an empty disk, on a machine with four times as many busy threads as cores, 
 |---|--:|--:|
 | Empty | 0.6 to 0.8 s | 1.9 to 3.7 s |
 | 10 GB, just loaded | 0.7 to 1.0 s | 4.0 to 8.9 s |
+| That with 10,000 more tables, minutes later (two starts) | 0.5 to 0.6 s | 1.7 s |
 
 Where the rest of that time went was not found out. Under less load a boot took 0.35 s. It reads no page, but writes an empty file for each relation.
