@@ -25,7 +25,7 @@ To starve the log, a firewall dropped only the leader's connections to the safek
 | Tried | Count | Outcome |
 |---|---|---|
 | A commit that is held, and a statement whose answer it changes. An answer that comes must be the old one | 61 pairs in four set-ups: 15 and 18, own and pooled backends, both protocols, beside an old transaction with 70 subtransactions, at repeatable read | W421. The pairs had subplans in each place, rules, policies, domains, foreign keys, exclusion constraints, TOAST, partitions and index-only scans |
-| 64 clients, while the leader was starved and then killed or deposed, nodes were paused and killed, safekeepers replaced and the cluster restarted | 53 faults, 517,000 answers, 91,000 commits and 401,000 early replies, on 15 and 18 | Every version and absence that was shown is in the final history. No read is older than what anyone had been told. No sequence's value came twice |
+| 64 clients, while the leader was starved and then killed or deposed, nodes were paused and killed, safekeepers replaced and the cluster restarted | 55 faults, 517,000 answers, 91,000 commits and 401,000 early replies, on 15 and 18 | Every version and absence that was shown is in the final history. No read is older than what anyone had been told. No sequence's value came twice |
 | The leader's and the gateway's clocks stand still through a failover, and the supervisor wakes 2 s after its backends | 96 reads by an index | All got an error |
 
 With W420 and W421 mended, their scripts passed on 15 and 18, and so did 57 pairs and another 9 faults under load.
