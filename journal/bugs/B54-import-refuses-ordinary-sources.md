@@ -39,3 +39,5 @@ These were only considered:
 
 **Checked independently.** The two tests, and those of S1 and S13 in `operating/importing`, were run again. Reading found that neither mend lends any rights: a check that is not run calls nothing, and the trigger has only
 the rights of a reader who is the view's owner. No new trap was run against them. The first mend had broken an extension's exclusion constraint: [B60](B60-import-fails-on-ordinary-sources.md).
+
+**From 18 on**, `COPY` takes a materialized view and plans nothing, so any reader can import one. Before 18 it stays open.

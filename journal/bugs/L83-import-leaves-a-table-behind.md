@@ -52,3 +52,8 @@ That left three things behind: a change to one of PostgreSQL's own functions or 
 **Mended** by comparing with [a twin](../260-the-import-compares-with-a-twin.md), which replaced the search for bodies. Members that get another owner are named in the output.
 
 **Tests.** `changed_builtin_is_left_behind.sh`, `extensions_members_lose_their_owners.sh` and `replaced_function_of_an_older_extension_is_reset.sh` in `tests/bugs/import` failed before. The second is expected to fail, as `pg_dump` does. `replaced_view_of_an_older_extension_is_reset.sh` fails on e56d42f9.
+
+## Without a twin at the source
+
+A reader or a standby on 15 could not show a dropped built-in object to a cluster on 18. The command's machine has 15 too, so the twin is now made in a passing server there.
+Where there is none still, as for 16 or an extension's version that nobody has, a line that begins `Not checked:` names the members that differ, or the kinds of object. Refusing would break sound imports that nothing else allows.

@@ -36,11 +36,11 @@ const KEEP_WRITERS_OUT: &str = r#"
     CREATE EVENT TRIGGER tidemark_import ON ddl_command_start EXECUTE FUNCTION tidemark_import.refuse_definitions();
 "#;
 
-/// Each that has no such trigger yet.
+/// Each that has no such trigger yet, but for the one that any session's witness writes.
 pub const GUARD_TABLES: &str = r"
     SELECT format('CREATE TRIGGER tidemark_import BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
                    EXECUTE FUNCTION tidemark_import.refuse_rows()', oid::regclass)
-    FROM pg_class c WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND oid >= 16384
+    FROM pg_class c WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND oid >= 16384 AND oid <> 'tidemark_import.witnessed'::regclass
     AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'tidemark_import') \gexec";
 
 /// The columns that an earlier release did not have.

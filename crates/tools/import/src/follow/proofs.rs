@@ -5,6 +5,7 @@
 //! key there: the table's file and columns, its types' labels and fields, and in the copy, anyone else's statements.
 //!
 //! Those are counted by a trigger, the *witness*, which fires in every session. A parent's counts for its heirs.
+//! So does getting a parent that has none.
 //! Dropping it, or turning it off for a moment, changes the seal too.
 
 use std::collections::BTreeMap;
@@ -27,7 +28,12 @@ const CREATE: &str = "
     ALTER TABLE tidemark_import.changed ALTER keys SET STORAGE external;
     CREATE TABLE tidemark_import.witnessed (relation oid);
     CREATE FUNCTION tidemark_import.witness() RETURNS trigger SECURITY DEFINER SET search_path = pg_catalog, pg_temp LANGUAGE plpgsql AS
-        $$ BEGIN INSERT INTO tidemark_import.witnessed VALUES (TG_RELID); RETURN NULL; END $$;";
+        $$ BEGIN INSERT INTO tidemark_import.witnessed VALUES (TG_RELID); RETURN NULL; END $$;
+    CREATE FUNCTION tidemark_import.witness_parents() RETURNS event_trigger SECURITY DEFINER SET search_path = pg_catalog, pg_temp LANGUAGE plpgsql AS
+        $$ BEGIN INSERT INTO tidemark_import.witnessed SELECT inhrelid FROM pg_inherits JOIN pg_class p ON p.oid = inhparent
+                 WHERE relkind IN ('r', 'p', 'f') AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = p.oid AND tgname = 'tidemark_import_witness'); END $$;
+    CREATE EVENT TRIGGER tidemark_import_witness ON ddl_command_end WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION tidemark_import.witness_parents();
+    ALTER EVENT TRIGGER tidemark_import_witness ENABLE ALWAYS;";
 
 /// A script that gives each table a witness, unless it has one.
 pub fn add_witnesses() -> String {
@@ -42,10 +48,18 @@ pub fn add_witnesses() -> String {
     )
 }
 
-/// A query for the `name` and `seal` of each table.
+/// A query for the `name` and `seal` of each table. One that can hold a `regrole` or the like has none, since such
+/// a value goes by a name outside it.
 fn seals(witnesses: &str) -> String {
     format!(
-        "WITH types (digest) AS (
+        "WITH RECURSIVE within (whole, part) AS (
+             SELECT oid, unnest(ARRAY[typelem, typbasetype]) FROM pg_type
+             UNION ALL SELECT reltype, atttypid FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE attnum > 0 AND reltype <> 0
+             UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range),
+         naming (oid) AS (
+             SELECT oid FROM pg_type WHERE oid < 16384 AND typname ~ '^(reg|aclitem)'
+             UNION SELECT whole FROM within JOIN naming ON part = naming.oid),
+         types (digest) AS (
              SELECT md5(concat(string_agg(it, ' ' ORDER BY it))) FROM (
                  SELECT concat(e.oid, ':', e.xmin) FROM pg_enum e JOIN pg_type t ON t.oid = enumtypid
                  WHERE NOT pg_is_other_temp_schema(typnamespace)
@@ -56,7 +70,8 @@ fn seals(witnesses: &str) -> String {
                      OR typarray IN (SELECT atttypid FROM pg_attribute UNION SELECT typbasetype FROM pg_type))) parts (it))
          SELECT c.oid::bigint, format('%I.%I', nspname, relname) AS name, md5(concat_ws(' ', c.oid, relfilenode, (
                     SELECT concat(array_agg(xmin ORDER BY attnum), CASE WHEN max(atttypid) >= 16384 THEN (TABLE types) END)
-                    FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)) || {witnesses}) AS seal
+                    FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)) || {witnesses}
+                    || CASE WHEN c.reltype NOT IN (TABLE naming) THEN '' END) AS seal
          FROM pg_namespace n, {USERS_TABLES} AND n.oid = relnamespace AND nspname <> 'tidemark_import'"
     )
 }
@@ -72,7 +87,8 @@ pub fn copys_seals() -> String {
           SELECT CASE WHEN count(*) = count(t.oid) THEN string_agg(concat_ws(':', t.oid, t.xmin, f.xmin, (
                      SELECT count(*) FROM tidemark_import.witnessed WHERE relation = line.oid)), ' ' ORDER BY line.oid) END
           FROM line LEFT JOIN (pg_trigger t JOIN pg_proc f ON f.oid = tgfoid AND proname = 'witness')
-               ON tgrelid = line.oid AND tgname = 'tidemark_import_witness' AND tgenabled = 'A')",
+               ON tgrelid = line.oid AND tgname = 'tidemark_import_witness' AND tgenabled = 'A')
+         || (SELECT xmin::text FROM pg_event_trigger WHERE evtname = 'tidemark_import_witness' AND evtenabled = 'A')",
     )
 }
 
@@ -88,7 +104,7 @@ pub fn seal_of_all() -> String {
 pub fn end(seal_of_all_before: &str) -> String {
     format!(
         "SELECT FROM ({}) now WHERE CASE WHEN name <> {} THEN 'the copy was changed while it was compared' END::int > 0;
-         DROP FUNCTION tidemark_import.witness CASCADE;",
+         DROP FUNCTION IF EXISTS tidemark_import.witness, tidemark_import.witness_parents CASCADE;",
         seal_of_all(),
         literal(seal_of_all_before)
     )
