@@ -1,6 +1,8 @@
 //! What a bulk load costs the shards, the publisher and the store.
 
-use testkit::{Cluster, wait_until};
+use testkit::{Cluster, Job, wait_until};
+
+use crate::support::{metric, write_megabytes};
 
 #[tokio::test]
 async fn each_shard_is_sent_its_share_of_a_load_and_all_publish_it_side_by_side() {
@@ -56,4 +58,46 @@ async fn a_long_statement_is_not_read_back_again_for_each_run_of_its_log() {
     // Each run is read back once, before the safekeepers may drop it.
     let (read, logged) = (sent().await - before, cluster.position().await.bytes_since(start));
     assert!(read < 2.0 * logged as f64, "{read} bytes were read of {logged}");
+}
+
+#[tokio::test]
+async fn a_slow_table_is_not_written_anew_because_no_publisher_held_its_position() {
+    let options = ["--replicas=1", "--primaries=1", "--retention=1s", "--cut-interval=200ms"];
+    let (cluster, name) = (Cluster::start_with(&options).await, "pageserver-1");
+    cluster.psql("CREATE TABLE slow AS SELECT 1 AS n; CREATE TABLE quick (n int)").await;
+    cluster.checkpoint().await;
+    cluster.hold_tables(&["slow"]).await;
+    cluster.psql("INSERT INTO slow VALUES (2)").await;
+    let changed = cluster.position().await;
+    // A snapshot after the change, and a cut after that, are what the oldest position could move to.
+    write_megabytes(&cluster, 1).await;
+    let is_archived = async || cluster.status_of(name).await.archived > Some(changed);
+    wait_until("the change to be archived", is_archived).await;
+    let cuts = async || {
+        cluster.psql("INSERT INTO quick VALUES (1)").await;
+        cluster.metric(name, "tidemark_lake_cuts_total").await
+    };
+    let before = cuts().await;
+    wait_until("later cuts", async || cuts().await >= before + 3.0).await;
+
+    // It would hold the last cut.
+    cluster.kill("query-1").await;
+    cluster.kill(name).await;
+    cluster.hold_transcoder();
+    cluster.start_node(name).await;
+    let later = async || {
+        cluster.psql("INSERT INTO quick VALUES (2)").await;
+        cluster.wait_for_round(name, Job::Upload).await;
+    };
+    later().await;
+    let is_free = async || metric(&cluster, name, "held_bytes").await == 0;
+    wait_until("the last publisher's lease to end", is_free).await;
+    later().await;
+    assert!(metric(&cluster, name, "oldest_position").await < changed.0);
+
+    cluster.release_transcoder();
+    cluster.checkpoint().await;
+    assert_eq!(cluster.metric(name, "tidemark_lake_rewritten_tables_total").await, 0.0);
+    cluster.start_node("query-1").await;
+    cluster.verify().await;
 }

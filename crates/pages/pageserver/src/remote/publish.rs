@@ -232,7 +232,11 @@ async fn oldest_cut_needed(shard: &Shard, tip: Lsn) -> Lsn {
     }
     let find = async {
         let archived = if shard.number == 0 { tip } else { super::archived(shard).await? };
-        shard.lake.position_at_or_before(wanted.min(archived)).await
+        // The publisher holds these too, but only while it runs, and each would have to be written anew.
+        let newest = shard.lake.cut_at_or_before(Lsn::MAX).await?;
+        let slow = newest.cursor.behind().values().filter(|lag| lag.failure.is_none());
+        let wanted = slow.filter_map(|lag| lag.position).fold(wanted.min(archived), Lsn::min);
+        shard.lake.position_at_or_before(wanted).await
     };
     find.await.inspect_err(|error| tracing::warn!("nothing expires: {error:#}")).unwrap_or_default()
 }
