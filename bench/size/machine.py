@@ -13,7 +13,8 @@ from collections import Counter
 from pathlib import Path
 
 import delay
-from kit import DELAYED_PORT, FILER_PORT, MASTER_PORT, S3_PORT, VOLUME_PORT, Plan
+import expiry
+from kit import BUCKET, DELAYED_PORT, FILER_PORT, MASTER_PORT, S3_PORT, VOLUME_PORT, Plan
 
 SAMPLE_SECONDS = 5
 VOLUME_MB = 1024
@@ -53,6 +54,9 @@ def serve(kit: Path, plan: Plan, host: str, out: Path) -> None:
     relay = ((host, DELAYED_PORT), [(it, S3_PORT) for it in plan.s3_hosts(host)], home / "latency")
     threading.Thread(target=delay.serve, args=relay, daemon=True).start()
     threading.Thread(target=keep_account, args=(home, out / f"{host}.usage"), daemon=True).start()
+    if host == plan.store:
+        bucket = (f"http://{host}:{FILER_PORT}", f"/buckets/{BUCKET}/main")
+        threading.Thread(target=expiry.keep_expiring, args=bucket, daemon=True).start()
     # Writes go to all the volumes that have room, so there must be some on every machine.
     environment = plan.environment(host) | {"WEED_MASTER_VOLUME_GROWTH_COPY_1": str(2 * len(plan.volumes))}
     wanted = commands(kit, plan, host)

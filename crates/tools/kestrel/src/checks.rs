@@ -7,20 +7,20 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base::Lsn;
-use futures::TryStreamExt;
 use futures::future::join_all;
+use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_postgres::Client;
 use tokio_util::sync::CancellationToken;
 
-use crate::Run;
 use crate::analysts::{QUERIES, Query};
 use crate::endpoint::{Endpoint, Rows, rows, value};
 use crate::row_store::RowStore;
 use crate::schema::{Loaded, REVISIONS};
 use crate::tally::{Kind, Tally};
 use crate::writers::Booking;
+use crate::{GRACE, Run};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
@@ -147,7 +147,11 @@ impl Samples {
         let row_store = row_store.map(RowStore::reading_one_page_at_a_time);
         while timeout(SAMPLE_INTERVAL, self.closed.cancelled()).await.is_err() {
             for query in &QUERIES[..INDEXED_QUERIES] {
-                self.check(query, row_store.as_ref(), tally).await;
+                // In a table of hundreds of gigabytes one can take hours. The end then checks a later one.
+                tokio::select! {
+                    () = self.check(query, row_store.as_ref(), tally) => {}
+                    () = self.closed.cancelled().then(|()| sleep(GRACE)) => return,
+                }
             }
         }
     }
