@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::TryStreamExt;
-use node::{ClusterConfig, Member, Role};
+use node::{ClusterConfig, Member, Role, Tls};
 use shim::offload::{OFFLOAD_END, OFFLOAD_NULL, OFFLOAD_REFUSAL, OFFLOAD_SOCKET};
 use shim::pooling::GATEWAY_KEY_PURPOSE;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// For a login, and for a machine that has fallen silent.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
+const CANCEL_EVERY: Duration = Duration::from_millis(100);
 const BUFFER_BYTES: usize = 1 << 16;
 
 /// These override what a role or a database has stored. The primary runs what the engine refuses, and keeps the time itself.
@@ -65,7 +66,7 @@ async fn serve(mut backend: UnixStream, cluster: ClusterConfig, turn: usize) -> 
             _ = input.read_u8() => Err(anyhow!("it was cancelled")),
         };
         if outcome.is_err() {
-            tokio::spawn(node::sql::cancel(client.cancel_token(), cluster.tls.clone()));
+            tokio::spawn(abandon(client, cluster.tls.clone()));
         }
         outcome
     };
@@ -79,6 +80,14 @@ async fn serve(mut backend: UnixStream, cluster: ClusterConfig, turn: usize) -> 
         }
     }
     Ok(output.flush().await?)
+}
+
+/// A cancel that comes between a query's `Parse` and its `Execute` does nothing.
+async fn abandon(client: Client, tls: Tls) {
+    let mut is_idle = pin!(client.check_connection());
+    while tokio::time::timeout(CANCEL_EVERY, &mut is_idle).await.is_err() {
+        node::sql::cancel(client.cancel_token(), tls.clone()).await.ok();
+    }
 }
 
 impl Errand {

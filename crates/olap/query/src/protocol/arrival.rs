@@ -33,6 +33,8 @@ pub enum Request {
 impl Arrival {
     pub async fn at(socket: TcpStream, tls: &Tls) -> io::Result<Arrival> {
         let must_encrypt = tls.is_required_of_client(&socket);
+        // Whoever sends a cancel may have gone by the time that it is read.
+        let peer = socket.peer_addr()?;
         let mut stream = Stream::Plain(socket);
         let mut opening = Opening::read(&mut stream).await?;
         // It may ask for each of two kinds of encryption first.
@@ -57,7 +59,7 @@ impl Arrival {
             opening = Opening::read(&mut stream).await?;
         }
 
-        let caller = Caller::on(&stream, stream.socket().peer_addr()?);
+        let caller = Caller::on(&stream, peer);
         let is_exposed = must_encrypt && !caller.is_encrypted;
         let (reading, writing) = stream.into_split()?;
         let mut output = Output::new(writing);
