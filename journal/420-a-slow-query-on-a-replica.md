@@ -21,4 +21,5 @@ A backend whose client does not read heeds no cancel, and is ended.
 
 - After an update of a large table, its probe of recovery scanned that table on a starved machine, and was cancelled for 126 s on end. That is the price above. The probe now reads a small table.
 - Twice in 36,791 reads a table was empty, at a snapshot from just before its rewrite. One read in ten was a `COPY`, which in any PostgreSQL takes its snapshot before its locks.
-  The history did not say which reads those were. A `SELECT` behind a rewrite has a test of its own now, and the check reads that table only so.
+  The history did not say which reads those were. A `SELECT` behind a rewrite has a test of its own now. The check at first stopped reading that table by `COPY`, which only hid the case.
+  Since W405 was mended, a `COPY` behind a rewrite is refused with 40001, and the check reads by both again.

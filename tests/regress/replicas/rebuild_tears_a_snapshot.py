@@ -5,7 +5,7 @@ import time
 from replicas import background, code_of, one, primary, replica, run, same
 
 REBUILDS = ["CREATE INDEX CONCURRENTLY ON {t} (v)", "REINDEX TABLE CONCURRENTLY {t}", "CREATE INDEX ON {t} (v)", "REINDEX TABLE {t}",
-            "VACUUM FULL {t}", "CLUSTER {t} USING {t}_pkey"]  # fmt: skip
+            "VACUUM FULL {t}", "CLUSTER {t} USING {t}_pkey", "VACUUM (FULL, FREEZE) {t}, pg_class, pg_index"]  # fmt: skip
 
 
 def total_after(rebuild: str, connect) -> str:

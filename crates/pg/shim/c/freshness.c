@@ -377,6 +377,7 @@ void freshness_init(void)
                              LATEST, CHOICES, PGC_USERSET, 0, NULL, wait_if_needed, NULL);
     DefineCustomIntVariable("tidemark.max_wait", "How long a read waits for them.", NULL, &max_wait_ms, 5000, 0, INT_MAX, PGC_USERSET,
                             GUC_UNIT_MS, NULL, NULL, NULL);
+    rebuilds_init();
     next_analysis_hook = post_parse_analyze_hook;
     post_parse_analyze_hook = on_analysis;
     next_start_hook = ExecutorStart_hook;

@@ -8,12 +8,57 @@
 #include "access/htup_details.h"
 #include "access/parallel.h"
 #include "access/transam.h"
+#include "access/xact.h"
 #include "catalog/namespace.h"
+#include "catalog/pg_class.h"
+#include "catalog/pg_index.h"
 #include "executor/execdesc.h"
+#include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
+
+/*
+ * A rewrite of pg_class or pg_index freezes the rows that tell, and that too without a conflict. These say whether one
+ * of the two has been invalidated since their files were noted: before the transaction's first snapshot, and after it.
+ */
+static bool is_unnoted = true, may_be_rewritten;
+
+static void on_invalidation(Datum unused pg_attribute_unused(), Oid id)
+{
+    if (id == InvalidOid || id == RelationRelationId || id == IndexRelationId)
+        *(FirstSnapshotSet ? &may_be_rewritten : &is_unnoted) = true;
+}
+
+static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
+{
+    if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT) {
+        is_unnoted |= may_be_rewritten;
+        may_be_rewritten = false;
+    }
+}
+
+static Oid file_of(Oid id)
+{
+    const Relation catalog = RelationIdGetRelation(id);
+    const Oid file = catalog->rd_node.relNode;
+
+    RelationClose(catalog);
+    return file;
+}
+
+static bool are_catalogs_rewritten(void)
+{
+    static Oid classes, indexes;
+
+    if (is_unnoted && !may_be_rewritten) {
+        classes = file_of(RelationRelationId);
+        indexes = file_of(IndexRelationId);
+        is_unnoted = may_be_rewritten;
+    }
+    return may_be_rewritten && (is_unnoted || classes != file_of(RelationRelationId) || indexes != file_of(IndexRelationId));
+}
 
 /* A cached row is never frozen, so its id may be of an earlier lap. */
 static bool is_newer(int cache, Oid id, Snapshot snapshot)
@@ -44,7 +89,7 @@ static void check_table(Oid id, Snapshot snapshot)
     foreach (it, indexes)
         has_changed |= is_newer(RELOID, lfirst_oid(it), snapshot) || is_newer(INDEXRELID, lfirst_oid(it), snapshot);
     list_free(indexes);
-    if (has_changed)
+    if (has_changed || are_catalogs_rewritten())
         ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE), errmsg("canceling statement due to conflict with recovery"),
                 errdetail("\"%s\" or one of its indexes has changed since the snapshot was taken.", get_rel_name(id)));
 }
@@ -70,4 +115,10 @@ void rebuilds_check_utility(Node *statement)
 
     if (IsA(statement, CopyStmt) && copy->relation != NULL && !copy->is_from)
         check_table(RangeVarGetRelid(copy->relation, AccessShareLock, false), GetActiveSnapshot());
+}
+
+void rebuilds_init(void)
+{
+    CacheRegisterRelcacheCallback(on_invalidation, 0);
+    RegisterXactCallback(on_transaction_event, NULL);
 }

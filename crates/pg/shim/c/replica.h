@@ -43,6 +43,7 @@ void conflicts_watch(void);
 void feedback_watch(void);
 
 /* rebuilds.c */
+void rebuilds_init(void);
 void rebuilds_check_query(struct QueryDesc *query);
 void rebuilds_check_utility(struct Node *statement);
 
