@@ -44,7 +44,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [180](180-a-successor-holds-the-pages.md) A successor holds the hot pages before it is needed
 - [213](213-vacuum-reads-ahead-by-the-map.md) Vacuum reads ahead by the visibility map
 - [214](214-an-age-of-a-billion.md) An age of a billion
-- [222](222-replies-still-wait-for-all-commits.md) Replies still wait for all earlier commits
+- [222](222-replies-still-wait-for-all-commits.md) Replies still wait for all earlier commits. *Replaced by 388*
 - [312](312-a-successor-warms-with-many-requests.md) A successor warms with many requests
 - [316](316-later-segments-are-not-opened.md) A relation's later segments are not opened
 - [321](321-one-open-transaction-with-many-savepoints.md) gets larger caches of subtransactions and multixacts, and 18's follow the machine
@@ -55,6 +55,12 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [365](365-what-a-stream-costs.md) What a stream costs, and how far it lags
 - [368](368-a-slow-leader-gives-way.md) A slow leader gives way
 - [370](370-a-former-leader-has-been-in-touch.md) A former leader has been in touch, and a layout names its zones
+- [388](388-a-reply-waits-for-what-it-saw.md) A reply waits only for what it saw
+- [389](389-roll-calls.md) Roll calls: a round that touches no disk
+- [390](390-a-far-gateway.md) A gateway on another machine counts the wire
+- [418](418-a-replica-with-no-copy-of-the-data.md) A read replica with no copy of the data
+- [419](419-how-long-a-read-on-a-replica-waits.md) How long a read on a replica waits
+- [420](420-a-slow-query-on-a-replica.md) A slow query on a replica
 
 ## The gateway
 
@@ -159,6 +165,9 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [295](295-a-nan-is-packed-in-a-held-text.md) A NaN with a sign is packed in a held text
 - [356](356-strays-are-copied-and-never-moved.md) Strays are copied, and never moved
 - [357](357-a-scan-decodes-into-codes.md) A scan decodes into codes, and does slow things once for each value
+- [400](400-snapshots-from-a-query-node.md) A query node makes snapshots for other engines
+- [401](401-duckdb-gets-a-position-for-each-transaction.md) DuckDB gets one fresh position for each transaction
+- [402](402-roles-log-in-to-the-catalog.md) Roles log in to the Iceberg catalog
 
 ## The analytic endpoint
 
@@ -203,6 +212,9 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [325](325-bounds-on-the-bare-column-that-are-only-too-wide.md) Bounds on the bare column, which are only ever too wide
 - [376](376-partitions-leap-together.md) Partitions that are behind leap together
 - [377](377-analysts-leave-a-trace.md) Analysts' statements leave a trace
+- [406](406-cliffs-among-untuned-queries.md) 406: Cliffs among untuned queries
+- [430](430-a-prepared-clock-stands-while-the-catalogs-do.md) A prepared statement's clock stands while the catalogs do
+- [431](431-a-query-node-computes-what-the-primary-stores.md) A query node computes what the primary stores
 
 ## The peak, and size
 
@@ -232,6 +244,10 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [353](353-a-pageserver-fills-its-own-volume.md) A pageserver fills a volume of its own
 - [331](331-ten-minutes-after-one-sync.md) Ten minutes after one sync
 - [332](332-the-peak-after-one-sync-and-a-unix-socket.md) The peak after one sync and a Unix socket
+- [393](393-250-gb-on-separate-machines.md) 250 GB of real rows on separate machines
+- [394](394-a-load-is-published-by-a-task-for-each-shard.md) A load is published by a task for each shard
+- [395](395-a-shard-is-sent-its-share-of-the-log.md) A shard is sent its share of the log
+- [396](396-a-round-reads-the-log-three-times-abreast.md) A round archives three stretches of the log at once
 
 ## Moving in, deploying and versions of PostgreSQL
 
@@ -250,6 +266,12 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [260](260-the-import-compares-with-a-twin.md) The import compares the source with a twin
 - [369](369-the-status-names-a-cause.md) The status names a cause of slow commits
 - [371](371-spares.md) Spares replace what stays away
+- [411](411-a-batch-is-applied-by-its-outcome.md) A batch is applied by its outcome
+- [412](412-comparing-beforehand.md) Comparing beforehand
+- [413](413-new-partitions-indexes-and-columns.md) New partitions, indexes and columns are applied
+- [425](425-a-certificate-is-renewed-one-node-at-a-time.md) A certificate is renewed one node at a time
+- [426](426-who-may-connect.md) Who may connect, and from where
+- [427](427-operating-a-deployment.md) Restarting and watching a deployment
 
 ## Testing
 
@@ -268,3 +290,4 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [117](117-one-queue-for-the-tests.md) One queue for the tests
 - [250](250-a-script-says-its-own-state.md) A bug's script says its own state
 - [251](251-the-scripts-join-the-queue.md) The scripts join the suite's queue
+- [435](435-replicas-and-offload-checked-independently.md) Read replicas, offload and the engine's shortcuts, checked independently
