@@ -272,6 +272,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [425](425-a-certificate-is-renewed-one-node-at-a-time.md) A certificate is renewed one node at a time
 - [426](426-who-may-connect.md) Who may connect, and from where
 - [427](427-operating-a-deployment.md) Restarting and watching a deployment
+- [414](414-the-first-copy-goes-table-by-table.md) The first copy goes table by table, and can be resumed
 
 ## Testing
 
@@ -291,3 +292,4 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [250](250-a-script-says-its-own-state.md) A bug's script says its own state
 - [251](251-the-scripts-join-the-queue.md) The scripts join the suite's queue
 - [435](435-replicas-and-offload-checked-independently.md) Read replicas, offload and the engine's shortcuts, checked independently
+- [436](436-an-independent-check-of-early-replies.md) Early replies, fresh snapshots and following, checked independently
