@@ -14,5 +14,6 @@ This was found by reading, before the run of [journal 393](393-250-gb-on-separat
 Ended rows go back to the job, which alone changes older files. Each further task takes one of the turns that tables take, so the bound on memory stands, and one turn is left for another table.
 The tasks share the job's account of memory and its blame. No format or protocol changes.
 
-**What it gained by itself was not measured.** With it, the columnar view stayed under 2 GB of log behind a load of 100 to 135 MB a second, and the publisher took about one core. Without it only 50 MB a second were
-ever offered, at which the one thread took 0.4 to 0.66 of a core, and the view was 0.4 GB behind.
+**What it gained.** Old and new were not run in turn. But all 1.45 billion rows were once written anew from ten shards, in about seven minutes. With seven tasks that made 103 MB of Parquet a second,
+or over 4 million rows, on 2.7 cores of the publisher. The last shard ran alone, as every shard did before, and made about 0.6 million, though its host stole three cores.
+A shard's part is not divided, so the slowest sets the end.

@@ -29,7 +29,7 @@ B-tree records are sent whole, so indexes that are filled row by row gain only L
 
 ## Asking all three
 
-A reader asked the other safekeepers after 20 ms of silence. A megabyte took 17 on the slow links, so it often got each chunk three times, which made the links slower still: the first shard took 15.6 GB for 10.5 GB of log.
+A reader asked the other safekeepers after 20 ms of silence. A megabyte took 17 on the slow links, so it often got each chunk three times, which made the links slower still: the first shard took 15.6 GB for about 11 GB of log.
 In bulk it now waits four times as long as the last chunk took, up to 200 ms.
 
 ## Measured
@@ -40,6 +40,6 @@ Single runs, on two sets of borrowed machines whose links and cores differ, with
 |---|--:|--:|
 | The load's log | 35 to 50 | 90 to 135 |
 | All that a pageserver received, for each byte of log | 1.1 to 1.3 | 0.12 to 0.22, with what it read back from the store |
-| The three safekeepers' cores, for each 100 MB of log a second | about 3 | about 4.6 |
+| The three safekeepers' cores, for each 100 MB of log a second | 3.7 | 4.8 |
 
 The cost is the safekeepers' CPU: each scans a chunk again, sums what it blanks, and compresses, once for each shard. That grows with the shards as sending did. Parsing a chunk once for all readers is the next step.

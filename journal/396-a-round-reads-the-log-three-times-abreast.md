@@ -11,3 +11,6 @@ The first shard's one reader asked for a megabyte at a time, and got one each 11
 | **Readers that begin where the round's layers end** | Chosen. Those are ends of records. The four runs in memory are shared, so the bound stands |
 
 A stretch has at least three runs, so only a load is cut at all, and at most a quarter of its objects are short.
+
+**What it gained by itself.** Only the first shard's program was exchanged, in the middle of [one load](393-250-gb-on-separate-machines.md). Before, the archive took 63 MB a second, and was 9 to 22 GB behind.
+After, it kept up with 87, which was all that was offered, and was 1 to 5 GB behind. The hosts' steal changed meanwhile.
