@@ -248,6 +248,9 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [394](394-a-load-is-published-by-a-task-for-each-shard.md) A load is published by a task for each shard
 - [395](395-a-shard-is-sent-its-share-of-the-log.md) A shard is sent its share of the log
 - [396](396-a-round-reads-the-log-three-times-abreast.md) A round archives three stretches of the log at once
+- [380](380-a-rush-divides-the-cores-at-once.md) A rush divides the cores at once
+- [381](381-the-peak-within-every-limit.md) The peak within every limit
+- [382](382-leads-at-the-peak-that-gave-nothing.md) Leads at the peak that gave nothing
 
 ## Moving in, deploying and versions of PostgreSQL
 
