@@ -296,3 +296,4 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [251](251-the-scripts-join-the-queue.md) The scripts join the suite's queue
 - [435](435-replicas-and-offload-checked-independently.md) Read replicas, offload and the engine's shortcuts, checked independently
 - [436](436-an-independent-check-of-early-replies.md) Early replies, fresh snapshots and following, checked independently
+- [437](437-tests-that-failed-beside-replicas-and-early-replies.md) Tests that failed when replicas and early replies came in
