@@ -17,6 +17,9 @@ With PostgreSQL's delay set to 2 s, the prototype's reads had a p99 of 2.7 to 2.
 The second is `tidemark.replica_snapshot_time`. No answer rests on the feedback, so it may be lost, late or sent to a deposed primary.
 A backend whose client does not read heeds no cancel, and is ended.
 
+One that is inside a long call heeds none either, so after 2 s the replica boots again (B406). That first went by the flag that PostgreSQL sets on a backend that it cancels, which it does not set for a buffer's pin.
+The test found that by chance, when its query took its snapshot after the update. A wait for a pin now counts too, and has a case of its own.
+
 ## What the black-box check found
 
 - After an update of a large table, its probe of recovery scanned that table on a starved machine, and was cancelled for 126 s on end. That is the price above. The probe now reads a small table.

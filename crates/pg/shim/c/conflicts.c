@@ -143,11 +143,14 @@ static void end_if_unheeded(bool is_anyone_cancelled, uint64 now_ms)
 {
     static XLogRecPtr stuck_at;
     static uint64 since_ms;
+    /* PostgreSQL cancels the holder of a pin too once the delay has passed, but marks no backend for it. */
+    const bool awaits_pin = max_standby_streaming_delay >= 0 && GetStartupBufferPinWaitBufId() >= 0;
+    const uint64 limit_ms = UNHEEDED_MS_MAX + (is_anyone_cancelled ? 0 : (uint64) max_standby_streaming_delay);
 
-    if (!is_anyone_cancelled || channel->replayed != stuck_at || replay_under_way() <= stuck_at) {
+    if (!(is_anyone_cancelled || awaits_pin) || channel->replayed != stuck_at || replay_under_way() <= stuck_at) {
         stuck_at = channel->replayed;
         since_ms = now_ms;
-    } else if (now_ms - since_ms > UNHEEDED_MS_MAX) {
+    } else if (now_ms - since_ms > limit_ms) {
         end_incarnation("a query is in the way of the replay, and heeds no cancel");
     }
 }
