@@ -23,6 +23,8 @@ pub const SLOWER_BY: u32 = 5;
 
 /// A probe that took this long is repeated at once, so a machine that is always slow loses all its time.
 const SLOW_WAIT: Duration = Duration::from_millis(25);
+/// A stretch still counts for seconds after its slowness has ended.
+const WELL_AFTER: Duration = Duration::from_millis(500);
 const CORE_INTERVAL: Duration = Duration::from_millis(25);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -112,6 +114,11 @@ impl Waits {
         self.over.push_back((began, ended));
     }
 
+    fn was_just_slow(&self, now: Instant) -> bool {
+        let mut all = self.over.iter().copied().chain(self.under_way.map(|began| (began, now)));
+        all.any(|(began, ended)| now - ended < WELL_AFTER && ended - began >= SLOW_WAIT)
+    }
+
     fn delays(&self, now: Instant) -> Option<[Delay; 2]> {
         let until = |end: Instant| {
             let start = end.checked_sub(STRETCH)?;
@@ -158,6 +165,13 @@ impl Pace {
 
     pub fn delays(&self) -> Delays {
         Delays(Lack::ALL.map(|lack| self.delays_by(lack)))
+    }
+
+    /// Only slow round trips are so steady that a moment without one shows their end.
+    pub fn is_over(&self, lack: Lack) -> bool {
+        let now = Instant::now();
+        lack == Lack::RoundTrips
+            && !self.paths.lock().values().any(|it| it.round_trips.was_just_slow(now))
     }
 
     /// In the last stretch.

@@ -81,7 +81,8 @@ impl Slowness {
     /// Why it should give way now.
     pub fn verdict(&self) -> Option<String> {
         let shared = self.shared.lock();
-        let lack = shared.verdict.filter(|_| shared.outpaced.goes_on())?;
+        let lack =
+            shared.verdict.filter(|it| shared.outpaced.goes_on() && !self.pace.is_over(*it))?;
         Some(format!("{}, and another primary is {SLOWER_BY} times faster", lack.describe()))
     }
 
