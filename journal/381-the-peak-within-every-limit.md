@@ -65,3 +65,18 @@ In the last, the median second's p99 was 22. But 0.7 of the transactions' 17 cor
 - [The beat](330-the-stall-every-35-seconds.md) remains: run 2's worst seconds were 33, 67, 102 and 135, with a p99 of 20 to 29.
 - The cold start of journal 380, and [the leads that gave nothing](382-leads-at-the-peak-that-gave-nothing.md).
 - `--real-schema`, PostgreSQL 18 and faults were not run at the peak.
+
+## Two more runs of ten minutes
+
+`7c714e8e`, with thin link-time optimisation, one after the other on a fresh machine. Neither had an error or a wrong answer. Times are in ms.
+
+| | First | Second |
+|---|--:|--:|
+| Writes, p50 and p99 | 3.3, **425** | 3.2, 11 |
+| Freshness, p50 and p99 | 38, 863 | 36, 106 |
+| Seconds with a p99 over 25: in the first minute; later | 46; 3 | 10; 2 |
+| The median second's p99 after the first minute | 9.1 to 10 | 8.9 to 9.6 |
+| Cores stolen: in the first minute; later, at most | 0.9; 0.01 | 0.02; 0.01 |
+| CPU of a write, µs; GB on disk | 336; 51 | 329; 51 |
+
+**The first missed the writers' limit, in its first minute alone.** As once before, it was the first run on a fresh machine, and the host stole. *Guess:* that is memory which is touched for the first time.

@@ -23,3 +23,12 @@ It is no regression. With ten copies at once on a loaded machine, `9a38e50d` fai
 | The pool grows before the crowd is known | In that trace, by pgbench, the logins left 66 backends. The first 0.7 s of work made them 96, and there they stayed |
 
 So the queue that moves does not grow the pool. Its first burst does, while backends are cold and visits become overdue, on top of what the logins left. Counting no time against a visit while its backend starts is the next thing to try.
+
+## The next run
+
+On `7c714e8e`, with the machine to itself, two others failed.
+
+| Test | Cause | Outcome |
+|---|---|---|
+| `replicas/query_that_heeds_no_cancel`, on 18 | The replay waited for a pin, for which PostgreSQL marks no backend ([journal 420](420-a-slow-query-on-a-replica.md)) | Mended, with a case that failed before |
+| `chaos::seed_112` | A leader whose round trips had been slow for 9 s gave way 1.5 s *after* they were well again, since a stretch counts for 2.5 s more. That ended the session of the last check | It no longer gives way for round trips after half a second with no slow one. The other kinds of slowness come in bursts, and are as before |
