@@ -26,7 +26,7 @@ So the queue that moves does not grow the pool. Its first burst does, while back
 
 ## The next run
 
-On `7c714e8e`, with the machine to itself, two others failed.
+On `7c714e8e`, at a load of 70 to 150, the hot row failed again, with 119 backends, while one build ran beside it. So did two others.
 
 | Test | Cause | Outcome |
 |---|---|---|
