@@ -8,7 +8,7 @@ The whole suite ran on `39202d11` beside other builds and clusters, at a load of
 | `promises/a_minute_of_faults`, P39 | The check labelled DuckDB's rows with the cut's position, and DuckDB now reads the last commit | It attaches `postgres@cut`. **It does not read fresh snapshots yet** |
 | `early::sessions_that_share_a_backend…` | A new test, and wrong: its two sessions did not share a backend | Replaced |
 | `pageserver/updated_table_falls_…` | At a load of 400, its set-up waited over 30 s for a table | Unchanged |
-| `admission::a_hot_row_does_not_grow_the_pool` | 121 backends, where 100 are allowed. See below | **Not mended**, and unchanged |
+| `admission::a_hot_row_does_not_grow_the_pool` | 121 backends, where 100 are allowed. See below | Mended later: [journal 496](496-a-cold-burst-at-one-row.md) |
 
 One more failed outside that run, at a load of 535: in `early::an_early_reply_waits_for_a_majority_s_roll_call`, the term ended while two safekeepers were paused.
 

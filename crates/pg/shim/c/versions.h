@@ -44,6 +44,7 @@
 #define signal_slot_of(process) ((process)->vxid.procNumber)
 #define local_transaction_of(process) ((process)->vxid.lxid)
 #define first_waiter_for(lock) ((lock)->waitProcs.dlist.head.next)
+#define is_for_anothers_read(event) ((event) == WAIT_EVENT_BUFFER_IO || (event) == WAIT_EVENT_AIO_IO_COMPLETION)
 #define holds_lock_in_mode(tag, mode) LockHeldByMe(tag, mode, false)
 #define fast_lock_groups() FastPathLockGroupsPerBackend
 #define fast_lock_bits(process) ((process)->fpLockBits)
@@ -84,6 +85,7 @@
 #define signal_slot_of(process) ((process)->backendId)
 #define local_transaction_of(process) ((process)->lxid)
 #define first_waiter_for(lock) ((lock)->waitProcs.links.next)
+#define is_for_anothers_read(event) ((event) == WAIT_EVENT_BUFFER_IO)
 #define holds_lock_in_mode(tag, mode) LockHeldByMe(tag, mode)
 #define fast_lock_groups() 1
 #define fast_lock_bits(process) (&(process)->fpLockBits)

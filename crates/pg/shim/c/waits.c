@@ -13,16 +13,25 @@
 #define PARKED_AFTER_MS 25
 #define ASLEEP_AFTER_MS 1
 
+/*
+ * A new queue at a row stands still while its first holder fills its caches, and each waiter that is parked lets one more join.
+ * So a transaction's first wait for a row is parked later, by so much for each other waiter. The bound keeps a stuck row from holding up everyone.
+ */
+#define PARKED_LATER_MS 8
+#define PARKED_LATER_MAX_MS 175
+
 /* A transaction that has slept for locks this often was in a crowd. Once or twice is chance. */
 #define CONTENDED_SLEEPS 4
 
 static int lock_sleeps;
+static bool has_waited_for_a_row;
 
 bool waits_take_contention(void)
 {
     bool was_contended = lock_sleeps >= CONTENDED_SLEEPS;
 
     lock_sleeps = 0;
+    has_waited_for_a_row = false;
     return was_contended;
 }
 
@@ -69,14 +78,20 @@ static const void *head_of_lock_queue(void)
     return lock != NULL ? first_waiter_for(lock) : NULL;
 }
 
-/* Where others wait for the same lock, the next request may well join them, and each that does slows all. */
-static bool is_in_a_queue(uint32 event)
+/* At the lock that this backend waits for, itself included. Zero if it has just got it. */
+static int count_waiters(void)
 {
     const volatile LOCK *lock = MyProc != NULL ? MyProc->waitLock : NULL;
 
+    return lock != NULL ? lock->nRequested - lock->nGranted : 0;
+}
+
+/* Where others wait for the same lock or page, the next request may well join them, and each that does slows all. */
+static bool is_in_a_queue(uint32 event)
+{
     if ((event & 0xFF000000) != PG_WAIT_LOCK)
-        return false;
-    return event == (PG_WAIT_LOCK | LOCKTAG_TUPLE) || lock_sleeps > 1 || lock == NULL || lock->nRequested - lock->nGranted > 1;
+        return is_for_anothers_read(event);
+    return event == (PG_WAIT_LOCK | LOCKTAG_TUPLE) || lock_sleeps > 1 || count_waiters() != 1;
 }
 
 static int wait_for_request(int set, struct epoll_event *events, int room, int timeout_ms)
@@ -100,7 +115,10 @@ int epoll_wait(int set, struct epoll_event *events, int room, int timeout_ms)
 {
     uint32 event = *my_wait_event_info;
     int patience = frames_are_on() ? patience_ms(event) : -1;
+    bool is_for_a_row = event == (PG_WAIT_LOCK | LOCKTAG_TRANSACTION) || event == (PG_WAIT_LOCK | LOCKTAG_TUPLE);
+    int still_ms = 0, later_max_ms = is_for_a_row && !has_waited_for_a_row ? PARKED_LATER_MAX_MS : 0;
 
+    has_waited_for_a_row |= is_for_a_row;
     withdrawals_note_sleep(event);
     conflicts_note_sleep(event);
     note_sleeps((event & 0xFF000000) == PG_WAIT_LOCK);
@@ -113,14 +131,14 @@ int epoll_wait(int set, struct epoll_event *events, int room, int timeout_ms)
         if (count != 0)
             return count;
         timeout_ms -= timeout_ms > 0 ? patience : 0;
-        if (head_of_lock_queue() == head) {
-            /* Whoever waits so long for a row is seldom alone. For a table, everyone may. */
-            if (event == (PG_WAIT_LOCK | LOCKTAG_TRANSACTION) || event == (PG_WAIT_LOCK | LOCKTAG_TUPLE))
-                note_sleeps(CONTENDED_SLEEPS);
+        still_ms = head_of_lock_queue() == head ? still_ms + patience : 0;
+        /* Whoever waits so long for a row is seldom alone. For a table, everyone may. */
+        if (still_ms == 0 || is_for_a_row)
+            note_sleeps(CONTENDED_SLEEPS);
+        if (still_ms >= patience + Min(PARKED_LATER_MS * Max(count_waiters() - 1, 0), later_max_ms)) {
             frames_say_parked();
             break;
         }
-        note_sleeps(CONTENDED_SLEEPS);
     }
     if (event == WAIT_EVENT_CLIENT_READ && MyProcPort != NULL)
         return wait_for_request(set, events, room, timeout_ms);
