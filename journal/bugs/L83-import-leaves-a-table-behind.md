@@ -56,4 +56,7 @@ That left three things behind: a change to one of PostgreSQL's own functions or 
 ## Without a twin at the source
 
 A reader or a standby on 15 could not show a dropped built-in object to a cluster on 18. The command's machine has 15 too, so the twin is now made in a passing server there.
-Where there is none still, as for 16 or an extension's version that nobody has, a line that begins `Not checked:` names the members that differ, or the kinds of object. Refusing would break sound imports that nothing else allows.
+Where there was none still, as for 16 or an extension's version that nobody has, a line that began `Not checked:` named the members that differ, and the import went on.
+
+That was a warning in the place of a fix. **Both are now refused.** The reason given for going on, that sound imports had no other way, was wrong: a role with `CREATEDB` on the primary has a twin of any version, and `ALTER EXTENSION … UPDATE` gives one that can be installed.
+The guess about which built-in functions a grant had renewed is gone with it. `member_of_a_version_that_nobody_has_is_reset.sh` fails on cc54789b.

@@ -97,7 +97,7 @@ struct Filled {
     /// Of each table.
     rows: BTreeMap<String, u64>,
     /// See [`Omissions::require_none`].
-    vouched: Option<String>,
+    vouched: String,
     source: Properties,
     replaced: Option<Properties>,
 }

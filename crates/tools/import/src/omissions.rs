@@ -1,6 +1,5 @@
 //! Finds what `pg_dump` leaves out without a word, by asking the source and the copy the same questions.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
@@ -80,25 +79,22 @@ impl Omissions {
 
     /// Fails unless the `copy` has it too, or it is as PostgreSQL or an extension made it.
     ///
-    /// If twins have vouched for all of that, it gives a digest of it. With the same digest, none is made again.
+    /// It gives a digest of what twins have vouched for. With the same digest, none is made again.
     pub async fn require_none(
         &self,
         copy: &Server,
         vouched: Option<&str>,
         tell: &dyn Fn(&str),
-    ) -> Result<Option<String>> {
+    ) -> Result<String> {
         let kept = BTreeSet::from_iter(copy.query::<Trait>(LISTING).await?);
         let lost = self.traits.iter().filter(|it| !kept.contains(it));
         let mut omitted = BTreeSet::from_iter(lost.map(|it| it.name.clone()));
         let session = run(copy.psql(&[])?, &format!("{BEGIN};")).await?;
         let (_, kept) = Contents::read(session).await?;
-        let (digest, mut unchecked) = (self.contents.digest(), Vec::new());
+        let digest = self.contents.digest();
         if vouched != Some(&digest) {
-            omitted.extend(
-                self.changes(copy, &kept, &mut unchecked, tell).await?.into_values().flatten(),
-            );
+            omitted.extend(self.changes(copy, &kept, tell).await?.into_values().flatten());
         }
-        unchecked.iter().for_each(|it| tell(&format!("Not checked: {it}")));
         let kept = by_extension(&kept.members);
         let extensions = by_extension(&self.contents.members);
         omitted.extend(extensions.iter().flat_map(|(name, it)| it.unguarded(kept.get(name))));
@@ -118,15 +114,15 @@ impl Omissions {
                 ));
             }
         }
-        Ok(unchecked.is_empty().then_some(digest))
+        Ok(digest)
     }
 
     /// The copy is a twin too, as far as it has the source's versions. The source is written only if the cluster cannot vouch for it.
+    /// What nothing can vouch for is refused.
     async fn changes(
         &self,
         copy: &Server,
         kept: &Contents,
-        unchecked: &mut Vec<String>,
         tell: &dyn Fn(&str),
     ) -> Result<Changes<'_>> {
         let extensions = by_extension(&self.contents.members);
@@ -158,17 +154,12 @@ impl Omissions {
             }
         }
 
-        if let Entry::Vacant(built_in) = changes.entry(None) {
-            unchecked.push("whether the source has dropped a built-in function, operator, cast, type or view. The copy has them all.".to_owned());
-            let [changed, doubtful] = builtins::doubtful(&self.contents.builtins, &kept.builtins);
-            built_in.insert(changed);
-            if !doubtful.is_empty() {
-                unchecked.push(format!(
-                    "whether the source has changed more than a grant or a cost of these, which the copy has as its PostgreSQL defines them: {}.",
-                    listed(&doubtful)
-                ));
-            }
-        }
+        ensure!(
+            changes.contains_key(&None),
+            "cannot tell whether the source has changed or dropped built-in objects of its PostgreSQL {}, which no dump would show. \
+             Import from its primary, as a role with CREATEDB",
+            self.contents.major()
+        );
         let kept = by_extension(&kept.members);
         for (name, extension) in &extensions {
             if changes.contains_key(&Some(name)) {
@@ -181,14 +172,13 @@ impl Omissions {
             let made = by_extension(made.as_ref().map_or(&[], |it| &it.members));
             let alike = made.get(name).or(kept.get(name)).filter(is_alike);
             let unlike = extension.unlike(kept.get(name));
-            if alike.is_none() && !unlike.is_empty() {
-                unchecked.push(format!(
-                    "whether the source has changed or dropped these members of {name}, which differ in the copy's version, \
-                     since no server can install {}: {}.",
-                    extension.version(),
-                    Vec::from_iter(unlike).join(", ")
-                ));
-            }
+            ensure!(
+                alike.is_some() || unlike.is_empty(),
+                "cannot tell whether the source has changed these members of {name}, which differ in the cluster's version, \
+                 since neither server can install its version {}: {}. Run ALTER EXTENSION ... UPDATE at the source",
+                extension.version(),
+                listed(&unlike)
+            );
             changes
                 .insert(Some(name), extension.unexplained(alike.or(kept.get(name)), copy).await?);
         }

@@ -230,7 +230,7 @@ impl Import<'_> {
         };
         let proofs = String::from_iter(filled.rows.iter().filter_map(proof));
         let rights = Some(rights.baseline(&copy, self.tell).await?);
-        let origin = Origin { shape, schema, rights, vouched: filled.vouched.clone() };
+        let origin = Origin { shape, schema, rights, vouched: Some(filled.vouched.clone()) };
         // What the source has gained meanwhile is added as it is followed.
         let former = slot.source.one(&origin.shape.query(&slot.name)).await?;
         ensure!(origin.shape.holds_in(&former), Stopped::Shape);

@@ -1,0 +1,17 @@
+#!/bin/bash
+# Bug: L83
+# State: mended
+# An extension is in a version that has only update scripts, as after pg_upgrade, and its view was replaced. The import must not pass.
+# The control has the same version unchanged, and comes over after the update that the refusal asks for.
+. "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/moving.sh"
+stock 15; up --query-nodes 0
+q "$SOURCE/postgres" -c "CREATE DATABASE sound" && q "$SOURCE/sound" -c "CREATE EXTENSION pg_buffercache VERSION '1.2'" \
+    -c "UPDATE pg_extension SET extversion = '1.1' WHERE extname = 'pg_buffercache'" &&
+    q "$SOURCE/postgres" -c "CREATE DATABASE changed TEMPLATE sound" && q "$SOURCE/changed" <<'SQL' || exit 2
+SELECT format('CREATE OR REPLACE VIEW pg_buffercache AS %s WHERE false', rtrim(pg_get_viewdef('pg_buffercache'), ';')) \gexec
+SQL
+tm import "$SOURCE/changed" >"$DIR/told" 2>&1 && bad "the view has the extension's query again"
+tail -n 1 "$DIR/told" | grep 'view public.pg_buffercache.*ALTER EXTENSION' || bad "the view is not named"
+q "$SOURCE/sound" -c "ALTER EXTENSION pg_buffercache UPDATE" || exit 2
+tm import "$SOURCE/sound" || bad "the updated source is refused"
+exit "$FAILED"
