@@ -16,6 +16,7 @@ mod misplaced;
 mod moving;
 mod pooling;
 mod raw;
+mod readings;
 mod savepoints;
 mod security;
 mod several;
