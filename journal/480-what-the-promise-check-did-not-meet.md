@@ -41,7 +41,7 @@ The check also always set its own pool, memory and retention. `--defaults` leave
 
 Both read by `COPY` on the replica, and by the restored probe. That was cancelled twice with 40001, after the bulk load, and then answered.
 
-**A wrong first probe.** P88 was first timed by a new session's commit, which took 5.4 and 5.1 s after the leader's death. But the writers' first commit came after 2.0 s in the first case:
+**A wrong first probe.** P88 was first timed by a new session's commit, which took 5.4 and 5.1 s after the leader's death. But the writers' first commit came after 2.0 and 2.4 s:
 the probe had logged in while hundreds of others did. The promise is that writes resume, so the judge now times the first commit that was sent after the death. The new session is held to the manual's 8 s.
 
 **A wrong guess.** One recovery took 47 s, which looked like an election's wait. Writes had resumed at once. The time went into the check's own search of `/proc`, once for each node, on a machine with thousands of processes.
