@@ -1,4 +1,4 @@
-"""What a lifecycle rule would do. SeaweedFS 4.18 lists nothing beyond a directory's first 1,000 deleted objects."""
+"""What a lifecycle rule would do. Each delete marker makes a whole listing of SeaweedFS slower."""
 
 import base64
 import json

@@ -529,6 +529,12 @@ async fn salvage(
         let archive = archive_log(&survey.cluster, survey.reach..reach, reach);
         with_survivors(&survey.cluster, &roster, archive).await?;
         survey = survey.renew().await?;
+        ensure!(
+            survey.reach >= reach,
+            "the store has taken the log up to {reach}, and lists it only up to {}; keep the \
+             safekeepers' disks, and run the restore again once it lists all of log/",
+            survey.reach
+        );
     }
     survey.publish_from(replicas).await
 }

@@ -166,6 +166,26 @@ async fn a_restore_undeletes_what_it_needs() {
     cluster.verify().await;
 }
 
+/// SeaweedFS lists nothing that comes after a thousand deleted keys, and says that there is no more.
+#[tokio::test]
+async fn a_restore_finds_the_log_behind_the_markers_of_deleted_runs() {
+    let (store, cluster) = Seaweed::with_cluster(&[]).await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    cluster.checkpoint().await;
+    cluster.hold_transcoder_of("pageserver-1", "write-allowed");
+    cluster.psql("INSERT INTO t VALUES (2)").await;
+    stop_and_lose_nodes(&cluster).await;
+
+    let (client, keys) = (store.client(), store.keys().await);
+    for batch in 0..51 {
+        let runs = (0..20).map(|it| format!("log/{:016X}", 20 * batch + it).into());
+        node::bucket::delete_all(&*client, runs.collect()).await.unwrap();
+    }
+    assert_eq!(HashSet::<_>::from_iter(store.keys().await), HashSet::from_iter(keys));
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(COUNT).await, "2");
+}
+
 #[tokio::test]
 async fn a_cluster_without_versions_serves_and_deletes_nothing() {
     let options = ["--retention=1s", "--cut-interval=1s", "--lake-grace=1s"];

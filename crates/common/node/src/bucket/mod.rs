@@ -1,10 +1,11 @@
 //! The one way to the object store, whether it is the local one or a cloud's.
 //!
 //! From the wire upwards: [`transport`] sends one request and judges its answer, [`retry`] says when
-//! it is sent again, and [`guarded`] believes only the cluster's own bucket.
+//! it is sent again, [`listing`] makes listings whole, and [`guarded`] believes only the cluster's own bucket.
 
 mod conditions;
 mod guarded;
+mod listing;
 pub mod retry;
 mod transport;
 mod versions;
@@ -25,6 +26,7 @@ use tokio::sync::Mutex;
 use crate::config::StoreConfig;
 pub use conditions::{IgnoresConditions, try_conditions};
 use guarded::Guarded;
+use listing::WhollyListed;
 use transport::Connector;
 pub use versions::{History, Protection, Unprotected, Version, Versions, WITNESS_HEADER};
 
@@ -71,8 +73,10 @@ fn guard(store: Arc<dyn ObjectStore>, config: &StoreConfig) -> Arc<dyn ObjectSto
 }
 
 fn connect(config: &StoreConfig, retries: RetryConfig) -> Result<Arc<dyn ObjectStore>> {
-    let store = build(settings(config).with_retry(retries), config)?;
-    Ok(Arc::new(PrefixStore::new(store, stored_prefix(config))))
+    let connector = Connector::of(config);
+    let settings = settings(config).with_http_connector(connector.clone()).with_retry(retries);
+    let store = Arc::new(PrefixStore::new(build(settings, config)?, stored_prefix(config)));
+    Ok(Arc::new(WhollyListed { store, connector, config: Arc::new(config.clone()) }))
 }
 
 fn build(settings: AmazonS3Builder, config: &StoreConfig) -> Result<AmazonS3> {

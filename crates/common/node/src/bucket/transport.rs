@@ -4,6 +4,7 @@
 //! on the whole would have each large object begin again for ever. Three answers of S3's that
 //! `object_store` would misread are made failures here, which are then repeated as any other.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::StatusCode;
 use hyper::body::Frame;
-use hyper::header::CONTENT_LENGTH;
+use hyper::header::{CONTENT_LENGTH, SERVER};
 use object_store::ClientConfigKey as Key;
 use object_store::client::{
     ClientOptions, HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest,
@@ -61,18 +62,26 @@ impl Lull {
     }
 }
 
-/// Has the cluster's certificates if the store is the local one.
-#[derive(Debug)]
-pub struct Connector(Option<Tls>);
+#[derive(Clone, Debug, Default)]
+pub struct Connector {
+    /// The cluster's certificates, if the store is the local one.
+    tls: Option<Tls>,
+    lists_may_be_short: Arc<AtomicBool>,
+}
 
 impl Connector {
     pub fn of(config: &StoreConfig) -> Connector {
-        Connector(config.local.as_ref().map(|_| config.tls.clone()))
+        Connector { tls: config.local.as_ref().map(|_| config.tls.clone()), ..Connector::default() }
+    }
+
+    /// By the name that the store has given in any answer so far: see [`super::listing`].
+    pub fn lists_may_be_short(&self) -> bool {
+        self.lists_may_be_short.load(SeqCst)
     }
 
     pub fn client(&self, option: impl Fn(Key) -> Option<String>) -> anyhow::Result<HttpClient> {
         let duration = |key| option(key).map(|it| humantime::parse_duration(&it)).transpose();
-        let mut client = match &self.0 {
+        let mut client = match &self.tls {
             Some(tls) => crate::http::client(tls),
             None => reqwest::Client::builder()
                 .http1_only()
@@ -93,7 +102,8 @@ impl Connector {
         // The kernel's own limit would end a connection whose receiver is only slow.
         let client = client.tcp_user_timeout(None).build()?;
         let silence_max = duration(Key::Timeout)?.unwrap_or(SILENCE_MAX);
-        Ok(HttpClient::new(Transport { client, silence_max }))
+        let lists_may_be_short = self.lists_may_be_short.clone();
+        Ok(HttpClient::new(Transport { client, silence_max, lists_may_be_short }))
     }
 }
 
@@ -108,6 +118,7 @@ impl HttpConnector for Connector {
 struct Transport {
     client: reqwest::Client,
     silence_max: Duration,
+    lists_may_be_short: Arc<AtomicBool>,
 }
 
 #[async_trait::async_trait]
@@ -117,6 +128,10 @@ impl HttpService for Transport {
         let mut pauses = retry::throttled_pauses();
         loop {
             let (head, body) = self.send(request.clone()).await?.into_parts();
+            if head.headers.get_all(SERVER).iter().any(|it| it.as_bytes().starts_with(b"SeaweedFS"))
+            {
+                self.lists_may_be_short.store(true, SeqCst);
+            }
             let (status, body) = (head.status, self.receive(body));
             if status.is_success() && !is_copy {
                 return Ok(HttpResponse::from_parts(head, body));
@@ -247,7 +262,8 @@ mod tests {
         let request = hyper::Request::put(format!("http://{}/key", listener.local_addr().unwrap()));
         let request = request.body(upload.into()).unwrap();
         let option = |key| (key == Key::Timeout).then(|| format!("{}s", SILENCE.as_secs()));
-        let client = Connector(Some(Tls::default())).client(option).unwrap();
+        let connector = Connector { tls: Some(Tls::default()), ..Connector::default() };
+        let client = connector.client(option).unwrap();
         let answer = async { client.execute(request).await?.into_body().bytes().await };
         let server = async {
             let _ = serve(listener.accept().await.unwrap().0).await;

@@ -8,11 +8,12 @@ use std::time::SystemTime;
 
 use anyhow::Context;
 use backon::Retryable;
+use futures::{Stream, TryStreamExt, stream};
 use hyper::{HeaderMap, Method, StatusCode};
 use object_store::aws::{AmazonS3ConfigKey as Key, AwsAuthorizer, AwsCredentialProvider};
 use object_store::client::{HttpClient, HttpRequestBody};
 use object_store::path::Path;
-use object_store::{Error, Result};
+use object_store::{Error, ObjectMeta, Result};
 use percent_encoding::{AsciiSet, utf8_percent_encode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -110,6 +111,7 @@ pub struct Version {
     pub last_modified: SystemTime,
     #[serde(default)]
     pub size: u64,
+    e_tag: Option<String>,
 }
 
 struct Answer {
@@ -171,18 +173,13 @@ impl Versions {
         is_wanted: impl Fn(&Path) -> bool,
         skip: impl Fn(&Path) -> Option<String>,
     ) -> Result<HashMap<Path, History>> {
-        let (root, prefix) = (self.key(""), self.key(start));
-        let parse = |key: &str| Path::parse(key.strip_prefix(&root)?).ok();
-        let path_of = |entry: &Version| parse(&entry.key).filter(&is_wanted);
+        let path_of = |entry: &Version| self.path(&entry.key).filter(&is_wanted);
         let (mut all, mut after) = (HashMap::<_, History>::new(), (String::new(), String::new()));
         if self.is_local {
             return Ok(all);
         }
         loop {
-            let marks = [("key-marker", &*after.0), ("version-id-marker", &*after.1)];
-            let mut query = vec![("versions", ""), ("prefix", &prefix)];
-            query.extend(marks.into_iter().filter(|(_, mark)| !mark.is_empty()));
-            let answer = self.ask(Method::GET, "", &query).await?;
+            let answer = self.ask_for_page(start, &after).await?;
             if answer.status == StatusCode::NOT_IMPLEMENTED {
                 return Ok(all);
             }
@@ -199,11 +196,49 @@ impl Versions {
             let Some(key) = page.next_key_marker.filter(|_| page.is_truncated) else {
                 return Ok(all);
             };
-            after = match parse(&key).and_then(|last| skip(&last)) {
+            after = match self.path(&key).and_then(|last| skip(&last)) {
                 Some(later) => (self.key(&later), String::new()),
                 None => (key, page.next_version_id_marker.unwrap_or_default()),
             };
         }
+    }
+
+    /// The objects below a directory, as their versions show them.
+    pub(super) fn current(
+        self,
+        directory: &Path,
+        after: Option<&Path>,
+    ) -> impl Stream<Item = Result<ObjectMeta>> + use<> {
+        let start = String::from_iter(directory.parts().map(|it| format!("{}/", it.as_ref())));
+        let first = (after.map_or(String::new(), |it| self.key(it.as_ref())), String::new());
+        let next_page = |(this, start, after): (Versions, String, Option<(String, String)>)| async move {
+            let Some(after) = after else { return Ok::<_, Error>(None) };
+            let mut page: Page = this.ask_for_page(&start, &after).await?.parse()?;
+            // A key that ends with a slash stands for a directory.
+            page.version.retain(|it| it.is_latest && !it.key.ends_with('/'));
+            // A manifest has thousands of earlier versions, which need not be read.
+            let is_settled = |key: &str| page.version.iter().any(|it| it.key == key);
+            let next = page.next_key_marker.filter(|_| page.is_truncated).map(|key| {
+                let version = page.next_version_id_marker.filter(|_| !is_settled(&key));
+                (key, version.unwrap_or_default())
+            });
+            let object = |Version { key, last_modified, size, e_tag, .. }| {
+                let (location, last_modified) = (this.path(&key)?, last_modified.into());
+                Some(Ok(ObjectMeta { location, last_modified, size, e_tag, version: None }))
+            };
+            let objects = Vec::from_iter(page.version.into_iter().filter_map(object));
+            Ok(Some((stream::iter(objects), (this, start, next))))
+        };
+        stream::try_unfold((self, start, Some(first)), next_page).try_flatten()
+    }
+
+    /// `after` is a key and one of its versions. Either may be empty.
+    async fn ask_for_page(&self, start: &str, after: &(String, String)) -> Result<Answer> {
+        let prefix = self.key(start);
+        let marks = [("key-marker", &*after.0), ("version-id-marker", &*after.1)];
+        let mut query = vec![("versions", ""), ("prefix", &prefix)];
+        query.extend(marks.into_iter().filter(|(_, mark)| !mark.is_empty()));
+        self.ask(Method::GET, "", &query).await
     }
 
     pub async fn undelete(&self, path: &Path, deleted: &History) -> Result<()> {
@@ -222,6 +257,10 @@ impl Versions {
             "" => name.to_owned(),
             prefix => format!("{prefix}/{name}"),
         }
+    }
+
+    fn path(&self, key: &str) -> Option<Path> {
+        Path::parse(key.strip_prefix(&self.key(""))?).ok()
     }
 
     /// Gives an answer that asking again would not change.

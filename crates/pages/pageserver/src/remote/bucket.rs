@@ -5,7 +5,7 @@
 //! pages/<shard>/spare
 //! pages/<shard>/lists/<revision>-<random>
 //! pages/<shard>/list-spares/<revision>-<random>
-//! pages/<shard>/staged/<random>
+//! pages/<shard>/staged/<age><random>
 //! pages/<shard>/<generation>/<layer>
 //! ```
 

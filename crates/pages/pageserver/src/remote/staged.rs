@@ -4,6 +4,8 @@
 //! One listing then shows it beside the manifest that was looked at. The copy to its own name fails in any
 //! other bucket.
 
+use std::time::UNIX_EPOCH;
+
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -28,7 +30,7 @@ pub struct Gone;
 impl Staged {
     /// One attempt. One that fails may have reached another bucket, so each has a name of its own.
     pub async fn put(bucket: &Bucket, bytes: Bytes) -> object_store::Result<Staged> {
-        let path = Path::from(format!("{}/{:032x}", directory(bucket), rand::random::<u128>()));
+        let path = Path::from(format!("{}/{}", directory(bucket), new_name()));
         bucket.staged.lock().insert(path.clone());
         let (staged, length) = (Staged { bucket: bucket.clone(), path }, bytes.len());
         bucket.without_retries.put(&staged.path, bytes.into()).await?;
@@ -58,11 +60,20 @@ impl Staged {
         Ok(())
     }
 
-    /// Layers and lists sort before the manifest, and staged objects after it.
+    /// Layers and lists sort before the manifest, and staged objects after it. It ends with this one.
     async fn list_from_manifest(&self) -> Vec<ObjectMeta> {
         let own = format!("pages/{}", self.bucket.shard);
         let (after, own) = (Path::from(format!("{own}/m")), Path::from(own));
-        let list = || self.bucket.store().list_with_offset(Some(&own), &after).try_collect();
+        let list = || async {
+            let mut listing = self.bucket.store().list_with_offset(Some(&own), &after);
+            let mut listed = Vec::<ObjectMeta>::new();
+            while listed.last().is_none_or(|it| it.location != self.path)
+                && let Some(object) = listing.try_next().await?
+            {
+                listed.push(object);
+            }
+            Ok(listed)
+        };
         self.bucket.until_answered(list).await
     }
 
@@ -99,6 +110,13 @@ pub async fn abandoned(bucket: &Bucket) -> Vec<Path> {
     // What lies deeper is not this cluster's.
     paths.retain(|path| path.parts().count() == 4 && !bucket.staged.lock().contains(path));
     paths
+}
+
+/// The newest sorts first, so that a listing comes to it before the delete markers of all the others.
+/// A wrong clock costs only time.
+fn new_name() -> String {
+    let seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as u32;
+    format!("{:016x}{:032x}", !seconds, rand::random::<u128>())
 }
 
 fn directory(bucket: &Bucket) -> String {
