@@ -36,6 +36,9 @@ const POSTGRES_SILENCE_MAX: Duration = Duration::from_secs(10);
 /// A waiting primary's port cannot be tried. Without this, two that are out of reach would take turns.
 const NO_CALLS_AFTER_SILENCE: Duration = Duration::from_secs(60);
 
+/// Small transactions do not come so far ahead of the safekeepers, since each waits for its reply.
+const BACKLOG_BYTES_MIN: u64 = 1 << 20;
+
 /// One incarnation of a primary, for as long as the gateway follows it without a break.
 #[derive(Clone, Default)]
 pub struct Leader {
@@ -176,24 +179,43 @@ impl Claim {
 
 /// A leader that no gateway calls gives way to a primary that one does.
 async fn keep_calling(cluster: ClusterConfig, primary: Member, leaders: LeaderWatch) {
-    let mut call_from = Instant::now();
+    let (mut call_from, mut backlog) = (Instant::now(), Backlog::default());
     loop {
         let leader = leaders.borrow().clone().filter(|leader| leader.name == primary.name);
-        match leader.map(|leader| (leader.term, *leader.silent_since.lock())) {
-            Some((_, None)) => call_from = Instant::now(),
-            // One that has died is called again as soon as it is back.
-            Some((term, Some(since))) if since.elapsed() > POSTGRES_SILENCE_MAX => {
+        match leader.map(|leader| (leader.silent_since.lock().is_some(), leader.clone())) {
+            Some((false, _)) => (call_from, backlog) = (Instant::now(), Backlog::default()),
+            Some((true, Leader { term, silent_since, .. })) => {
                 let status = node::admin::status_of(&cluster, &primary, ANSWER_WITHIN).await;
-                if status.is_ok_and(|it| (it.state, it.term) == (State::Leading, Some(term))) {
-                    call_from = Instant::now() + NO_CALLS_AFTER_SILENCE;
+                // One that has died is called again as soon as it is back.
+                if let Ok(status) = status
+                    && (status.state, status.term) == (State::Leading, Some(term))
+                    && let Some(since) = &mut *silent_since.lock()
+                {
+                    if backlog.holds_replies(&status) {
+                        *since = Instant::now();
+                    } else if since.elapsed() > POSTGRES_SILENCE_MAX {
+                        call_from = Instant::now() + NO_CALLS_AFTER_SILENCE;
+                    }
                 }
             }
-            _ => {}
+            None => {}
         }
         if Instant::now() >= call_from {
             node::admin::call_as_gateway(&cluster, &primary, ANSWER_WITHIN).await;
         }
         tokio::time::sleep(CALL_EVERY).await;
+    }
+}
+
+/// How far a leader had written the log when it was last asked.
+#[derive(Default)]
+struct Backlog(Lsn);
+
+impl Backlog {
+    /// Even the first word of a login waits for the log before it. Behind a bulk writer, that is no sign of being out of reach.
+    fn holds_replies(&mut self, status: &node::Status) -> bool {
+        let Some((commit, written)) = status.commit.zip(status.written) else { return false };
+        commit < std::mem::replace(&mut self.0, written) && commit + BACKLOG_BYTES_MIN <= written
     }
 }
 
@@ -264,6 +286,18 @@ mod tests {
 
     fn claim(term: u64) -> Claim {
         Claim { name: format!("primary-{term}"), term: Term(term) }
+    }
+
+    #[test]
+    fn only_much_log_that_stays_unconfirmed_explains_a_leaders_silence() {
+        let mut backlog = Backlog::default();
+        let mut explains = |(commit, written): (u64, u64)| {
+            let [commit, written] = [commit, written].map(|kilobytes| Some(Lsn(kilobytes << 10)));
+            backlog.holds_replies(&node::Status { commit, written, ..Default::default() })
+        };
+        let (stalled, keeping_up) = ([(0, 50), (0, 60)], [(100, 9000), (9000, 18000)]);
+        assert_eq!([stalled, keeping_up].map(|it| it.map(&mut explains)), [[false; 2]; 2]);
+        assert_eq!([(10000, 50000), (50000, 50000)].map(&mut explains), [true, false]);
     }
 
     #[test]
