@@ -40,10 +40,17 @@ fn share(free: u64, taken: u64, sharing: u64) -> u64 {
 
 /// How much layers may take of a file system, with the `taken` bytes that they have. They leave as much
 /// free as others use, who may go on growing, but half of the room is enough. See journal 353.
-pub fn on_offer(disk: Disk, taken: u64) -> u64 {
+fn on_offer(disk: Disk, taken: u64) -> u64 {
     let room = disk.free_bytes.saturating_add(taken);
     let of_others = disk.bytes.saturating_sub(room);
     room - of_others.max(disk.bytes / FREE_PART).max(FREE_BYTES_MIN).min(room.div_ceil(2))
+}
+
+/// The same for layers with this bound. One that the file system has room for is kept, whatever else is on it.
+pub fn on_offer_for(bound: u64, disk: Disk, taken: u64) -> u64 {
+    let room = disk.free_bytes.saturating_add(taken);
+    let if_it_fits = if bound <= room { bound.min(room.saturating_sub(FREE_BYTES_MIN)) } else { 0 };
+    on_offer(disk, taken).max(if_it_fits)
 }
 
 fn bytes_in(dir: &Path) -> u64 {
@@ -86,6 +93,16 @@ mod tests {
         );
         // Two that cannot tell that they share one stop at a third each.
         assert_eq!([offer(900, 300, 300), offer(900, 100, 0), offer(4, 4, 0)], [300, 50, 2]);
+    }
+
+    #[test]
+    fn a_bound_that_fits_is_kept_on_a_file_system_that_seems_nearly_full() {
+        let offer = |bound: u64, free: u64, taken: u64| {
+            let disk = Disk { bytes: 252 << 30, free_bytes: free << 30 };
+            on_offer_for(bound << 30, disk, taken << 30) >> 30
+        };
+        assert_eq!([offer(18, 26, 0), offer(18, 10, 16), offer(24, 26, 0)], [18, 18, 22]);
+        assert_eq!([offer(30, 26, 0), offer(18, 2, 14)], [13, 8]);
     }
 
     #[test]

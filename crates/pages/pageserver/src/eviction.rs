@@ -86,8 +86,10 @@ struct Room {
 impl Room {
     fn of(shard: &Shard) -> Room {
         let disk = node::vitals::disk_of(&shard.config.dir);
-        let on_offer = disk.map_or(u64::MAX / 2, |it| capacity::on_offer(it, shard.disk.bytes()));
-        Room::new(&shard.config.cluster.pageserver, on_offer, shard.health.is_store_slow())
+        let config = &shard.config.cluster.pageserver;
+        let on_offer =
+            |disk| capacity::on_offer_for(config.layer_bytes(), disk, shard.disk.bytes());
+        Room::new(config, disk.map_or(u64::MAX / 2, on_offer), shard.health.is_store_slow())
     }
 
     fn new(config: &PageserverConfig, on_offer: u64, is_store_slow: bool) -> Room {
