@@ -219,7 +219,8 @@ async fn restart_node(dir: &ClusterDir, name: &str, answers: bool) -> Result<()>
     write_private(&dir.restarting_file(), name.as_bytes())?;
     if !(answers && nodes::renew_gateway(dir, name).await?) {
         ask_to_stop(dir, name).await;
-        nodes::stop(dir, name).await?;
+        nodes::end(dir, name).await?;
+        progress(format_args!("Stopped {name}."));
         nodes::start(dir, name).await?;
     }
     remove_file(&dir.restarting_file())

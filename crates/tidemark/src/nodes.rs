@@ -215,11 +215,16 @@ pub async fn renew_gateway(dir: &ClusterDir, name: &str) -> Result<bool> {
     Ok(true)
 }
 
-/// `tidemark node stop`.
-pub async fn stop(dir: &ClusterDir, name: &str) -> Result<()> {
+/// Says whether anything of the node still ran.
+pub async fn end(dir: &ClusterDir, name: &str) -> Result<bool> {
     dir.load()?.member(name)?;
     let _lock = dir.lock().await?;
-    match processes::end(&dir.homes_of(name)).await? {
+    processes::end(&dir.homes_of(name)).await
+}
+
+/// `tidemark node stop`.
+pub async fn stop(dir: &ClusterDir, name: &str) -> Result<()> {
+    match end(dir, name).await? {
         true => progress(format_args!("Stopped {name}.")),
         false => progress(format_args!("{name} was not running.")),
     }
