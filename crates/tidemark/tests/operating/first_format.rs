@@ -8,26 +8,11 @@ use base::Lsn;
 use testkit::{Cluster, run, wait_until};
 use tokio::process::Command;
 
-const ARCHIVE: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operating/first_format/cluster.tar.xz");
+use crate::released::{read, unpack};
+
+const ARCHIVE: &str = "first_format/cluster.tar.xz";
+const FIRST_PORT: u16 = 7400;
 const COUNT: &str = "SELECT count(*) FROM numbers";
-const PORTS: std::ops::Range<u16> = 7400..7420;
-
-async fn unpack() -> Cluster {
-    let cluster = Cluster::prepare().await;
-    run(Command::new("tar").args(["--no-same-owner", "-xJf", ARCHIVE]).current_dir(cluster.dir()))
-        .await;
-    let mut file = read(&cluster, "cluster.toml").replace("DIR", cluster.dir().to_str().unwrap());
-    for (old, new) in PORTS.zip(cluster.port()..) {
-        file = file.replace(&format!(":{old}\""), &format!(":{new}\""));
-    }
-    fs::write(cluster.dir().join("cluster.toml"), file).unwrap();
-    cluster
-}
-
-fn read(cluster: &Cluster, name: &str) -> String {
-    fs::read_to_string(cluster.dir().join(name)).unwrap().trim().to_owned()
-}
 
 fn past(cluster: &Cluster) -> Lsn {
     read(cluster, "past").parse().unwrap()
@@ -47,7 +32,7 @@ async fn objects_of_lake(cluster: &Cluster) -> BTreeSet<String> {
 
 #[tokio::test]
 async fn it_is_migrated_once_in_spite_of_a_crash_and_nothing_of_its_lake_is_left() {
-    let cluster = unpack().await;
+    let cluster = unpack(ARCHIVE, FIRST_PORT).await;
     let (digests, old) = (read(&cluster, "digests"), objects_of_lake(&cluster).await);
     cluster.tidemark(&["restore"]).await;
     for name in ["pageserver-1", "pageserver-2"] {
@@ -93,7 +78,7 @@ async fn it_is_migrated_once_in_spite_of_a_crash_and_nothing_of_its_lake_is_left
 
 #[tokio::test]
 async fn its_backup_opens_whole() {
-    let (cluster, backup) = (unpack().await, tempfile::tempdir().unwrap());
+    let (cluster, backup) = (unpack(ARCHIVE, FIRST_PORT).await, tempfile::tempdir().unwrap());
     let (copy, backup) = (cluster.prepare_another(), backup.path().to_str().unwrap());
     let (into, port) = (copy.dir().to_str().unwrap(), copy.port().to_string());
     cluster.tidemark(&["backup", backup, "--bucket-only"]).await;

@@ -8,6 +8,7 @@ mod following;
 mod formats;
 mod importing;
 mod reference;
+mod released;
 mod strain;
 mod trouble;
 mod watching;
