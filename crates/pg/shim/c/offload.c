@@ -12,6 +12,7 @@
 #include "access/xact.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_inherits.h"
+#include "catalog/pg_proc.h"
 #include "catalog/pg_type.h"
 #include "executor/executor.h"
 #include "nodes/extensible.h"
@@ -170,6 +171,26 @@ static bool reads_elsewhere(Query *insert)
     return has_rules || insert->hasSubLinks || insert->querySource != QSRC_ORIGINAL;
 }
 
+static bool is_users_stable(Oid function, void *unused pg_attribute_unused())
+{
+    return function >= FirstNormalObjectId && func_volatile(function) == PROVOLATILE_STABLE;
+}
+
+static bool calls_stable(Node *node, void *unused)
+{
+    return node != NULL && (check_functions_in_node(node, is_users_stable, NULL) || expression_tree_walker(node, calls_stable, unused));
+}
+
+/* A stable function in a default, a policy, RETURNING or ON CONFLICT would read an earlier moment than the rows'. */
+static const char *objection_to(Query *statement, Query *query)
+{
+    const char *objection = portable_objection(query);
+
+    if (objection == NULL && statement->commandType == CMD_INSERT && query_tree_walker(statement, calls_stable, NULL, QTW_IGNORE_RC_SUBQUERIES))
+        return "the INSERT calls a stable function that a user has made";
+    return objection;
+}
+
 /* The place of an INSERT's SELECT among its sources, or 0. A refresh has INSERTs of its own, of temporary tables. */
 static int source_of(Query *insert)
 {
@@ -210,7 +231,7 @@ static PlannedStmt *on_plan(Query *statement, const char *text, int options, Par
     const bool is_stored = text == storing && text != NULL && statement->commandType == CMD_SELECT, is_known_clean = is_stored && began_clean;
     const int source = is_wanted && statement->commandType == CMD_INSERT ? source_of(statement) : 0;
     Query *query = source != 0 ? standing_alone(statement, source) : is_wanted && is_stored ? copyObject(statement) : NULL;
-    const char *objection = query == NULL ? "" : portable_objection(query);
+    const char *objection = query == NULL ? "" : objection_to(statement, query);
     PlannedStmt *plan;
     Plan **place;
 

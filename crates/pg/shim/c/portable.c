@@ -31,6 +31,8 @@ static const char *const BY_SETTINGS[] = {
 typedef struct Verdict {
     const char *objection;
     bool reads_table;
+    /* A subquery's whole row has its columns' names, and the printing makes those unique. */
+    bool uses_record, may_rename;
 } Verdict;
 
 static bool object(Verdict *verdict, const char *objection)
@@ -66,11 +68,26 @@ static bool objects_to_function(Oid function, void *verdict)
     return object(verdict, psprintf("it calls %s", get_func_name(function)));
 }
 
+static bool has_namesakes(List *names)
+{
+    ListCell *one, *other;
+
+    foreach (one, names) {
+        for_each_from (other, names, foreach_current_index(one) + 1) {
+            if (equal(lfirst(one), lfirst(other)))
+                return true;
+        }
+    }
+    return false;
+}
+
 static bool objects_to_source(RangeTblEntry *source, Verdict *verdict)
 {
     HeapTuple row;
     bool has_policies;
 
+    if (source->rtekind != RTE_RELATION && (source->rtekind != RTE_JOIN || source->alias != NULL) && source->eref != NULL)
+        verdict->may_rename |= has_namesakes(source->eref->colnames);
     if (source->rtekind == RTE_NAMEDTUPLESTORE || source->tablesample != NULL || source->security_barrier)
         return object(verdict, "it reads a transition table, a sample or a security barrier");
     if (source->rtekind != RTE_RELATION)
@@ -116,10 +133,34 @@ static bool brings_type(Node *node)
     return IsA(node, Var) || IsA(node, Const) || IsA(node, Param) || IsA(node, FuncExpr) || IsA(node, RelabelType) || IsA(node, CoerceViaIO);
 }
 
-static bool objects_to(Node *node, void *verdict)
+/* NULLIF, CASE, IS DISTINCT FROM and USING are printed without their operator's schema. */
+static bool has_users_operator(Node *node)
 {
+    ListCell *cell;
+
+    if (IsA(node, RowCompareExpr)) {
+        foreach (cell, ((RowCompareExpr *) node)->opnos) {
+            if (lfirst_oid(cell) >= FirstNormalObjectId)
+                return true;
+        }
+    }
+    return (IsA(node, OpExpr) || IsA(node, DistinctExpr) || IsA(node, NullIfExpr)) && ((OpExpr *) node)->opno >= FirstNormalObjectId;
+}
+
+/* That of the alias of a USING is put together from its columns. */
+static bool is_whole_row(Node *node)
+{
+    return IsA(node, Var) ? ((Var *) node)->varattno == InvalidAttrNumber : IsA(node, RowExpr) && ((RowExpr *) node)->row_format == COERCE_IMPLICIT_CAST;
+}
+
+static bool objects_to(Node *node, void *context)
+{
+    Verdict *verdict = context;
+
     if (node == NULL)
         return false;
+    verdict->uses_record |= is_whole_row(node) && exprType(node) == RECORDOID;
+    verdict->may_rename |= IsA(node, JoinExpr) && ((JoinExpr *) node)->usingClause != NIL;
     if (brings_type(node) && holds_names(exprType(node)))
         return object(verdict, "it has a value of a type such as regclass");
     /* The view has become a subquery, whose row has other names. */
@@ -139,7 +180,9 @@ static bool objects_to(Node *node, void *verdict)
     /* Its constraints may call anything. */
     if (IsA(node, CoerceToDomain))
         return object(verdict, "it casts to a domain");
-    return check_functions_in_node(node, objects_to_function, verdict) || expression_tree_walker(node, objects_to, verdict);
+    if (check_functions_in_node(node, objects_to_function, verdict))
+        return true;
+    return has_users_operator(node) ? object(verdict, "it uses an operator that a user has made") : expression_tree_walker(node, objects_to, verdict);
 }
 
 /* NULL if there is none, and empty for a query that reads no table. The query has been rewritten. */
@@ -147,7 +190,8 @@ const char *portable_objection(Query *query)
 {
     Verdict verdict = {0};
 
-    objects_to((Node *) query, &verdict);
+    if (!objects_to((Node *) query, &verdict) && verdict.uses_record && verdict.may_rename)
+        object(&verdict, "it uses a subquery's whole row, and some columns share a name");
     return verdict.objection != NULL || verdict.reads_table ? verdict.objection : "";
 }
 
