@@ -92,8 +92,10 @@ static void heed_cancel(void)
         return;
     if (QueryCancelHoldoffCount > 0 || InterruptHoldoffCount > own_holds)
         return;
+    /* An interrupt that ends the statement raises its own error first. Beside a conflict, any other brings it here too. */
     if (postponed.is_needed)
-        give_up(ERROR, ERRCODE_QUERY_CANCELED, "canceling statement while it waits for a page");
+        give_up(ERROR, conflicts_blame_me() ? ERRCODE_T_R_SERIALIZATION_FAILURE : ERRCODE_QUERY_CANCELED,
+                "canceling statement while it waits for a page");
     InterruptHoldoffCount = 0;
     ProcessInterrupts();
     InterruptHoldoffCount = holds;
