@@ -1,5 +1,5 @@
 #!/bin/bash
-# Bug: B390
+# Bug: B390 B471
 # State: mended
 # Cases: POSTGRES=15, POSTGRES=18
 # Promised: a certificate is renewed with no restart and no failed login, in any order of the nodes, also with channel binding.
@@ -44,8 +44,11 @@ says "*Another certificate than*gateway-1*The certificate expires at*query-1*"
 put query-1 old.pem new.pem; says "*the key is not that of the first certificate*query-1*"; shows "new new old old"
 put query-1 old.key new.key; shows "new new new old"
 
+openssl req -x509 -newkey ed25519 -nodes -subj /CN=edwards -keyout edwards.key -out edwards.pem 2>/dev/null || exit 2
+issue sha3 root 90 ec -sha3-256
 head -c -100 new.pem >half.pem; head -c 300 new.key >half.key
-for pair in "half.pem new.key cut short" "new.pem half.key cut short" "new.pem old.key is not that of" "past.pem past.key has expired"; do
+for pair in "half.pem new.key cut short" "new.pem half.key cut short" "new.pem old.key is not that of" "past.pem past.key has expired" \
+    "edwards.pem edwards.key cannot be bound" "sha3.pem sha3.key cannot be bound"; do
     read -r certificate key why <<<"$pair"; said=$(give "$certificate" "$key"); [[ $said == *"error: "*"$why"* ]] || bad "$pair: $said"; done
 { printf '\xef\xbb\xbf'; sed 's/$/\r/' new.pem; } >saved.pem
 for pair in "saved.pem new" "third.pem third"; do read -r certificate name <<<"$pair"

@@ -141,7 +141,7 @@ impl Tls {
         }
     }
 
-    /// Refuses a change to a certificate that every client which verifies it would refuse.
+    /// Refuses a change to a certificate that clients would refuse. Those of libpq bind their logins to it by default.
     pub fn check_may_follow(&self, before: &Tls) -> Result<(), Unusable> {
         let is_new = |own: &Arc<Shown>| before.own().is_none_or(|it| it.chain != own.chain);
         let Some(own) = self.own().filter(is_new) else { return Ok(()) };
@@ -149,6 +149,9 @@ impl Tls {
         let why = match (own.valid_from, own.expires) {
             (_, Some(end)) if end < now => "one in the new chain has expired",
             (Some(start), _) if start > now => "one in the new chain is not valid yet",
+            _ if own.binding.is_none() => {
+                "logins cannot be bound to the new one; have it signed by RSA or ECDSA with SHA-2"
+            }
             _ => return Ok(()),
         };
         Err(Unusable(why.into()))
