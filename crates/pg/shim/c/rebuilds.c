@@ -89,7 +89,8 @@ static void check_table(Oid id, Snapshot snapshot)
     foreach (it, indexes)
         has_changed |= is_newer(RELOID, lfirst_oid(it), snapshot) || is_newer(INDEXRELID, lfirst_oid(it), snapshot);
     list_free(indexes);
-    if (has_changed || are_catalogs_rewritten())
+    /* A worker has no files noted from before its snapshot. It relies on the conflict that feedback.c logs. */
+    if (has_changed || (!IsParallelWorker() && are_catalogs_rewritten()))
         ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE), errmsg("canceling statement due to conflict with recovery"),
                 errdetail("\"%s\" or one of its indexes has changed since the snapshot was taken.", get_rel_name(id)));
 }
@@ -98,7 +99,8 @@ void rebuilds_check_query(QueryDesc *query)
 {
     ListCell *it;
 
-    if (query->snapshot == InvalidSnapshot || !IsMVCCSnapshot(query->snapshot) || IsParallelWorker())
+    /* A worker's own plan has been checked by its leader, but not the queries of the functions that it calls. */
+    if (query->snapshot == InvalidSnapshot || !IsMVCCSnapshot(query->snapshot) || (query->dest != NULL && query->dest->mydest == DestTupleQueue))
         return;
     foreach (it, query->plannedstmt->rtable) {
         const RangeTblEntry *entry = lfirst(it);

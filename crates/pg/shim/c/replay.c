@@ -163,6 +163,7 @@ static void redo(XLogReaderState *reader)
 void replay_init(void)
 {
     conflicts_init();
+    feedback_init();
     if (!channel->replica)
         return;
     shared = map_zeros(sizeof(*shared));

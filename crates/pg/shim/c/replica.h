@@ -40,6 +40,7 @@ void conflicts_note_sleep(uint32 event);
 void conflicts_watch(void);
 
 /* feedback.c */
+void feedback_init(void);
 void feedback_watch(void);
 
 /* rebuilds.c */

@@ -60,6 +60,8 @@
 #define lasting_wait_set(count) CreateWaitEventSet(NULL, count)
 #define counts_of(table) ((table)->counts)
 #define count_named(name) name
+#define reused_file locator
+#define reused_horizon snapshotConflictHorizon
 #define ONLY_IN_18(code) code
 #define PermissionsEntry RTEPermissionInfo
 #define permissions_of(plan) ((plan)->permInfos)
@@ -99,6 +101,8 @@
 #define lasting_wait_set(count) CreateWaitEventSet(TopMemoryContext, count)
 #define counts_of(table) ((table)->t_counts)
 #define count_named(name) t_##name
+#define reused_file node
+#define reused_horizon latestRemovedFullXid
 #define ONLY_IN_18(code)
 #define PermissionsEntry RangeTblEntry
 #define permissions_of(plan) ((plan)->rtable)
