@@ -44,4 +44,6 @@ With 1,100 markers in both directories, a `checkpoint` took 0.2 s, and a restore
 ## What is left
 
 A proxy that replaces the `Server` header hides the store's name, and another store may have the same fault. A restore now fails if it cannot list what it has saved, on any store. The other rows above would return.
+The second pass grows with the markers. After 40 s of the job on two shards, with a cut each second, `checkpoint --compact` took 9.2 s for 7.1. With 5,500 more markers it took 47, at a load of 110,
+and the status called the store failing, since one listing had taken 30 s. That cluster was then verified, backed up, and restored whole from its bucket.
 With tens of thousands of markers before the first live run, `verify` could take the second pass for a silent store. Old versions and markers must expire.
