@@ -32,17 +32,32 @@ typedef struct {
 
 typedef enum { VISIBLE, DELETED, UNSETTLED } Verdict;
 
-/* Prepared transactions are left out, since their entries keep the id after they have ended. */
+/*
+ * Takes the oldest, since nothing is spared without the very oldest, and one stall makes dozens old.
+ * Prepared transactions are left out, since their entries keep the id after they have ended.
+ */
 void elders_watch(TransactionId old_before)
 {
+    struct {
+        TransactionId id;
+        PGPROC *process;
+    } oldest[ELDERS_MAX + 1];
     int count = 0;
 
-    for (int number = 0; TransactionIdIsValid(old_before) && number < MaxBackends && count < ELDERS_MAX; number++) {
+    for (int number = 0; TransactionIdIsValid(old_before) && number < MaxBackends; number++) {
         TransactionId id = ((volatile PGPROC *) GetPGProcByNumber(number))->xid;
+        int place = count;
 
-        if (TransactionIdIsValid(id) && TransactionIdPrecedes(id, old_before))
-            candidates[count++] = GetPGProcByNumber(number);
+        if (!TransactionIdIsValid(id) || !TransactionIdPrecedes(id, old_before))
+            continue;
+        for (; place > 0 && TransactionIdPrecedes(id, oldest[place - 1].id); place--)
+            oldest[place] = oldest[place - 1];
+        oldest[place].id = id;
+        oldest[place].process = GetPGProcByNumber(number);
+        count = Min(count + 1, ELDERS_MAX);
     }
+    for (int i = 0; i < count; i++)
+        candidates[i] = oldest[i].process;
     if (count < ELDERS_MAX && candidates[count] != NULL)
         candidates[count] = NULL;
 }
