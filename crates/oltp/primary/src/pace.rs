@@ -44,6 +44,11 @@ pub enum Lack {
 impl Lack {
     const ALL: [Lack; 4] = [Lack::Core, Lack::Disk, Lack::Packets, Lack::RoundTrips];
 
+    /// Only slow round trips are so steady that a moment without one shows their end.
+    fn is_over<'a>(self, mut paths: impl Iterator<Item = &'a Path>, now: Instant) -> bool {
+        self == Lack::RoundTrips && !paths.any(|it| it.round_trips.was_just_slow(now))
+    }
+
     pub fn describe(self) -> &'static str {
         match self {
             Lack::Core => "it waits for a core most of the time",
@@ -167,11 +172,9 @@ impl Pace {
         Delays(Lack::ALL.map(|lack| self.delays_by(lack)))
     }
 
-    /// Only slow round trips are so steady that a moment without one shows their end.
     pub fn is_over(&self, lack: Lack) -> bool {
-        let now = Instant::now();
-        lack == Lack::RoundTrips
-            && !self.paths.lock().values().any(|it| it.round_trips.was_just_slow(now))
+        let paths = self.paths.lock();
+        lack.is_over(paths.values(), Instant::now())
     }
 
     /// In the last stretch.
@@ -236,8 +239,8 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// After twelve seconds of a probe that takes `wait_ms`, which is given the time so far.
-    fn delays(lack: Lack, wait_ms: impl Fn(u64) -> u64) -> Delays {
+    /// Twelve seconds of a probe that takes `wait_ms`, which is given the time so far. Gives their end.
+    fn probe(wait_ms: impl Fn(u64) -> u64) -> (Waits, Instant) {
         let (start, mut waits, mut at_ms) = (Instant::now(), Waits::default(), 0);
         let at = |ms| start + Duration::from_millis(ms);
         while at_ms < 12_000 {
@@ -245,10 +248,30 @@ mod tests {
             waits.add(at(at_ms), at(at_ms + took));
             at_ms += took + if took < 25 { 100 } else { 0 };
         }
+        (waits, at(at_ms))
+    }
+
+    fn delays(lack: Lack, wait_ms: impl Fn(u64) -> u64) -> Delays {
+        let (waits, now) = probe(wait_ms);
         let none = Delay { lost: Duration::ZERO, mean: Duration::ZERO };
         let mut all = Delays([Some([none; 2]); 4]);
-        all.0[lack as usize] = waits.delays(at(at_ms));
+        all.0[lack as usize] = waits.delays(now);
         all
+    }
+
+    #[test]
+    fn slow_round_trips_are_over_while_their_figures_still_count() {
+        let slow_until = |end_ms| move |at| if at < end_ms { 50 } else { 1 };
+        let is_over = |lack: Lack, end_ms| {
+            let (round_trips, now) = probe(slow_until(end_ms));
+            let paths = [Path::default(), Path { round_trips, ..Path::default() }];
+            lack.is_over(paths.iter(), now)
+        };
+        let (trips, well) = (Lack::RoundTrips, delays(Lack::RoundTrips, |_| 1));
+        assert_eq!(delays(trips, slow_until(10_500)).outpaced_by(&well), Some(trips));
+        assert_eq!([10_500, 11_800, 12_000].map(|end| is_over(trips, end)), [true, false, false]);
+        // These come in bursts.
+        assert!(![Lack::Core, Lack::Disk, Lack::Packets].iter().any(|it| is_over(*it, 0)));
     }
 
     #[test]
