@@ -31,6 +31,8 @@ impl Threads {
         let count = std::thread::available_parallelism()?.get().div_ceil(cores_each);
         let (allowed, stop) = (cores::allowed(), CancellationToken::new());
         let is_bound = rate >= BOUND_RATE_MIN && allowed.len() >= CORES_PER_THREAD;
+        // One more would be bound to a core of the cluster's background, and wait behind its scans.
+        let count = if is_bound { count.min(allowed.len() / CORES_PER_THREAD) } else { count };
         let start = |number: usize| {
             let own = if is_bound { &allowed[number..=number] } else { &allowed };
             let runtime = Builder::new_current_thread().enable_all().build()?;
