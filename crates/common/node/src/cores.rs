@@ -30,6 +30,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 const COMMIT_THREADS: [&str; 5] = ["commit", "engine", "progress", "gate", "roll-calls"];
 /// That of a waiting primary's, which follows the log.
 pub const FOLLOWER_THREAD: &str = "follow";
+pub(crate) const WRITE_BEHIND_THREAD: &str = "write-behind";
+/// A primary's threads that hold a core in the kernel for milliseconds. The shim names the last. See journal 450.
+const CHORE_THREADS: [&str; 3] = [FOLLOWER_THREAD, WRITE_BEHIND_THREAD, "huge-pages"];
 const BACKGROUND_ROLES: [Role; 3] = [Role::Pageserver, Role::Query, Role::Store];
 
 /// Every node of the machine works out the same one.
@@ -99,19 +102,22 @@ impl Division {
 
     fn place_this_node(&self, role: Role, is_claimed: bool) {
         let or_all = |share: &[usize]| set_of(if is_claimed { share } else { &self.all });
-        let (own, commits) = (std::process::id(), |name: &str| COMMIT_THREADS.contains(&name));
+        let (own, commit) = (std::process::id(), or_all(&self.commit));
         let shared = or_all(&[&self.background[..], &self.transactions].concat());
-        place(own, commits, &or_all(&self.commit));
         let background = if self.background.is_empty() { shared } else { or_all(&self.background) };
-        place(own, |name| name == FOLLOWER_THREAD, &background);
         for Process { pid, .. } in Processes::scan().family_of(own) {
             let share = match role {
+                Role::Primary | Role::Gateway if pid == own => None,
                 // A backend that has joined its worker stays there.
-                Role::Primary if pid != own && allowed_for(pid).len() > 1 => shared,
+                Role::Primary if allowed_for(pid).len() > 1 => Some(shared),
                 Role::Primary | Role::Gateway => continue,
-                _ => background,
+                _ => Some(background),
             };
-            place(pid, |name| !commits(name), &share);
+            place(pid, |name| match name {
+                _ if COMMIT_THREADS.contains(&name) => (pid == own).then_some(commit),
+                _ if CHORE_THREADS.contains(&name) => Some(background),
+                _ => share,
+            });
         }
     }
 }
@@ -151,13 +157,13 @@ pub fn follow_claims(config: &NodeConfig) -> anyhow::Result<()> {
     Ok(std::thread::Builder::new().name("cores".into()).spawn(follow).map(drop)?)
 }
 
-fn place(process: u32, is_wanted: impl Fn(&str) -> bool, cores: &CpuSet) {
+fn place(process: u32, cores_of: impl Fn(&str) -> Option<CpuSet>) {
     for thread in fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten() {
         let name = fs::read_to_string(thread.path().join("comm")).unwrap_or_default();
         if let Some(id) = thread.file_name().to_str().and_then(|it| it.parse().ok())
-            && is_wanted(name.trim_end())
+            && let Some(cores) = cores_of(name.trim_end())
         {
-            sched_setaffinity(Pid::from_raw(id), cores).ok();
+            sched_setaffinity(Pid::from_raw(id), &cores).ok();
         }
     }
 }
@@ -185,7 +191,7 @@ pub fn be_nice(niceness: i32) {
 
 /// All threads of this process, but for those of one name.
 pub fn bind_threads_except(name: &str, cores: &[usize]) {
-    place(std::process::id(), |it| it != name, &set_of(cores));
+    place(std::process::id(), |it| (it != name).then(|| set_of(cores)));
 }
 
 fn set_of(cores: &[usize]) -> CpuSet {

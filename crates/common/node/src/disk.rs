@@ -119,7 +119,8 @@ pub fn write_behind(dir: PathBuf) -> io::Result<()> {
             }
         }
     };
-    std::thread::Builder::new().name("write-behind".into()).spawn(keep_writing).map(drop)
+    let thread = std::thread::Builder::new().name(cores::WRITE_BEHIND_THREAD.into());
+    thread.spawn(keep_writing).map(drop)
 }
 
 fn list_changed(dir: &Path, since: SystemTime, files: &mut Vec<(PathBuf, u64)>) {

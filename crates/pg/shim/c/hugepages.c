@@ -6,14 +6,20 @@
  */
 #include "shim.h"
 
+#include <pthread.h>
+#include <signal.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
+#include <time.h>
 
 #include "storage/buf_internals.h"
 #include "storage/pg_shmem.h"
 #include "storage/shmem.h"
 
 #define SMALL_BYTES 4096
+#define TICK_NS 20000000
+#define STACK_BYTES (256 << 10)
 #define LOOKS_PER_TICK 64
 #define COLLAPSES_PER_TICK 2
 #define LEAD_BUFFERS_MAX ((256 << 20) / BLCKSZ)
@@ -110,14 +116,10 @@ static bool is_soon_used(const char *start)
 }
 
 /* Goes round the region a little at a time: whoever touches a page while it is being moved waits. */
-void hugepages_watch(void)
+static void tick(bool *is_done, size_t count)
 {
-    static bool *is_done;
     static size_t next;
-    size_t count = region_bytes / HUGE_BYTES;
 
-    if (count == 0 || (is_done == NULL && (is_done = calloc(count, sizeof(bool))) == NULL))
-        return;
     for (int looks = 0, collapses = 0; looks < LOOKS_PER_TICK && collapses < COLLAPSES_PER_TICK; looks++) {
         char *start = region + next * HUGE_BYTES;
 
@@ -131,4 +133,35 @@ void hugepages_watch(void)
         is_done[next] |= !has_only_buffers(start);
         next = (next + 1) % count;
     }
+}
+
+/* PostgreSQL knows nothing of this thread, so it must call none of PostgreSQL's functions. */
+static void *watch(void *is_done)
+{
+    /* The supervisor keeps a thread of this name off the transactions' cores. */
+    prctl(PR_SET_NAME, "huge-pages");
+    while (nanosleep(&(struct timespec) {.tv_nsec = TICK_NS}, NULL) == 0 || errno == EINTR)
+        tick(is_done, region_bytes / HUGE_BYTES);
+    return NULL;
+}
+
+/* A virtual machine's host takes 5 ms and more to supply a huge page, and nothing else gets that core meanwhile. */
+void hugepages_start_watching(void)
+{
+    bool *is_done = region_bytes == 0 ? NULL : calloc(region_bytes / HUGE_BYTES, sizeof(bool));
+    pthread_attr_t small;
+    pthread_t thread;
+    sigset_t all, before;
+
+    if (is_done == NULL)
+        return;
+    pthread_attr_init(&small);
+    pthread_attr_setstacksize(&small, STACK_BYTES);
+    /* The process's signals are for its first thread. */
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before);
+    if (pthread_create(&thread, &small, watch, is_done) != 0)
+        free(is_done);
+    pthread_sigmask(SIG_SETMASK, &before, NULL);
+    pthread_attr_destroy(&small);
 }

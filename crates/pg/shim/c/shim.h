@@ -196,7 +196,7 @@ void codepages_use(void);
 #endif
 void *map_for_huge_pages(void *address, size_t bytes, int protection, int flags, int fd, off_t offset);
 void hugepages_free_unused(void);
-void hugepages_watch(void);
+void hugepages_start_watching(void);
 
 /* cache.c */
 void cache_init(void);

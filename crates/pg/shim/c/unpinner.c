@@ -27,7 +27,6 @@ static void tick(void)
         slrus_watch();
         newest_watch();
         slotwatch_tick();
-        hugepages_watch();
         codepages_watch();
         warmth_watch();
         feedback_watch();
@@ -52,6 +51,8 @@ void tidemark_unpinner(Datum unused pg_attribute_unused())
     pqsignal(SIGHUP, SignalHandlerForConfigReload);
     BackgroundWorkerUnblockSignals();
     hugepages_free_unused();
+    if (!channel->read_only)
+        hugepages_start_watching();
     for (;; tick()) {
         uint64 epoch;
 

@@ -89,16 +89,21 @@ async fn a_load_divides_the_cores_and_its_end_frees_them() {
             ("query-1", ""),
             ("safekeeper-1", "engine"),
             ("primary-1", "postgres"),
+            ("primary-1", "write-behind"),
+            ("primary-1", "huge-pages"),
         ]
         .map(|(node, name)| cores_of(&cluster, node, name))
     };
+    wait_until("every thread to start", async || shares().iter().all(|it| !it.is_empty())).await;
     let clients = connect_many(&cluster, 8).await;
     let load = join_all(clients.iter().map(async |client| {
         while try_join_all((0..1000).map(|_| client.batch_execute(""))).await.is_ok() {}
     }));
     let are_divided = async || {
-        let [pages, queries, commits, backends] = shares();
-        pages == queries && commits.is_disjoint(&pages) && commits.is_disjoint(&backends)
+        let [pages, queries, commits, backends, others @ ..] = shares();
+        others.iter().chain([&queries]).all(|it| *it == pages)
+            && commits.is_disjoint(&pages)
+            && commits.is_disjoint(&backends)
     };
     tokio::select! {
         _ = load => panic!("the load has failed"),
