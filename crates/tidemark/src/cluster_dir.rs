@@ -11,6 +11,7 @@
 //! stopped            where the log ends, while the bucket is known to have all of it
 //! home               says that the cluster runs in this very directory, and not in a copy's original
 //! new-password       there until a restored database has the superuser's password of cluster.toml
+//! unsealed           there until a new branch has lost its parent's logins; its nodes admit nobody meanwhile
 //! restarting         the node that `restart` is about to stop, until it answers again
 //! machines/HOST/     only for a deployment: what is installed on that machine
 //! creating/          only until the cluster exists
@@ -22,6 +23,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use node::hba::Hba;
 use node::{ClusterConfig, NodeConfig};
 
 /// For directories that nobody else has any business in.
@@ -103,6 +105,10 @@ impl ClusterDir {
 
     pub fn new_password_file(&self) -> PathBuf {
         self.root.join("new-password")
+    }
+
+    pub fn unsealed_file(&self) -> PathBuf {
+        self.root.join("unsealed")
     }
 
     pub fn restarting_file(&self) -> PathBuf {
@@ -204,7 +210,11 @@ impl ClusterDir {
     }
 
     pub fn node_config(&self, cluster: &ClusterConfig, name: &str) -> NodeConfig {
-        NodeConfig { name: name.to_owned(), dir: self.node_dir(name), cluster: cluster.clone() }
+        let mut cluster = cluster.clone();
+        if self.unsealed_file().exists() {
+            cluster.hba = Hba::read(b"host all all all reject").expect("it is well formed");
+        }
+        NodeConfig { name: name.to_owned(), dir: self.node_dir(name), cluster }
     }
 }
 

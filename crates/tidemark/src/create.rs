@@ -32,7 +32,7 @@ pub async fn create(
 ) -> Result<ClusterConfig> {
     ensure!(
         !dir.creating().join(COPY_FILE).exists(),
-        "a restore into {} has not finished; run it again, or empty the directory for a new cluster",
+        "a restore into {} has not finished, or a branch there; run that command again, or empty the directory for a new cluster",
         dir.root().display()
     );
     begin(dir).await?;
@@ -93,7 +93,7 @@ fn is_left_by_an_attempt(dir: &ClusterDir) -> Result<bool> {
 }
 
 /// But for what a new file system has.
-fn names_in(directory: &Path) -> Vec<String> {
+pub fn names_in(directory: &Path) -> Vec<String> {
     let entries = directory.read_dir().into_iter().flatten().flatten();
     entries
         .map(|it| it.file_name().to_string_lossy().into())
@@ -153,6 +153,18 @@ pub fn make_or_reuse_mark(dir: &ClusterDir) -> Result<Mark> {
     let mark = node::config::mark_from(&Secret::generate());
     write_private(&dir.creating().join(MARK_FILE), mark.0.to_string().as_bytes())?;
     Ok(mark)
+}
+
+/// For a branch, whose mark must be in no register but its parent's.
+pub fn forget_mark(dir: &ClusterDir) -> Result<()> {
+    remove_file(&dir.creating().join(MARK_FILE))
+}
+
+/// For a branch that is being deleted. Its directory is then as one that was never finished.
+pub fn mark_unfinished(dir: &ClusterDir, mark: Mark) -> Result<()> {
+    ensure_dir(&dir.creating(), PRIVATE)?;
+    write_private(&dir.creating().join(COPY_FILE), b"")?;
+    write_private(&dir.creating().join(MARK_FILE), mark.0.to_string().as_bytes())
 }
 
 pub fn saved_mark(dir: &ClusterDir) -> Result<Option<Mark>> {

@@ -4,6 +4,7 @@ mod access;
 mod arguments;
 mod backup;
 mod bench;
+mod branch;
 mod cluster_dir;
 mod create;
 mod deploy;
@@ -121,6 +122,8 @@ enum Command {
     Backup(backup::BackupOptions),
     /// Go on from the object store when most safekeepers' disks are lost, or make a cluster from a backup
     Restore(restore::RestoreOptions),
+    /// Make, list, delete or detach writable clusters that share this one's objects
+    Branch(branch::Options),
     /// Run a read-only PostgreSQL at a position in the log, until interrupted
     RowsAt {
         /// A position, such as 0/5A3C1D8
@@ -288,6 +291,7 @@ async fn run(arguments: Arguments) -> Result<()> {
         Command::Checkpoint { compact } => positions::checkpoint(&dir()?, compact).await,
         Command::Backup(options) => backup::backup(&dir()?, options).await,
         Command::Restore(options) => restore::restore(&dir()?, options).await,
+        Command::Branch(options) => Box::pin(branch::run(&dir()?, options)).await,
         Command::RowsAt { lsn } => positions::rows_at(&dir()?, lsn).await,
         Command::Verify { at } => verify::verify(&dir()?, at, None).await,
         Command::Deploy(step) => deploy::run(&dir()?, step).await,

@@ -136,9 +136,16 @@ pub struct UpOptions {
     /// A copy cannot choose its count of shards, so it takes as many ports as those need.
     #[arg(skip)]
     is_copy: bool,
+    /// No empty cluster may take the place of one that has just been deleted.
+    #[arg(skip)]
+    pub must_exist: bool,
 }
 
 impl UpOptions {
+    pub fn for_branch(port: Option<u16>) -> UpOptions {
+        UpOptions { detach: true, port, must_exist: true, ..UpOptions::default() }
+    }
+
     /// Refuses settings with which no primary could start, before they are saved.
     pub fn check_settings(&self, postgres: &Postgres) -> Result<()> {
         if self.set.is_empty() {

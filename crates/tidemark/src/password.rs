@@ -35,7 +35,7 @@ pub async fn replace(cluster: &ClusterConfig) -> Result<()> {
     set(cluster, false).await
 }
 
-async fn set(cluster: &ClusterConfig, lets_in: bool) -> Result<()> {
+pub async fn set(cluster: &ClusterConfig, lets_in: bool) -> Result<()> {
     tokio::time::timeout(TIME_MAX, set_password(cluster, lets_in))
         .await
         .context("the primary has not confirmed the new password; see \"tidemark status\"")?

@@ -92,6 +92,7 @@ async fn bring_up(
             cluster
         }
         None => {
+            ensure!(!options.must_exist, "the cluster has been deleted meanwhile");
             progress(format_args!("Creating a cluster in {}.", dir.root().display()));
             create::create(dir, options, started).await?
         }
@@ -110,9 +111,16 @@ async fn bring_up(
         .belonging_to(&[dir.configs()])
         .iter()
         .for_each(|it| it.signal(Signal::SIGCONT));
-    let told = access::tell_nodes(dir, &cluster)?;
+    let is_unsealed = dir.unsealed_file().exists();
+    let mut told = if is_unsealed { Vec::new() } else { access::tell_nodes(dir, &cluster)? };
     restore::restore_if_lost(dir, &mut cluster, started).await?;
     nodes::start_missing(dir, &cluster, cluster.members.iter(), started).await?;
+    if is_unsealed {
+        await_leader(&cluster, started).await?;
+        crate::branch::seal::run(dir, &cluster).await?;
+        told = access::tell_nodes(dir, &cluster)?;
+        access::until_taken(&cluster, &told).await?;
+    }
     drop(lock);
 
     let url = await_endpoints(&cluster, started).await?;
@@ -161,6 +169,18 @@ pub async fn await_endpoints(cluster: &ClusterConfig, started: &mut [Started]) -
     }
     let _ = timeout(SETTLE_MAX, settle(cluster, started)).await;
     Ok(url)
+}
+
+async fn await_leader(cluster: &ClusterConfig, started: &mut [Started]) -> Result<()> {
+    let leads = async {
+        while maintenance::leader(cluster).await.is_err() {
+            sleep(POLL_EVERY).await;
+        }
+    };
+    tokio::select! {
+        () = leads => Ok(()),
+        error = await_failure(cluster, started) => Err(error),
+    }
 }
 
 /// Says whether primaries are running with other settings of the change stream. Only those, the certificate and the rules can change under load.

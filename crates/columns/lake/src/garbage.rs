@@ -126,7 +126,7 @@ pub(crate) fn age_in_name(key: &str) -> Option<(usize, u64)> {
 }
 
 /// Every object that a reader of the cut may ask for, another engine included, but for its own.
-fn keys(cut: &Cut) -> impl Iterator<Item = &str> {
+pub(crate) fn keys(cut: &Cut) -> impl Iterator<Item = &str> {
     let groups = cut.tables.values().flat_map(|table| &table.groups);
     let listings = groups.flat_map(Group::blobs).map(|blob| &*blob.extent.key);
     let metadata = cut.tables.values().flat_map(|table| table.metadata_keys());

@@ -32,6 +32,7 @@ pub mod rest;
 mod rewind;
 mod scales;
 pub mod sealed;
+mod seed;
 mod statistics;
 mod tiers;
 
@@ -58,4 +59,5 @@ pub use publisher::{
 pub use reader::{CacheLimits, Lake, get_or_load};
 pub use rewind::{check_rewind, rewind};
 pub use sealed::HEAD_FORMATS;
+pub use seed::Seed;
 pub use statistics::{Bound, ColumnStatistics, Condition, Statistics, Test};

@@ -166,6 +166,9 @@ pub struct Status {
     pub disk: Option<Disk>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub access: Option<Access>,
+    /// Its release deletes nothing that is lent to a branch, and can use a bucket that lends.
+    #[serde(default)]
+    pub knows_loans: bool,
     /// A safekeeper's, by which a lag in bytes can be told in seconds.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeline: Option<Timeline>,
@@ -247,7 +250,7 @@ pub async fn serve_with_outsiders(
     let own = std::sync::Arc::new(config.cluster.clone());
     let status = move || {
         let (pageservers, access) = (pageservers.clone(), Some(Access::of(&own)));
-        vitals.added_to(Status { retention_ms, pageservers, access, ..status() })
+        vitals.added_to(Status { retention_ms, pageservers, access, knows_loans: true, ..status() })
     };
     let (measured, checked) = (status.clone(), status.clone());
     let shard = Some(config.me()?.shard);

@@ -270,6 +270,11 @@ pub struct StoreConfig {
     /// Copied on loading too. The bucket is used only while it is this cluster's.
     #[serde(skip)]
     pub owner: Option<Owner>,
+    /// The cluster is a branch. Unless the store is local, it reads some objects from other prefixes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_branch: bool,
+    #[serde(skip)]
+    pub borrowed: crate::bucket::Borrowed,
     /// Present if a member of the cluster serves this bucket.
     pub local: Option<LocalStoreConfig>,
 }
@@ -424,6 +429,13 @@ impl ClusterConfig {
 }
 
 impl StoreConfig {
+    /// Another cluster's own objects, in the same store.
+    pub fn at(&self, place: &loans::Place) -> StoreConfig {
+        let loans::Place { bucket, prefix, owner } = place.clone();
+        let (is_branch, borrowed) = Default::default();
+        StoreConfig { bucket, prefix, owner: Some(owner), is_branch, borrowed, ..self.clone() }
+    }
+
     /// The endpoint. The local store's is `https` wherever nodes encrypt, whatever was written.
     pub fn url(&self) -> Option<String> {
         let endpoint = self.endpoint.as_ref()?;

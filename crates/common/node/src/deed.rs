@@ -22,19 +22,50 @@ use pgformat::genesis::Genesis;
 use serde::{Deserialize, Serialize};
 
 use crate::bucket::{
-    DIRECTORIES, GENESIS, Versions, open_unguarded, stored_prefix, try_conditions,
+    DIRECTORIES, GENESIS, Versions, get_versioned, open_unguarded, retry, stored_prefix,
+    try_conditions,
 };
 use crate::config::{ClusterConfig, StoreConfig};
 
 pub const KEY: &str = "owner";
 
 const FORMAT: u32 = 1;
+const LENDER_FORMAT: u32 = 2;
+
+/// No cluster's. Marks are drawn at random, from the numbers below it.
+const NOBODY: u64 = 1 << 60;
 
 #[derive(Serialize, Deserialize)]
 struct Deed {
     format: u32,
     cluster: ClusterId,
     mark: Mark,
+    /// There once the bucket has lent objects to a branch. The mark above is then nobody's, so that a
+    /// release which knows no loans takes the bucket for another cluster's, and deletes nothing. A greater
+    /// `format` above would not do: those releases then advise deleting the deed, and write their own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    lender: Option<Lender>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Lender {
+    format: u32,
+    mark: Mark,
+}
+
+impl Deed {
+    fn parse(bytes: &[u8]) -> Result<Deed, NotOurs> {
+        toml::from_str(&String::from_utf8_lossy(bytes))
+            .map_err(|_| NotOurs::Deed("it is damaged".to_owned()))
+    }
+
+    fn owner(&self) -> Owner {
+        Owner { cluster: self.cluster, mark: self.lender.map_or(self.mark, |it| it.mark) }
+    }
+
+    fn encode(&self) -> Bytes {
+        toml::to_string(self).expect("it is plain data").into()
+    }
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -58,17 +89,61 @@ pub enum NotOurs {
 }
 
 fn encode(Owner { cluster, mark }: Owner) -> Bytes {
-    toml::to_string(&Deed { format: FORMAT, cluster, mark }).expect("it is plain data").into()
+    Deed { format: FORMAT, cluster, mark, lender: None }.encode()
 }
 
 pub(crate) fn check_deed(bytes: &[u8], ours: Owner) -> Result<(), NotOurs> {
-    let Deed { format, cluster, mark } = toml::from_str(&String::from_utf8_lossy(bytes))
-        .map_err(|_| NotOurs::Deed("it is damaged".to_owned()))?;
-    if format != FORMAT {
-        let why = format!("its format is {format}, and this version reads {FORMAT}");
-        return Err(NotOurs::Deed(why));
+    let deed = Deed::parse(bytes)?;
+    let lender = deed.lender.map(|it| (it.format, LENDER_FORMAT));
+    for (format, known) in [(deed.format, FORMAT)].into_iter().chain(lender) {
+        if format != known {
+            let why = format!("its format is {format}, and this version reads {known}");
+            return Err(NotOurs::Deed(why));
+        }
     }
-    Ok(ours.require("the bucket", Owner { cluster, mark })?)
+    Ok(ours.require("the bucket", deed.owner())?)
+}
+
+/// Whether the bucket has ever lent anything, and so must have a register.
+pub(crate) async fn lends(store: &dyn ObjectStore) -> Result<bool> {
+    Ok(get(store, KEY)
+        .await?
+        .is_some_and(|it| Deed::parse(&it).is_ok_and(|it| it.lender.is_some())))
+}
+
+/// For a backup, which lends nothing.
+pub fn without_loans(deed: Bytes) -> Bytes {
+    let lender = Deed::parse(&deed).ok().filter(|it| it.lender.is_some());
+    lender.map_or(deed, |it| encode(it.owner()))
+}
+
+/// Comes before the first loan.
+pub(crate) async fn declare_lender(store: &dyn ObjectStore, owner: Owner) -> Result<()> {
+    let lender = Some(Lender { format: LENDER_FORMAT, mark: owner.mark });
+    let deed = Deed { format: FORMAT, cluster: owner.cluster, mark: Mark(NOBODY), lender };
+    ensure!(replace(store, owner, deed.encode()).await?, "the bucket has no {KEY} of its own yet");
+    Ok(())
+}
+
+/// Shuts the owner's nodes out of a bucket that is to be emptied. False if it is not the owner's, or has no deed.
+pub async fn revoke(store: &dyn ObjectStore, owner: Owner) -> Result<bool> {
+    replace(store, owner, encode(Owner { mark: Mark(owner.mark.0 | NOBODY), ..owner })).await
+}
+
+/// True once the bucket has that deed, and false if it has neither that nor one of the owner's.
+async fn replace(store: &dyn ObjectStore, owner: Owner, next: Bytes) -> Result<bool> {
+    let mut failure = None;
+    for _ in 0..retry::REPEATS {
+        let Some((found, version)) = get_versioned(store, KEY).await? else { return Ok(false) };
+        if found == next || is_anothers(&found, owner) {
+            return Ok(found == next);
+        }
+        check_deed(&found, owner)?;
+        let condition = PutMode::Update(version).into();
+        failure = store.put_opts(&KEY.into(), next.clone().into(), condition).await.err();
+    }
+    let why = failure.map_or("the store does not keep it".to_owned(), |it| it.to_string());
+    bail!("cannot write {KEY} in the bucket: {why}")
 }
 
 /// One that is damaged is nobody's.
@@ -224,6 +299,5 @@ pub fn is_vacant(directory: &std::path::Path) -> bool {
 
 /// That of the deed in a local store's directory.
 pub fn owner_in(directory: &std::path::Path) -> Option<Owner> {
-    let deed: Deed = toml::from_str(&std::fs::read_to_string(directory.join(KEY)).ok()?).ok()?;
-    Some(Owner { cluster: deed.cluster, mark: deed.mark })
+    Some(Deed::parse(&std::fs::read(directory.join(KEY)).ok()?).ok()?.owner())
 }

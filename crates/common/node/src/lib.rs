@@ -15,6 +15,7 @@ pub mod genesis;
 pub mod hba;
 pub mod holders;
 pub mod http;
+pub mod lending;
 pub mod logs;
 pub mod memory;
 pub mod postgres;

@@ -32,6 +32,7 @@ const FETCHES_AHEAD_MAX: usize = 42;
 /// Warming up, and fetching ahead, leave some fetches to reads. The first leaves some disk to new layers.
 const WARM_PERCENT_OF_FETCHES: u32 = 66;
 const WARM_PERCENT_OF_DISK: u64 = 90;
+const BRANCH_WARM_BYTES: u64 = 64 << 20;
 
 /// Checks have room of their own, so that no read waits for them.
 const CHECK_PERCENT_OF_FETCHES: u32 = 50;
@@ -144,6 +145,14 @@ pub fn cold_layers(shard: &Shard, map: &LayerMap) -> Vec<Published> {
         bytes <= budget
     });
     absent.into_iter().filter_map(|layer| map.published(layer)).collect()
+}
+
+/// A branch mostly reads little of its parent's data, so it fetches all but the newest when a read misses it.
+pub fn cold_at_start(shard: &Shard) -> Vec<Published> {
+    let mut room = if shard.config.cluster.store.is_branch { BRANCH_WARM_BYTES } else { u64::MAX };
+    let mut cold = cold_layers(shard, &shard.layers());
+    cold.retain(|it| room.checked_sub(it.layer.bytes).inspect(|left| room = *left).is_some());
+    cold
 }
 
 /// For an empty replica that is alone: the layers of the stripes that the manifest's last changes are to,

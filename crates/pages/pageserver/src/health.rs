@@ -40,6 +40,7 @@ pub enum Concern {
     ImagingTables,
     LostLog,
     Twin,
+    Loans,
 }
 
 pub struct Health {

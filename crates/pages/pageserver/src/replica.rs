@@ -288,7 +288,7 @@ async fn work(
         Arc::new(Replica { shard: shard.clone(), ingest, imager, remote, feed, transcoder });
 
     let warm = CancellationToken::new();
-    let cold = cache::cold_layers(shard, &shard.layers());
+    let cold = cache::cold_at_start(shard);
     let show = |left| shard.health.update(|it| it.layers_to_fetch = (left > 0).then_some(left));
     show(cold.len());
     let mut warm_up = pin!(async {

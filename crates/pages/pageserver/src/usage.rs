@@ -85,6 +85,7 @@ pub async fn measure(
         |stored: Stored| LayerMap::new(Catalog { manifest: stored.manifest, own: Vec::new() });
     let shards = Vec::from_iter(shards.into_iter().map(|(bucket, it)| (bucket, map(it))));
     let mut tally = Tally { objects, ..Tally::default() };
+    tally.objects.retain(|key, _| !key.starts_with("branches/"));
     for key in cut.files().flat_map(|file| file.keys()) {
         tally.count(key, kind_by_name(key), true);
     }

@@ -93,7 +93,7 @@ pub async fn backup(dir: &ClusterDir, options: BackupOptions) -> Result<()> {
 }
 
 /// Silence does not show that a cluster is stopped, nor a stop that its bucket has every commit.
-async fn until_stored(cluster: &ClusterConfig) -> Result<Lsn> {
+pub async fn until_stored(cluster: &ClusterConfig) -> Result<Lsn> {
     // This fails if they refuse the configuration, which must not pass for their being down.
     restore::voters::census(cluster, Default::default()).await?;
     let mut nodes = cluster.members.iter().zip(status::ask_all(cluster).await);

@@ -94,9 +94,9 @@ impl Source {
 }
 
 /// Beside a cluster that has the default ports.
-const PORT_BASE: u16 = 7500;
+pub const PORT_BASE: u16 = 7500;
 
-fn parse_target(text: &str) -> Result<Target> {
+pub fn parse_target(text: &str) -> Result<Target> {
     match (text.parse(), types::text::parse(text, &PgType::TIMESTAMPTZ, &Zone::utc())) {
         (Ok(position), _) => Ok(Target::Position(position)),
         (_, Ok(Value::Int8(micros))) => Ok(Target::Time(Timestamp(micros))),

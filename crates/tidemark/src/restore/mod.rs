@@ -5,7 +5,7 @@
 pub mod borrowed;
 mod checks;
 pub mod clean_stop;
-mod copy;
+pub mod copy;
 pub mod epoch;
 mod fence;
 pub mod home;
@@ -391,7 +391,7 @@ async fn start_helpers(
     Ok(())
 }
 
-async fn begin_epoch(
+pub async fn begin_epoch(
     dir: &ClusterDir,
     cluster: &mut ClusterConfig,
     mut survey: Survey,

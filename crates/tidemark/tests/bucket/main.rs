@@ -1,6 +1,7 @@
 //! The bucket alone holds the database, and no more of it than retention needs.
 
 mod backups;
+mod branches;
 mod cache;
 mod deletion;
 mod dry_runs;

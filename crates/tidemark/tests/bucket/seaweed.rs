@@ -95,14 +95,18 @@ impl Seaweed {
 
     /// Gives the cluster's commands this store's address and keys.
     pub fn introduce(&self, cluster: &mut Cluster) {
-        cluster.set_environment(&[
+        cluster.set_environment(&self.environment());
+    }
+
+    pub fn environment(&self) -> [(&str, &str); 6] {
+        [
             ("AWS_ENDPOINT", &self.endpoint),
             ("AWS_ALLOW_HTTP", "true"),
             ("AWS_REGION", REGION),
             ("AWS_ACCESS_KEY_ID", KEY),
             ("AWS_SECRET_ACCESS_KEY", KEY),
             ("NO_PROXY", "127.0.0.1"),
-        ]);
+        ]
     }
 
     pub fn endpoint(&self) -> &str {

@@ -31,6 +31,8 @@ from pyiceberg.expressions import AlwaysTrue, EqualTo, NotEqualTo
 TIDEMARK, DIR = sys.argv[1:3]
 STATUS = json.loads(subprocess.check_output([TIDEMARK, "status", "--json", "--dir", DIR]))
 URL, TOKEN, STORE = STATUS["catalog_url"], STATUS["catalog_token"], STATUS["store"]
+if not STORE["access_key"]:
+    STORE.update(access_key=os.environ["AWS_ACCESS_KEY_ID"], secret_key=os.environ["AWS_SECRET_ACCESS_KEY"])
 IS_FRESH = "FRESH" in os.environ
 
 WIDE = Context(prec=38)

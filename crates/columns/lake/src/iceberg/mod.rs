@@ -9,7 +9,9 @@ mod schema;
 mod snapshot;
 mod stand_ins;
 
+use node::bucket::Borrowed;
 use node::config::StoreConfig;
+use object_store::path::Path;
 
 pub use manifests::{Content, Manifest, ManifestWriter};
 pub use schema::{ColumnFields, Currency, Field, Schema, Type};
@@ -18,20 +20,30 @@ pub use stand_ins::with_stand_ins;
 
 /// The bucket as other engines name it.
 #[derive(Clone, Debug)]
-pub struct Warehouse(String);
+pub struct Warehouse {
+    root: String,
+    /// A branch's, which lie in their lenders' buckets.
+    borrowed: Borrowed,
+}
+
+fn root(bucket: &str, prefix: &str) -> String {
+    format!("s3://{bucket}/{}", Path::from(prefix)).trim_end_matches('/').to_owned()
+}
 
 impl Warehouse {
     pub fn new(store: &StoreConfig) -> Warehouse {
-        let root = format!("s3://{}/{}", store.bucket, node::bucket::stored_prefix(store));
-        Warehouse(root.trim_end_matches('/').to_owned())
+        Warehouse { root: root(&store.bucket, &store.prefix), borrowed: store.borrowed.clone() }
     }
 
     /// One that is not the bucket.
     pub fn at(url: String) -> Warehouse {
-        Warehouse(url)
+        Warehouse { root: url, borrowed: Borrowed::default() }
     }
 
     pub fn url(&self, key: &str) -> String {
-        format!("{}/{key}", self.0)
+        match self.borrowed.lender_of(key) {
+            Some(lender) => format!("{}/{key}", root(&lender.bucket, &lender.prefix)),
+            None => format!("{}/{key}", self.root),
+        }
     }
 }

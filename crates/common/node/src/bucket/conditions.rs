@@ -5,7 +5,7 @@ use anyhow::Result;
 use object_store::{Error, ObjectStore, PutMode, PutPayload, UpdateVersion};
 
 /// An empty object, which nobody reads.
-const KEY: &str = "conditions";
+pub const KEY: &str = "conditions";
 
 /// Well formed, and not that of an empty object.
 const WRONG_TAG: &str = "\"00000000000000000000000000000000\"";

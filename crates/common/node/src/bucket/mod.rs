@@ -2,7 +2,9 @@
 //!
 //! From the wire upwards: [`transport`] sends one request and judges its answer, [`retry`] says when
 //! it is sent again, [`listing`] makes listings whole, and [`guarded`] believes only the cluster's own bucket.
+//! In a branch, [`borrowing`] adds its lenders' objects.
 
+mod borrowing;
 mod conditions;
 mod guarded;
 mod listing;
@@ -20,11 +22,13 @@ use futures::{StreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, S3ConditionalPut};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{Error, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{Error, ObjectStore, ObjectStoreExt, RetryConfig, UpdateVersion};
 use tokio::sync::Mutex;
 
 use crate::config::StoreConfig;
-pub use conditions::{IgnoresConditions, try_conditions};
+use borrowing::Borrowing;
+pub use borrowing::{BORROWED, Borrowed, Debts};
+pub use conditions::{IgnoresConditions, KEY as CONDITIONS, try_conditions};
 use guarded::Guarded;
 use listing::WhollyListed;
 use transport::Connector;
@@ -67,6 +71,9 @@ pub fn open_unguarded(config: &StoreConfig) -> Result<Arc<dyn ObjectStore>> {
 
 fn guard(store: Arc<dyn ObjectStore>, config: &StoreConfig) -> Arc<dyn ObjectStore> {
     match config.owner.filter(|_| config.local.is_none()) {
+        Some(owner) if config.is_branch => {
+            Arc::new(Borrowing::new(Arc::new(Guarded::new(store, owner)), config))
+        }
         Some(owner) => Arc::new(Guarded::new(store, owner)),
         None => store,
     }
@@ -141,6 +148,22 @@ pub async fn get(store: &dyn ObjectStore, path: &Path) -> Result<Option<Bytes>, 
     match store.get(path).await {
         Err(Error::NotFound { .. }) => Ok(None),
         object => object?.bytes().await.map(Some),
+    }
+}
+
+/// The same, with the version on condition of which it can be replaced.
+pub async fn get_versioned(
+    store: &dyn ObjectStore,
+    key: &str,
+) -> Result<Option<(Bytes, UpdateVersion)>> {
+    let read = async {
+        let found = store.get(&key.into()).await?;
+        let (e_tag, version) = (found.meta.e_tag.clone(), found.meta.version.clone());
+        Ok((found.bytes().await?, UpdateVersion { e_tag, version }))
+    };
+    match read.await {
+        Err(Error::NotFound { .. }) => Ok(None),
+        outcome => outcome.map(Some).with_context(|| format!("cannot read {key} in the bucket")),
     }
 }
 

@@ -307,6 +307,16 @@ fn tally(stripe: Stripe, layers: &StripeLayers, since: Lsn, at: Lsn) -> Option<C
     Some(candidate)
 }
 
+/// A branch images only the stripes that it has written to, or it would come to have a copy of its parent.
+pub fn leave_inherited(candidates: &mut Vec<Candidate>, shard: &Shard, urgency: Urgency) {
+    let (cluster, layers) = (&shard.config.cluster, shard.layers());
+    let start = cluster.query.earliest_position.filter(|_| cluster.store.is_branch);
+    let Some(start) = start.filter(|_| urgency != Urgency::All) else { return };
+    let is_written = |it: &StripeLayers| it.changes.iter().any(|(_, share)| share.newest > start);
+    candidates
+        .retain(|it| it.is_lost || it.is_copy || layers.stripe(it.stripe).is_some_and(is_written));
+}
+
 /// Scattered updates touch every stripe, and age would have all of a large table imaged twice a day.
 pub fn forgive_small_debts(candidates: &mut [Candidate]) {
     let costs = candidates.iter().map(|it| (it.stripe.relation, it.cost_bytes()));

@@ -114,6 +114,7 @@ impl Imager {
             (found, neighbours)
         };
         let (mut candidates, mut neighbours) = self.shard.blocking(find).await;
+        choice::leave_inherited(&mut candidates, &self.shard, urgency);
         choice::forgive_small_debts(&mut candidates);
 
         let tables = cut.as_deref().map(tables_by_file);

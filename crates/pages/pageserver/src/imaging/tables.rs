@@ -345,6 +345,7 @@ impl TableImager {
             self.refused.lock().get(&it.stripe).is_some_and(|it| it.0.elapsed() < REFUSAL_PAUSE)
         };
         candidates.retain(|it| urgency == Urgency::All || !is_resting(it));
+        choice::leave_inherited(&mut candidates, &self.shard, urgency);
         candidates
     }
 

@@ -514,6 +514,7 @@ async fn write_records(shard: &Shard) -> Result<()> {
         && all_manifests(shard).await?.iter().all(|it| it.revision > 0)
     {
         node::deed::write(store, cluster.owner()).await?;
+        node::lending::Lender::new(shard.bucket.store.clone(), cluster.owner()).mend_deed().await?;
     }
     if shard.number == 0 && cluster.epoch > Epoch::default() {
         let published = archived(shard).await?;

@@ -14,7 +14,9 @@ use std::collections::HashSet;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future};
+use loans::{Lent, may_be_lent};
 use node::bucket::{ONLY_IF_PRESENT, ONLY_IF_UNTOUCHED, Protection, retry};
+use node::lending::Lender;
 use object_store::path::Path;
 use object_store::{Error, ObjectStore};
 use parking_lot::Mutex;
@@ -22,6 +24,7 @@ use publisher::{Hold, Step};
 
 use super::staged::{self, Staged};
 use super::{POLL_INTERVAL, Stored, lineage, own_manifest, own_stored};
+use crate::health::Concern;
 use crate::metrics::METRICS;
 use crate::shard::Shard;
 
@@ -81,9 +84,37 @@ async fn hold(shard: &Shard, step: Step) {
     Hold::new(&shard.config.dir, &METRICS.transcoder_held).at(step).await
 }
 
+/// Those that no branch has borrowed, and that this cluster has not only borrowed itself.
+async fn free_among(shard: &Shard, paths: &[Path]) -> Vec<Path> {
+    let cluster = &shard.config.cluster;
+    let mut paths = paths.to_vec();
+    paths.retain(|path| !cluster.store.borrowed.is_only_lent(path));
+    // A local store's branch has links of its own to the files.
+    if cluster.store.local.is_some() || !paths.iter().any(|it| may_be_lent(it.as_ref())) {
+        return paths;
+    }
+    let lender = Lender::new(shard.bucket.store.clone(), cluster.owner());
+    let read = || async {
+        match lender.lent().await {
+            Ok(lent) => Ok(Ok(lent)),
+            Err(error) => error.downcast::<Error>().map_or_else(|it| Ok(Err(it)), Err),
+        }
+    };
+    let lent = shard.bucket.until_answered(read).await;
+    match &lent {
+        Ok(_) => shard.health.clear(Concern::Loans),
+        Err(why) => shard.health.report(Concern::Loans, format!("no data is deleted: {why:#}")),
+    }
+    paths.retain(|path| Lent::frees(lent.as_ref().ok(), path.as_ref()));
+    paths
+}
+
+/// For objects that have already been found unneeded: the loans must be read after that.
+///
 /// Does nothing in a bucket where a deletion has no protection.
 pub async fn delete(shard: &Shard, paths: &[Path]) -> Result<()> {
-    let Some(protection) = shard.bucket.protection().await else { return Ok(()) };
+    let (protection, paths) = tokio::join!(shard.bucket.protection(), free_among(shard, paths));
+    let Some(protection) = protection.filter(|_| !paths.is_empty()) else { return Ok(()) };
     let left = &Mutex::new(HashSet::<_>::from_iter(paths.iter().cloned()));
     until_answered(shard, || async move {
         let witness = match protection {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use base::Lsn;
+use loans::Standing;
 use object_store::path::Path;
 use publisher::{Hold, Step};
 use tokio::time::{Instant, sleep};
@@ -55,10 +56,6 @@ pub async fn run<F: Future<Output = Result<Vec<Path>>>>(
 }
 
 /// Replaced layers, and the leavings of uploads that were cut short. What those had staged is deleted at once.
-///
-/// Each manifest is its predecessor plus layers of its own generation. So an object of this
-/// generation or an earlier one, which this uploader has neither in its manifest nor waiting to go
-/// there, will never be named.
 pub async fn layers(shard: &Shard, ours: Generation) -> Result<Vec<Path>> {
     let (objects, lists, staged) = tokio::join!(
         shard.bucket.list_layers(),
@@ -70,8 +67,8 @@ pub async fn layers(shard: &Shard, ours: Generation) -> Result<Vec<Path>> {
     let layers = shard.layers();
     let garbage = objects.into_iter().filter(|&(_, generation, id)| {
         let is_published = layers.generation(id) == Some(generation);
-        let is_waiting = generation == ours && layers.is_own(id);
-        generation <= ours && !is_published && !is_waiting
+        Standing { generation: generation.0, is_published, is_unpublished: layers.is_own(id) }
+            .is_unneeded(ours.0)
     });
     Ok(garbage.map(|(path, ..)| path).chain(lists?).collect())
 }

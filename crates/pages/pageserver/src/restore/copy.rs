@@ -36,7 +36,7 @@ pub struct Original<'a> {
     survey: &'a Survey,
     position: Lsn,
     manifests: Vec<Manifest>,
-    objects: Contents,
+    pub(super) objects: Contents,
     /// Layers that stand in for log which the bucket lacks.
     shortened: Vec<(Path, Vec<u8>)>,
 }
@@ -50,11 +50,16 @@ impl Original<'_> {
 impl Survey {
     /// `position` is one that [`Survey::position_of`] gave.
     pub async fn at(&self, position: Lsn) -> Result<Original<'_>> {
+        self.between(position, position).await
+    }
+
+    /// The same, with the pages at every position `from` an earlier one.
+    pub(super) async fn between(&self, from: Lsn, position: Lsn) -> Result<Original<'_>> {
         let genesis = (self.genesis.end > Lsn::ZERO).then(|| Path::from(node::bucket::GENESIS));
         let mut objects = Contents::from_iter(genesis.map(|path| (path, Content::Genesis)));
         let (mut manifests, mut shortened) = (Vec::new(), Vec::new());
         for (number, (bucket, _)) in self.shards.iter().enumerate() {
-            let mut manifest = self.manifest_at(number, position).await?;
+            let mut manifest = self.manifest_at(number, from, position).await?;
             objects.extend(contents::of_layers(bucket, &manifest));
             if archive::covering(self.runs.clone(), &(manifest.position..position)).is_err() {
                 shortened.extend(self.extend_by_layer(number, &mut manifest, position).await?);

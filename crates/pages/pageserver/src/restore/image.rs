@@ -47,7 +47,8 @@ impl Survey {
         let [deed, seats] = [node::deed::KEY, SAFEKEEPERS].map(Path::from);
         let get = |path| node::bucket::get(&*self.store, path);
         let found = tokio::try_join!(get(&deed), get(&seats))?;
-        records.extend(Some(deed).zip(found.0).into_iter().chain(Some(seats).zip(found.1)));
+        let plain = found.0.map(node::deed::without_loans);
+        records.extend(Some(deed).zip(plain).into_iter().chain(Some(seats).zip(found.1)));
         Ok(Image { records, contents })
     }
 

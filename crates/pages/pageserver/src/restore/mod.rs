@@ -6,6 +6,7 @@
 //! that is cut short anywhere can simply be run again.
 
 mod backup;
+mod branch;
 mod checks;
 mod contents;
 mod copy;
@@ -29,6 +30,7 @@ use base::{Epoch, Identity, LogEnd, Lsn};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use node::lending::Lender;
 use node::{ClusterConfig, Role};
 use object_store::{ObjectStore, PutMode};
 use pgformat::genesis::Genesis;
@@ -44,6 +46,7 @@ use crate::remote::{Bucket, Deposed, Root, Stored, manifest_path};
 use crate::sealed::seal_manifest;
 use crate::{archive, witness};
 pub use backup::{BACKUP_INDEX, Backup};
+pub use branch::Offshoot;
 pub use checks::Missing;
 pub use contents::{Content, Lost};
 pub use copy::Copier;
@@ -237,6 +240,9 @@ impl Survey {
         }
         if let Some(backup) = &self.backup {
             backup.write_records(&*node::bucket::open(&self.cluster.store)?).await?;
+            if self.undeleted.is_some() {
+                Lender::open(&self.cluster.store)?.mend_deed().await?;
+            }
         }
         self.write_spares().await
     }

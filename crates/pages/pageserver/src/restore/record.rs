@@ -15,8 +15,9 @@ use anyhow::{Context, Result, ensure};
 use base::{Epoch, LogEnd, Lsn};
 use bytes::Bytes;
 use futures::TryStreamExt;
+pub use node::bucket::get_versioned as get;
 use object_store::path::Path;
-use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{Error, ObjectStore, PutMode, UpdateVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::archive;
@@ -231,18 +232,6 @@ pub async fn expiries(store: &dyn ObjectStore) -> Result<Vec<(Path, Lsn)>> {
         u64::from_str_radix(name, 16).ok().map(|position| (path.clone(), Lsn(position)))
     };
     Ok(paths.into_iter().filter_map(parse).collect())
-}
-
-pub async fn get(store: &dyn ObjectStore, key: &str) -> Result<Option<(Bytes, UpdateVersion)>> {
-    let read = async {
-        let found = store.get(&key.into()).await?;
-        let (e_tag, version) = (found.meta.e_tag.clone(), found.meta.version.clone());
-        Ok((found.bytes().await?, UpdateVersion { e_tag, version }))
-    };
-    match read.await {
-        Err(Error::NotFound { .. }) => Ok(None),
-        outcome => outcome.map(Some).with_context(|| format!("cannot read {key} in the bucket")),
-    }
 }
 
 /// A conditional write. False if someone else's came first.

@@ -228,8 +228,13 @@ impl Survey {
         Ok(Some(end).filter(|end| is_passed || *end == until.position))
     }
 
-    /// With as little history as it can have.
-    pub(super) async fn manifest_at(&self, number: usize, position: Lsn) -> Result<Manifest> {
+    /// With as little history as it takes to read `from` there on.
+    pub(super) async fn manifest_at(
+        &self,
+        number: usize,
+        from: Lsn,
+        position: Lsn,
+    ) -> Result<Manifest> {
         let mut manifest = self.rewound(number, self.cluster.epoch, position)?;
         if manifest.layers.is_empty() {
             return Ok(manifest);
@@ -239,7 +244,7 @@ impl Survey {
         let lifetimes = &ledger.relations.lifetimes;
         let layers = LayerMap::new(Catalog { manifest: manifest.clone().into(), own: Vec::new() });
         let holds = |stripe: Stripe| stripe.shard(manifest.shards) as usize == number;
-        let oldest = retention::oldest_position(&layers, lifetimes, position, holds);
+        let oldest = retention::oldest_position(&layers, lifetimes, from, holds);
         let needed = retention::needed_layers(&layers, lifetimes, oldest);
         manifest.layers.retain(|published| needed.contains(&published.layer.id));
         Ok(manifest)

@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lake::{CacheLimits, Lake};
 use node::ClusterConfig;
 use node::bucket::{History, Versions};
+use node::lending::{self, Lender};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, GetResult, ObjectStore};
 use parking_lot::Mutex;
@@ -56,7 +57,9 @@ impl Objects for Undeleted {
 
 /// Whether its name stands for one content. An earlier version of any other would give up what came later.
 fn may_come_back(path: &Path) -> bool {
-    [PAGES, archive::DIRECTORY, lake::DIRECTORY].iter().any(|it| path.prefix_matches(&(*it).into()))
+    // Nothing deletes the register of loans, so if it is hidden, its last version is the right one.
+    let directories = [PAGES, archive::DIRECTORY, lake::DIRECTORY, lending::DIRECTORY];
+    directories.iter().any(|it| path.prefix_matches(&(*it).into()))
         && path.filename() != Some("manifest")
         && path.as_ref() != lake::HEAD_KEY
 }
@@ -139,11 +142,23 @@ impl Survey {
         let survey = Survey::take_to_read(cluster).await?;
         if let Some(undeleted) = &survey.undeleted {
             let layers = survey.shards.iter().map(|(at, it)| contents::of_layers(at, &it.manifest));
-            let named = layers.flat_map(|it| it.into_keys()).collect();
+            let mut named = HashSet::from_iter(layers.flat_map(|it| it.into_keys()));
+            named.extend(survey.lent(undeleted).await.into_iter().map(Path::from));
             let found = undeleted.need_all(named, &[PAGES, lake::DIRECTORY]).await;
             found.context("cannot list the versions in the bucket")?;
         }
         Ok(survey)
+    }
+
+    /// Branches need these. A bucket that was emptied for a backup has hidden their loans too.
+    async fn lent(&self, undeleted: &Arc<Undeleted>) -> loans::Names {
+        let read = async |store| Lender::new(store, self.cluster.owner()).lent().await;
+        let lent = match read(undeleted.store.clone()).await {
+            Ok(lent) if !self.is_backup() => Ok(lent),
+            _ => read(undeleted.view()).await,
+        };
+        let lent = lent.inspect_err(|it| tracing::error!("cannot tell what branches need: {it:#}"));
+        lent.unwrap_or_default().into_names()
     }
 
     /// The same for one who only reads. A layer that is deleted is found once it is read.

@@ -1,0 +1,82 @@
+//! `tidemark branch detach`. The loans are returned last, so it may be killed anywhere and run again.
+
+use std::collections::HashSet;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use node::ClusterConfig;
+use node::bucket::{BORROWED, delete_all, put_and_check};
+use node::processes::Processes;
+use object_store::path::Path;
+use pageserver::restore::{COPIES_MAX, Content, Survey, room_for};
+
+use super::Parent;
+use crate::cluster_dir::ClusterDir;
+use crate::meter::Meter;
+use crate::options::UpOptions;
+use crate::unlogged::Unlogged;
+use crate::{nodes, progress, up};
+
+pub async fn run(parent: &Parent<'_>, name: &str) -> Result<()> {
+    let loan = parent.branch(name).await?;
+    let dir = ClusterDir::at(loan.dir.as_ref())?;
+    let load = || {
+        let cluster = dir.load_if_created()?.filter(|it| it.owner().mark == loan.mark);
+        cluster.with_context(|| format!("the branch {name} is not in {}", loan.dir))
+    };
+    let is_running = || !Processes::scan().belonging_to(&dir.homes()).is_empty();
+    let (cluster, mut copied) = (load()?, HashSet::new());
+    let borrows = cluster.store.is_branch && cluster.store.local.is_none();
+    let is_stopped_by_this = borrows && is_running();
+    if is_stopped_by_this {
+        copy(&cluster, &mut copied).await?;
+        let _bars = Unlogged::default().check_stop(&dir, None).await?;
+        nodes::down(&dir, false).await?;
+    }
+
+    let (lock, mut cluster) = (dir.lock().await?, load()?);
+    if borrows {
+        ensure!(!is_running(), "the branch has been started meanwhile; run this again");
+        copy(&cluster, &mut copied).await?;
+        // Iceberg's metadata names the parent's files. Without a head, every table is written anew.
+        let store = node::bucket::open(&cluster.store)?;
+        for key in [lake::HEAD_KEY, BORROWED] {
+            delete_all(&*store, [key.into()].into()).await?;
+        }
+    }
+    cluster.store.is_branch = false;
+    dir.save(&cluster)?;
+    parent.take_back(&loan).await?;
+    drop(lock);
+    progress(format_args!("The cluster in {} is no longer a branch.", loan.dir));
+    if is_stopped_by_this {
+        Box::pin(up::up(&dir, &UpOptions::for_branch(None))).await?;
+    }
+    Ok(())
+}
+
+/// The borrowed objects that any retained position needs. Later manifests name no others.
+async fn copy(cluster: &ClusterConfig, copied: &mut HashSet<Path>) -> Result<()> {
+    let survey = Survey::take(cluster).await?;
+    ensure!(
+        !survey.is_being_split(),
+        "the branch is being split; finish \"tidemark reshard\" first"
+    );
+    let mut wanted = survey.image(std::iter::empty()).await?.contents;
+    let is_borrowed = |path: &Path| cluster.store.borrowed.lender_of(path.as_ref()).is_some();
+    wanted.retain(|path, _| is_borrowed(path) && !copied.contains(path));
+    let copy = async |(path, content): (&Path, &Content)| {
+        let _room = room_for(content.bytes()).await;
+        let bytes = content.read(survey.store(), path).await?;
+        // From now on this process reads that name from the branch's own prefix.
+        put_and_check(survey.store(), path, bytes).await.map(|()| (path.clone(), content.bytes()))
+    };
+    let (mut meter, mut done, all) = (Meter::start(), 0, wanted.values().map(Content::bytes).sum());
+    let mut copies = stream::iter(&wanted).map(copy).buffer_unordered(COPIES_MAX);
+    while let Some((path, bytes)) = copies.try_next().await? {
+        copied.insert(path);
+        done += bytes;
+        meter.show_bytes(done, all);
+    }
+    Ok(())
+}
