@@ -12,8 +12,8 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::Instant;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -33,6 +33,9 @@ const BLOCK_BYTES: u64 = 16 << 10;
 /// A longer extent goes straight to its file, since nothing could refuse the memory for it.
 const WHOLE_BYTES_MAX: u64 = 4 << 20;
 
+/// Borrowed room is only for files that were used so lately.
+const LOAN: Duration = Duration::from_secs(120);
+
 const LOST_REMEMBERED_MAX: usize = 64;
 
 type Load = Shared<BoxFuture<'static, Result<Option<Bytes>, Arc<anyhow::Error>>>>;
@@ -41,6 +44,9 @@ pub struct Cache {
     store: Arc<dyn ObjectStore>,
     dir: PathBuf,
     bytes_max: u64,
+    /// Another cache, whose room this one may use for as long as that does not.
+    lender: Option<Arc<Cache>>,
+    borrower: Mutex<Weak<Cache>>,
     bytes: IntGauge,
     in_flight: InFlight,
     files: Mutex<Files>,
@@ -65,6 +71,7 @@ struct Files {
 struct CachedFile {
     bytes: u64,
     used: u64,
+    used_at: Instant,
     /// `None` for a file left by an earlier process, until it has been checked.
     block_checksums: Option<Arc<[u32]>>,
 }
@@ -75,20 +82,34 @@ impl Cache {
         dir: &Path,
         limits: CacheLimits,
     ) -> Result<Arc<Cache>> {
-        Cache::open_as(store, dir, limits, METRICS.cache_bytes.clone())
+        Cache::open_as(store, dir, limits, METRICS.cache_bytes.clone(), None)
     }
 
-    /// With a metric of its own.
-    pub fn open_as(
+    /// A second cache, which may also take the room that this one leaves unused.
+    pub fn open_beside(
+        self: &Arc<Self>,
+        dir: &Path,
+        limits: CacheLimits,
+        bytes: IntGauge,
+    ) -> Result<Arc<Cache>> {
+        let second = Cache::open_as(self.store.clone(), dir, limits, bytes, Some(self.clone()))?;
+        *self.borrower.lock() = Arc::downgrade(&second);
+        Ok(second)
+    }
+
+    fn open_as(
         store: Arc<dyn ObjectStore>,
         dir: &Path,
         limits: CacheLimits,
         bytes: IntGauge,
+        lender: Option<Arc<Cache>>,
     ) -> Result<Arc<Cache>> {
         let cache = Cache {
             store,
             dir: dir.to_owned(),
             bytes_max: limits.disk_bytes,
+            lender,
+            borrower: Mutex::default(),
             bytes,
             in_flight: InFlight::new(limits.memory_bytes),
             files: Mutex::default(),
@@ -307,11 +328,19 @@ impl Cache {
     }
 
     fn admit(&self, name: Arc<str>, bytes: u64, block_checksums: Option<Arc<[u32]>>) {
-        let mut evicted = Vec::new();
+        self.files.lock().insert(name, bytes, block_checksums);
+        self.make_room();
+        let borrower = self.borrower.lock().upgrade();
+        borrower.iter().for_each(|borrower| borrower.make_room());
+    }
+
+    fn make_room(&self) {
+        let unused = |it: &Cache| it.bytes_max.saturating_sub(it.files.lock().bytes);
+        let (lent_bytes, mut evicted) = (self.lender.as_deref().map_or(0, unused), Vec::new());
         {
             let mut files = self.files.lock();
-            files.insert(name, bytes, block_checksums);
             while files.bytes > self.bytes_max
+                && (files.bytes - self.bytes_max > lent_bytes || files.has_idle())
                 && let Some((_, oldest)) = files.by_use.pop_first()
             {
                 files.remove(&oldest);
@@ -340,7 +369,13 @@ impl Files {
         self.clock += 1;
         self.bytes += occupied(bytes);
         self.by_use.insert(self.clock, name.clone());
-        self.by_name.insert(name, CachedFile { bytes, used: self.clock, block_checksums });
+        let (used, used_at) = (self.clock, Instant::now());
+        self.by_name.insert(name, CachedFile { bytes, used, used_at, block_checksums });
+    }
+
+    fn has_idle(&self) -> bool {
+        let oldest = self.by_use.values().next().and_then(|name| self.by_name.get(name));
+        oldest.is_some_and(|file| file.used_at.elapsed() > LOAN)
     }
 
     fn remove(&mut self, name: &str) {
@@ -355,7 +390,7 @@ impl Files {
         let file = self.by_name.get_mut(name)?;
         let name = self.by_use.remove(&file.used)?;
         self.clock += 1;
-        file.used = self.clock;
+        (file.used, file.used_at) = (self.clock, Instant::now());
         self.by_use.insert(file.used, name);
         file.block_checksums.clone()
     }
@@ -462,6 +497,24 @@ mod tests {
         let too_small = Cache::open(store, dir.path(), of(1)).unwrap();
         assert_eq!(too_small.read(&c, 3..9).await.unwrap(), contents[3..9]);
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+    }
+
+    #[tokio::test]
+    async fn a_second_cache_borrows_unused_room_until_that_is_needed() {
+        let (store, dirs) =
+            (Arc::new(InMemory::new()), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+        let first = Cache::open(store.clone(), dirs[0].path(), of(8 * BLOCK_BYTES)).unwrap();
+        let gauge = IntGauge::new("bytes", "of the second").unwrap();
+        let second = first.open_beside(dirs[1].path(), of(4 * BLOCK_BYTES), gauge).unwrap();
+        let mut all = vec![];
+        for key in ["a", "b", "c", "d"] {
+            second.fetch(all.push_mut(stored(&store, key).await.0)).await.unwrap();
+        }
+        let kept = || Vec::from_iter(all.iter().map(|extent| second.contains(extent)));
+        assert_eq!(kept(), [false, true, true, true]);
+        first.fetch(&all[0]).await.unwrap();
+        assert_eq!(kept(), [false, false, true, true]);
+        assert_eq!(dirs.map(|dir| fs::read_dir(dir.path()).unwrap().count()), [1, 2]);
     }
 
     #[tokio::test]

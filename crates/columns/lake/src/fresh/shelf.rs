@@ -1,7 +1,8 @@
 //! The files that a node has made for other engines: on its disk, checked, and within a bound.
 //!
 //! A file is named by its contents, so a name never stands for other bytes, after a restart either. The
-//! least recently used give way, and a reader that still wants one gets an error.
+//! least recently used give way, and a reader that still wants one gets an error. Nothing can bring such a file back,
+//! so those that were used lately may also take the room that the lake's own cache leaves unused.
 
 use std::ops::Range;
 use std::path::Path;
@@ -37,7 +38,7 @@ pub struct Shelf(Arc<Cache>);
 impl Shelf {
     pub fn open(lake: &Lake, dir: &Path, disk_bytes: u64) -> Result<Shelf> {
         let limits = CacheLimits { disk_bytes, memory_bytes: 0 };
-        Cache::open_as(lake.store.clone(), dir, limits, METRICS.made_bytes.clone()).map(Shelf)
+        lake.cache.open_beside(dir, limits, METRICS.made_bytes.clone()).map(Shelf)
     }
 
     pub fn bytes_max(&self) -> u64 {
