@@ -126,3 +126,67 @@ SELECT * FROM reading WHERE t16 LIKE '%47' AND t15 LIKE '%44' ORDER BY id LIMIT 
 SELECT * FROM reading ORDER BY d1 + d2 DESC, id LIMIT 20;
 -- wide_any
 SELECT count(*) FROM reading WHERE t5 = 'state 11' OR t6 = 'state 11' OR t7 = 'state 11' OR t8 = 'state 11' OR t9 = 'state 11' OR t10 = 'state 11' OR t11 = 'state 11' OR t12 = 'state 11';
+-- share_of_group
+SELECT depot_id, sum(price) / sum(sum(price)) OVER () FROM shipment GROUP BY 1;
+-- latest_of_each
+SELECT count(*), sum(price) FROM (SELECT DISTINCT ON (client_id) client_id, price FROM shipment ORDER BY client_id, sent_at DESC, id) x;
+-- top_of_each
+SELECT sum(price) FROM (SELECT price, row_number() OVER (PARTITION BY depot_id ORDER BY price DESC, id) n FROM shipment) x WHERE n <= 3;
+-- ranked
+SELECT count(*) FROM (SELECT rank() OVER (PARTITION BY way ORDER BY kg DESC) n FROM shipment) x WHERE n <= 10;
+-- seconds_apart
+SELECT way, max(extract(epoch FROM sent_at)), min(extract(epoch FROM sent_at)) FROM shipment GROUP BY 1;
+-- hours_late
+SELECT avg(extract(epoch FROM seen_at - timestamp '2024-06-01') / 3600) FROM visit;
+-- minutes
+SELECT extract(minute FROM seen_at), count(*) FROM visit GROUP BY 1;
+-- as_float
+SELECT sum(price::float8 * km), avg(kg::float8 / pieces) FROM shipment;
+-- rounded_float
+SELECT round(km::numeric, -3), count(*) FROM shipment GROUP BY 1;
+-- percent
+SELECT way, sum(price * discount / 100), sum(100.0 * pieces / 40) FROM shipment GROUP BY 1;
+-- absent
+SELECT count(*) FROM client c WHERE NOT EXISTS (SELECT 1 FROM shipment WHERE client_id = c.id AND status = 'lost');
+-- not_in
+SELECT count(*) FROM shipment WHERE client_id NOT IN (SELECT id FROM client WHERE segment = 'public');
+-- both_tables
+SELECT count(*) FROM (SELECT client_id FROM shipment INTERSECT SELECT client_id FROM visit) x;
+-- outer_counts
+SELECT n, count(*) FROM (SELECT c.id, count(s.id) n FROM client c LEFT JOIN shipment s ON s.client_id = c.id AND s.is_urgent GROUP BY 1) x GROUP BY 1;
+-- by_country
+SELECT country, way, avg(price), max(kg) FROM shipment JOIN client c ON c.id = client_id WHERE segment <> 'trade' GROUP BY 1, 2;
+-- sum_distinct
+SELECT way, sum(DISTINCT pieces), avg(DISTINCT depot_id) FROM shipment GROUP BY 1;
+-- listed
+SELECT way, string_agg(DISTINCT status, ',' ORDER BY status) FROM shipment GROUP BY 1;
+-- commonest
+SELECT way, mode() WITHIN GROUP (ORDER BY depot_id) FROM shipment GROUP BY 1;
+-- spread
+SELECT depot_id, stddev(price), variance(kg) FROM shipment GROUP BY 1;
+-- running
+SELECT max(s) FROM (SELECT sum(price) OVER (PARTITION BY depot_id ORDER BY id) s FROM shipment) x;
+-- against_group
+SELECT count(*) FROM (SELECT price, avg(price) OVER (PARTITION BY depot_id) a FROM shipment) x WHERE price > a;
+-- quartiles
+SELECT q, count(*) FROM (SELECT ntile(4) OVER (ORDER BY ms, id) q FROM visit) x GROUP BY 1;
+-- trimmed
+SELECT count(*) FROM visit WHERE trim(replace(url, 'https://', '')) LIKE 'shop%' AND right(url, 1) = '3';
+-- keyed
+SELECT count(DISTINCT client_id || '-' || depot_id) FROM shipment WHERE is_urgent;
+-- nulls
+SELECT coalesce(discount, -1), count(*), sum(nullif(pieces, 1)) FROM shipment GROUP BY 1;
+-- between_days
+SELECT count(*), sum(price) FROM shipment WHERE due - sent_at::date BETWEEN 10 AND 20;
+-- day_text
+SELECT due::text, count(*) FROM shipment GROUP BY 1;
+-- remainders
+SELECT count(*) FROM shipment WHERE price % 10 = 0 OR abs(kg - 250) < 1;
+-- powers
+SELECT sum(power(pieces, 2)), avg(sqrt(price)) FROM shipment WHERE is_urgent;
+-- pair_in
+SELECT count(*) FROM shipment WHERE (way, status) IN (('air', 'lost'), ('sea', 'booked'));
+-- distinct_pairs
+SELECT count(DISTINCT (depot_id, way)) FROM shipment;
+-- first_of_group
+SELECT depot_id, (array_agg(status ORDER BY id))[1] FROM shipment GROUP BY 1;

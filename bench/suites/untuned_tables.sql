@@ -3,7 +3,7 @@ CREATE MACRO pick(n, salt, bound) AS (hash(n, salt) % bound::ubigint)::int;
 CREATE MACRO skewed(n, salt, bound) AS floor(pow(pick(n, salt, 1000000) / 1e6, 3) * bound)::int;
 
 CREATE TABLE shipment AS SELECT n AS id,
-    timestamptz '2025-01-01 00:00+00' + to_microseconds(n * (15552000000000 // :rows) + pick(n, 1, 1000000)) AS sent_at,
+    timestamptz '2025-01-01 00:00:00+00' + to_microseconds(n * (15552000000000 // :rows) + pick(n, 1, 1000000)) AS sent_at,
     date '2025-01-01' + (n * 180 // :rows)::int + pick(n, 2, 40) AS due,
     skewed(n, 3, 200000) AS client_id,
     skewed(n, 4, 500) AS depot_id,

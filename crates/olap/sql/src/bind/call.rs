@@ -271,8 +271,10 @@ impl Binder<'_> {
             let keys = input.arguments.iter().map(|value| compare::equality_key(value.clone()));
             let mut keys = keys.collect::<Result<Vec<_>>>()?;
             if name == "count" {
-                return Ok(self
-                    .lend(input.native(Aggregator::CountDistinct, keys.remove(0), result), owner));
+                let row = Some(&input.arguments[0]).filter(|it| row::is_made_here(it));
+                let key = row.and_then(|row| compare::key_of_fields(&row.args));
+                let key = key.unwrap_or_else(|| keys.remove(0));
+                return Ok(self.lend(input.native(Aggregator::CountDistinct, key, result), owner));
             }
             order.extend(input.arguments.iter().map(|value| (value.clone(), Direction::default())));
             let keys = keys.into_iter().map(|key| repeatable(input.masked(key), "DISTINCT"));

@@ -4,7 +4,7 @@ use types::{Array, Error, Numeric, PgType, Result, SqlState, Value};
 
 use super::coerce::literal;
 use super::*;
-use crate::functions::aggregate::field_of;
+use crate::functions::aggregate::{field_of, keep_only_first};
 use crate::functions::named_cast::to_record;
 use crate::functions::{Call, array, cast, compare};
 use crate::plan::{Collated, Comparison};
@@ -331,6 +331,11 @@ impl Binder<'_> {
                 let bound = bound.unwrap_or(Scalar::constant(Value::Int4(default), PgType::Int4));
                 arguments.push(self.assign(bound, &PgType::Int4, "a subscript")?);
             }
+        }
+        if let [array, only] = &mut arguments[..]
+            && only.value() == Some(&Value::Int4(1))
+        {
+            keep_only_first(array);
         }
         Ok(match is_slice {
             true => Scalar::total(

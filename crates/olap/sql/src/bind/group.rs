@@ -7,7 +7,7 @@ use super::scope::{Field, Source};
 use super::*;
 use crate::functions::aggregate::Input;
 use crate::functions::{cast, compare};
-use crate::plan::{Column, Comparison, Named, Over, Rel, SortKey};
+use crate::plan::{Column, Named, Rel, SortKey};
 
 /// Each set is a branch of the plan.
 const SETS_MAX: usize = 256;
@@ -356,7 +356,7 @@ fn drop_inherited_order(scalar: &mut Scalar) {
 /// Groups by PostgreSQL's equality. Where that is not Arrow's, a group shows its first value, in
 /// `order` if there is one.
 pub fn group(
-    mut input: Rel,
+    input: Rel,
     values: Vec<Named>,
     mut aggregates: Vec<Named>,
     order: &[SortKey],
@@ -373,17 +373,7 @@ pub fn group(
             aggregates.push(Named { column, value: first.first(value) });
         }
     }
-    for aggregate in &mut aggregates {
-        aggregate.value.replace(&mut |part| {
-            (part.op == Op::FirstOccurrence).then(|| {
-                let partition =
-                    keys.iter().map(|key| &key.value).chain(&part.args).cloned().collect();
-                Over::row_number(partition, vec![]).compare(Comparison::Equal, Scalar::int8(1))
-            })
-        });
-    }
-    input = input.windows(aggregates.iter_mut().map(|aggregate| &mut aggregate.value));
-    Ok(input.aggregate(keys, aggregates))
+    Ok(occurrences::aggregate(input, keys, aggregates))
 }
 
 /// One row for each combination of `values`, which are rewritten to read it.

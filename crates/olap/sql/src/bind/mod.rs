@@ -17,6 +17,7 @@ mod group;
 mod literal;
 mod loan;
 mod naming;
+mod occurrences;
 mod operator;
 mod parameter;
 mod passed_over;

@@ -45,7 +45,7 @@ pub fn group_by_each(
 }
 
 /// The aggregate of an aggregate's results for parts of the rows, and from that its result for all.
-fn combination(Named { column, value }: &Named) -> Option<(Named, Named)> {
+pub fn combination(Named { column, value }: &Named) -> Option<(Named, Named)> {
     let Op::Aggregate(aggregator) = value.op else { return None };
     if value.has(|op| *op == Op::FirstOccurrence) {
         return None;

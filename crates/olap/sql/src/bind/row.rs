@@ -168,7 +168,7 @@ impl Binder<'_> {
 }
 
 /// PostgreSQL converts no other record, and makes a row of nulls of one that an outer join lacks.
-fn is_made_here(row: &Scalar) -> bool {
+pub(super) fn is_made_here(row: &Scalar) -> bool {
     matches!(&row.op, Op::Call(callee) if callee.name == "row")
 }
 

@@ -296,6 +296,17 @@ pub fn array_agg(input: &Input) -> Result<Scalar> {
     Ok(Scalar::call("array_agg", kernel, vec![input.collect(value)], ty))
 }
 
+/// For an array of which only the first element is read. If `array_agg` makes it, that then keeps no others.
+pub fn keep_only_first(array: &mut Scalar) {
+    match &mut array.op {
+        Op::Relabel | Op::Collate { .. } => keep_only_first(&mut array.args[0]),
+        Op::Aggregate(Aggregator::Fold(fold)) if fold.name == folds::Collect::NAME => {
+            *fold = AnyFold::of::<folds::CollectFirst>()
+        }
+        _ => {}
+    }
+}
+
 /// `ROW(...)`.
 pub fn record(fields: Vec<(String, Scalar)>) -> Scalar {
     let ty = PgType::Record(

@@ -3,7 +3,7 @@
 use num_traits::Float;
 use types::{Error, PgType, Result, SqlState};
 
-use super::{Declared, Function, Table, decimal, functions, kernel, short};
+use super::{Declared, Function, Table, decimal, functions, short};
 
 macro_rules! integer_operators {
     ($table:ident, $rust:ty, $result:ident, $name:literal: $(($left:ident, $right:ident)),+) => {
@@ -59,7 +59,6 @@ pub fn register(table: &mut Table) {
         #[total] "<<"(a: Int8, by: Int4) -> Int8 = a.wrapping_shl(by as u32);
         #[total] ">>"(a: Int8, by: Int4) -> Int8 = a.wrapping_shr(by as u32);
 
-        "%" | "mod"(a: Numeric, b: Numeric) -> Numeric = a.remainder(&b)?;
         #[total] "+"(a: Numeric) -> Numeric = a;
     }
 
@@ -69,15 +68,10 @@ pub fn register(table: &mut Table) {
     table.add(&["+"], operator(|operands, _| Ok(decimal::add(operands).strict())));
     table.add(&["-"], operator(|operands, _| Ok(decimal::subtract(operands).strict())));
     table.add(&["*"], operator(|operands, _| Ok(decimal::multiply(operands).strict())));
+    table.add(&["%", "mod"], operator(|operands, _| Ok(decimal::remainder(operands).strict())));
     let unary = |expansion| Function::expanding(vec![NUMERIC], NUMERIC, expansion);
-    table.add(
-        &["-"],
-        unary(|a, _| Ok(decimal::signed("-", kernel!(|call| (a: Numeric) a.negate()), a))),
-    );
-    table.add(
-        &["@", "abs"],
-        unary(|a, _| Ok(decimal::signed("abs", kernel!(|call| (a: Numeric) a.abs()), a))),
-    );
+    table.add(&["-"], unary(|a, _| Ok(decimal::signed("-", short::negate, a))));
+    table.add(&["@", "abs"], unary(|a, _| Ok(decimal::signed("abs", short::abs, a))));
 }
 
 #[inline]

@@ -279,7 +279,7 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
             kernel!(|call| (n: Float8) checked_float(n as f32, n.is_infinite(), n == 0.0)?)
         }
         (Float4, Numeric(_)) => kernel!(|call| (n: Float4) types::Numeric::from_float(n.into(), 6)),
-        (Float8, Numeric(_)) => kernel!(|call| (n: Float8) types::Numeric::from_float(n, 15)),
+        (Float8, Numeric(_)) => short::from_float,
         (Numeric(_), Int2) => kernel!(|call| (n: Numeric) n.to_integer::<i16>("smallint")?),
         (Numeric(_), Int4) => kernel!(|call| (n: Numeric) n.to_integer::<i32>("integer")?),
         (Numeric(_), Int8) => kernel!(|call| (n: Numeric) n.to_integer::<i64>("bigint")?),

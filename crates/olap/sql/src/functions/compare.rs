@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, BinaryViewBuilder};
+use datafusion::arrow::array::{ArrayRef, AsArray, BinaryViewBuilder};
+use datafusion::arrow::datatypes::DataType;
 use types::named::{self, Kind};
 use types::{Collation, Error, PgType, Result, SqlState, Value};
 
@@ -200,7 +201,59 @@ fn interval_keys(call: &Call) -> Result<ArrayRef> {
 
 fn sortable_keys(call: &Call) -> Result<ArrayRef> {
     let (order, call) = (Order::of_call(call)?, &call.without_last());
-    kernel!(|call| (value: Any) order.key(&value, &call.types[0])?)(call)
+    let (values, nulls, mut key) = (call.argument::<form::Any>(0), call.nulls(), vec![]);
+    let mut out = BinaryViewBuilder::with_capacity(call.rows);
+    for row in 0..call.rows {
+        if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
+            out.append_null();
+            continue;
+        }
+        key.clear();
+        order.write(&values.get(row)?, &call.types[0], &mut key)?;
+        out.append_value(&key);
+    }
+    Ok(Arc::new(out.finish()))
+}
+
+/// For counting the distinct values of `ROW(...)`. It is not what [`equality_key`] gives for an equal record.
+pub fn key_of_fields(fields: &[Scalar]) -> Option<Scalar> {
+    let is_plain = |field: &Scalar| {
+        is_own_key(&field.ty)
+            && field.ty != PgType::Unknown
+            && equality_key(field.clone()).is_ok_and(|key| key == *field)
+    };
+    (!fields.is_empty() && fields.iter().all(is_plain))
+        .then(|| Scalar::total("key_of_fields", join_fields, fields.to_vec(), PgType::Bytea))
+}
+
+/// Each field is a flag for null, and then its bytes, after their length if that varies.
+fn join_fields(call: &Call) -> Result<ArrayRef> {
+    let fields = Vec::from_iter(call.arguments.iter().map(|it| (it, it.to_data())));
+    let (mut out, mut key) = (BinaryViewBuilder::with_capacity(call.rows), vec![]);
+    for row in 0..call.rows {
+        quota::checkpoint();
+        key.clear();
+        for (field, data) in &fields {
+            let row = if data.len() == call.rows { row } else { 0 };
+            key.push(data.is_null(row).into());
+            let bytes = match data.data_type() {
+                _ if data.is_null(row) => continue,
+                DataType::Boolean => &[field.as_boolean().value(row).into()],
+                DataType::Utf8View => field.as_string_view().value(row).as_bytes(),
+                DataType::BinaryView => field.as_binary_view().value(row),
+                DataType::FixedSizeBinary(_) => field.as_fixed_size_binary().value(row),
+                ty => {
+                    let width = ty.primitive_width().ok_or_else(|| Error::internal(ty))?;
+                    key.extend(&data.buffers()[0][(data.offset() + row) * width..][..width]);
+                    continue;
+                }
+            };
+            key.extend((bytes.len() as u32).to_le_bytes());
+            key.extend(bytes);
+        }
+        out.try_append_value(&key).map_err(Error::internal)?;
+    }
+    Ok(Arc::new(out.finish()))
 }
 
 /// `GREATEST` or `LEAST` of values of one type.

@@ -61,6 +61,11 @@ pub fn multiply(operands: Vec<Scalar>) -> Scalar {
     }
 }
 
+pub fn remainder(operands: Vec<Scalar>) -> Scalar {
+    let ty = covering(&operands[0].ty, &operands[1].ty, 0);
+    Scalar::call("%", short::remainder, operands, ty)
+}
+
 /// A change of sign, which keeps the digits.
 pub fn signed(name: &'static str, kernel: Kernel, operand: Vec<Scalar>) -> Scalar {
     let ty = covering(&operand[0].ty, &operand[0].ty, 0);

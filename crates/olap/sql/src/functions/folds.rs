@@ -425,6 +425,35 @@ impl Fold for Collect {
     }
 }
 
+/// Like [`Collect`], but the array has only its first element.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CollectFirst(Option<(Vec<u8>, Value)>);
+
+impl Fold for CollectFirst {
+    const NAME: &'static str = "collect_first";
+    const DEPENDS_ON_ORDER: bool = true;
+
+    fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()> {
+        let (keys, values) = (call.argument::<form::Bytea>(0), call.argument::<form::Any>(1));
+        each_row(states, groups, call, |state, row| {
+            let key = keys.get(row)?;
+            if state.0.as_ref().is_none_or(|(least, _)| key < &least[..]) {
+                state.0 = Some((key.to_vec(), values.get(row)?));
+            }
+            Ok(())
+        })
+    }
+
+    fn merge(&mut self, later: Self) -> Result<()> {
+        self.0 = self.0.take().into_iter().chain(later.0).min_by(|a, b| a.0.cmp(&b.0));
+        Ok(())
+    }
+
+    fn finish(&self, ty: &PgType) -> Result<Value> {
+        Collect(self.0.iter().cloned().collect()).finish(ty)
+    }
+}
+
 /// Sums and sums of squared deviations of pairs of floats, by Youngs and Cramer's method.
 /// It finishes as an array of its fields.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

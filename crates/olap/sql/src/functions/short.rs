@@ -13,6 +13,7 @@ use super::kernel::{Numerics, values};
 use super::{Call, decimals, form, kernel};
 
 const INLINE_BYTES_MAX: usize = 12;
+const FLOAT_DIGITS: usize = f64::DIGITS as usize;
 
 /// Units and a scale.
 pub type Short = (i128, u16);
@@ -97,14 +98,16 @@ pub fn reform(call: &Call) -> Result<ArrayRef> {
 /// Equal numbers then have the same bits.
 pub fn trim_scale(call: &Call) -> Result<ArrayRef> {
     let all = Shorts::of(call, 0);
-    let trimmed = |row| {
-        let (mut units, mut scale) = all.get(row).and_then(narrow)?;
-        while scale > 0 && units % 10 == 0 {
-            (units, scale) = (units / 10, scale - 1);
-        }
-        Some((units.into(), scale))
-    };
-    column(call, trimmed, |row| Ok(all.whole(row).trim_scale()))
+    let quick = |row| all.get(row).and_then(narrow).map(trimmed);
+    column(call, quick, |row| Ok(all.whole(row).trim_scale()))
+}
+
+#[inline(always)]
+fn trimmed((mut units, mut scale): (i64, u16)) -> Short {
+    while scale > 0 && units % 10 == 0 {
+        (units, scale) = (units / 10, scale - 1);
+    }
+    (units.into(), scale)
 }
 
 #[inline(always)]
@@ -136,6 +139,33 @@ pub fn multiply(call: &Call) -> Result<ArrayRef> {
 
 pub fn divide(call: &Call) -> Result<ArrayRef> {
     binary(call, |a, b| quotient(narrow(a)?, narrow(b)?), Numeric::divide)
+}
+
+pub fn remainder(call: &Call) -> Result<ArrayRef> {
+    let rest = |a, b| {
+        let (a, b, scale) = aligned(a, b)?;
+        Some((i64::try_from(a).ok()?.checked_rem(b.try_into().ok()?)?.into(), scale))
+    };
+    binary(call, rest, Numeric::remainder)
+}
+
+#[inline(always)]
+fn signed(
+    call: &Call,
+    quick: impl Fn(i128) -> Option<i128>,
+    general: fn(&Numeric) -> Numeric,
+) -> Result<ArrayRef> {
+    let all = Shorts::of(call, 0);
+    let quick = |row| all.get(row).and_then(|(units, scale)| Some((quick(units)?, scale)));
+    column(call, quick, |row| Ok(general(&all.whole(row))))
+}
+
+pub fn negate(call: &Call) -> Result<ArrayRef> {
+    signed(call, i128::checked_neg, Numeric::negate)
+}
+
+pub fn abs(call: &Call) -> Result<ArrayRef> {
+    signed(call, i128::checked_abs, Numeric::abs)
 }
 
 /// Gives -1, 0 or 1.
@@ -267,6 +297,31 @@ pub fn to_float(call: &Call) -> Result<ArrayRef> {
     kernel!(|call| (n: PlainNumeric) n.to_f64())(call)
 }
 
+/// The cast from a `float8`.
+pub fn from_float(call: &Call) -> Result<ArrayRef> {
+    let all = call.argument::<form::Float8>(0);
+    let general = |row| Ok(Numeric::from_float(all.get(row)?, FLOAT_DIGITS));
+    column(call, |row| significant(all.get(row).ok()?), general)
+}
+
+/// What [`Numeric::from_float`] gives, without printing. A float is an integer over a power of two, so this is exact.
+#[inline(always)]
+fn significant(float: f64) -> Option<Short> {
+    const FRACTION_BITS: u32 = f64::MANTISSA_DIGITS - 1;
+    let bits = (1e-4..1e14).contains(&float.abs()).then(|| float.abs().to_bits())?;
+    let exponent = (bits >> FRACTION_BITS) as i32 - (f64::MAX_EXP - 1);
+    let whole = bits % (1 << FRACTION_BITS) + (1 << FRACTION_BITS);
+    let shift = FRACTION_BITS as i32 - exponent;
+    let at_scale = |scale: usize| u128::from(whole) * u128::from(POWERS_OF_TEN[scale]);
+    // 1233 / 4096 is the logarithm of 2, so this scale is right or one too great.
+    let mut scale = (FLOAT_DIGITS as i32 - 1 - ((exponent * 1233) >> 12)) as usize;
+    scale -= usize::from(at_scale(scale) >> shift >= POWERS_OF_TEN[FLOAT_DIGITS].into());
+    let (exact, half) = (at_scale(scale), 1 << (shift - 1));
+    // A tie goes to the even one.
+    let units = ((exact + half - 1 + (exact >> shift) % 2) >> shift) as i64;
+    Some(trimmed((if float < 0.0 { -units } else { units }, scale as u16)))
+}
+
 #[cfg(test)]
 mod tests {
     use rand::rngs::StdRng;
@@ -274,6 +329,30 @@ mod tests {
     use types::Rounding::{Down, HalfAwayFromZero, TowardZero, Up};
 
     use super::*;
+
+    #[test]
+    fn a_float_has_the_digits_that_it_is_printed_with() {
+        let random = &mut StdRng::seed_from_u64(1);
+        let mut answered = 0;
+        for turn in 0..300_000 {
+            let near = match turn % 4 {
+                0 => 10f64.powf(random.random_range(-5.0..15.0)),
+                1 => 10f64.powi(random.random_range(-5..16)),
+                2 => 2f64.powi(random.random_range(-15..49)),
+                // Many of these are ties.
+                _ => {
+                    random.random_range(1..1i64 << 48) as f64 / 2f64.powi(random.random_range(0..9))
+                }
+            };
+            let bits = near.to_bits().wrapping_add_signed(random.random_range(-9..=9) / 2);
+            let float = f64::from_bits(bits) * [1.0, -1.0][random.random_range(0..2)];
+            let Some((units, scale)) = significant(float) else { continue };
+            let printed = Numeric::from_float(float, FLOAT_DIGITS);
+            assert_eq!(Numeric::Small { units, scale }.to_string(), printed.to_string(), "{float}");
+            answered += 1;
+        }
+        assert!(answered > 200_000, "{answered}");
+    }
 
     #[test]
     fn short_results_have_the_digits_of_the_general_ones() {

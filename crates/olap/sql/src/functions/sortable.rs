@@ -2,6 +2,8 @@
 //!
 //! No value's bytes are a prefix of another's, so they can be strung together or inverted.
 
+use std::io::Write;
+
 use locale::Case;
 use types::named::{Kind, Money, Network, Range, composite_fields};
 use types::{Error, Numeric, PgType, Result, Value};
@@ -170,24 +172,27 @@ fn write_bytes(bytes: &[u8], out: &mut Vec<u8>) {
 }
 
 pub fn write_numeric(number: &Numeric, out: &mut Vec<u8>) {
-    let (rank, digits) = match number {
-        Numeric::NegativeInfinity => (0, None),
-        Numeric::Infinity => (4, None),
-        Numeric::NaN => (5, None),
-        _ if number.is_zero() => (2, None),
-        Numeric::Small { units, .. } => {
-            (2 + units.signum() as i8, Some(units.unsigned_abs().to_string()))
-        }
-        _ => (
-            if number.is_negative() { 1 } else { 3 },
-            number.parts().map(|(units, _)| units.magnitude().to_string()),
-        ),
+    let rank = match number {
+        Numeric::NegativeInfinity => 0,
+        Numeric::Infinity => 4,
+        Numeric::NaN => 5,
+        _ if number.is_zero() => 2,
+        _ if number.is_negative() => 1,
+        _ => 3,
     };
-    out.push(rank as u8);
-    let (Some(digits), Some(scale)) = (digits, number.scale()) else { return };
-    let start = out.len();
-    out.extend(((digits.len() as i32 - i32::from(scale)) ^ i32::MIN).to_be_bytes());
-    out.extend(digits.trim_end_matches('0').bytes());
+    out.push(rank);
+    let Some(scale) = number.scale().filter(|_| !number.is_zero()) else { return };
+    let (start, first_digit) = (out.len(), out.len() + size_of::<i32>());
+    out.resize(first_digit, 0);
+    let written = match number {
+        Numeric::Small { units, .. } => write!(out, "{}", units.unsigned_abs()),
+        _ => number.parts().map_or(Ok(()), |(units, _)| write!(out, "{}", units.magnitude())),
+    };
+    written.expect("writing into memory");
+    let whole_digits = (out.len() - first_digit) as i32 - i32::from(scale);
+    out[start..first_digit].copy_from_slice(&(whole_digits ^ i32::MIN).to_be_bytes());
+    // The first digit is no zero.
+    while out.pop_if(|digit| *digit == b'0').is_some() {}
     out.push(END);
     if number.is_negative() {
         invert(&mut out[start..]);

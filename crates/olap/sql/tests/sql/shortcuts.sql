@@ -79,3 +79,61 @@ select g, count(distinct n % 9), percentile_cont(0.5) within group (order by i %
 select percentile_disc(array[0, 0.2, 0.7, 0.85, 1]) within group (order by case i % 10 when 0 then 'NaN' when 1 then 'Infinity' when 2 then '-Infinity' else n::float8 end) from many
 select percentile_cont(0.5) within group (order by n) filter (where i < 0) from many
 select percentile_cont(1.5) within group (order by n) from many
+
+-- Remainders, signs, and numerics made of floats.
+select id, price % 10, price % kg, mod(kg, 0.07), n % 2.5, long % kg, kg % long, free % 3, price % nullif(free, 0), -price, abs(price), -free, abs(free), abs(-long) from p
+select count(*) filter (where price % 10 = 0), count(*) filter (where price / 4 = free), sum(price % 7), max(long % 1e20), count(distinct price % 3) from p
+select count(kg % n) from p
+select count(price % 0) from p where id in (97, 4000)
+select (id - id - 9223372036854775807 - 1)::numeric % (id - id - 1), repeat('9', 38)::numeric(38) % kg, kg % null from p where id < 4
+select sum(price % 3), sum(abs(price)), sum(f::numeric) from p where id < 0
+select id, f::numeric, (f / 77)::numeric, (f * 1e11 / 7)::numeric, (f / 3e5)::numeric, (1e13 + id / 8.0::float8)::numeric, (10::float8 ^ (id % 24 - 8))::numeric,
+    (10::float8 ^ (id % 20 - 5) * (1 - id % 7 * 2e-16))::numeric, (f / 7)::numeric(12, 3) from p
+select id, free, price / kg from p ORDER BY free, price / kg, long * long, id
+
+-- Fields of times, with and without infinite ones.
+select id, extract(epoch from t), extract(year from t), extract(minute from t), extract(second from t), extract(milliseconds from t), extract(julian from t),
+    extract(epoch from t::timestamptz), extract(timezone from t::timestamptz), extract(dow from due), extract(epoch from due), extract("Doy" from due)
+  from (select id, due, due + id * interval '61.001 s' t from p) times
+select id, extract(epoch from t), extract(century from t), extract(microseconds from t), extract(epoch from t::time), extract(hour from t::timestamptz::timetz),
+    extract(epoch from i), extract(day from i), extract(second from i), extract(epoch from n * interval '300000 years 1 month 1 hour')
+  from (select id, n, timestamp '0001-01-01' + n * interval '999 days 7.5 s' t, n * interval '1 month 25 hours 0.001 s' i from p) times
+select extract(epoch from timestamp '294276-01-01' - id * interval '1 year') from p where id < 99
+select count(extract(hour from due)) from p where id > 100
+select count(extract(hour from due)), count(extract(nope from due)) from p where id = 40
+select count(extract(nope from due)) from p
+
+-- Distinct rows, which differ only in where a field ends or is null.
+select count(distinct (g, city)), count(distinct (flag, s, price)), count(distinct (n, 1)), count(distinct (due, code)), count(distinct (free, g)), count(distinct (f, g)) from p
+select g, count(distinct (left(u, s), substr(u, s + 1))), count(distinct (nullif(s, 0), nullif(g, 0))), count(distinct (nullif(left(u, g), ''), '' || null::text))
+  from (select g, s, 'a text of more than twelve bytes' u from p) parts group by g
+select count(distinct (city, flag)) filter (where n > 0), count(distinct row(decode(md5(city), 'hex'), md5(s::text)::uuid)), count(distinct row(null::int)) from p
+select count(distinct (g, city)) from p where id < 0
+
+-- Other aggregates of distinct values.
+select g, sum(distinct n), avg(distinct n), count(distinct n), count(*), count(price), sum(kg), avg(s), max(url) from p group by g
+select flag, string_agg(distinct city, ',' order by city desc), array_agg(distinct code), sum(distinct s), avg(distinct price), min(due) from p group by flag
+select array_agg(distinct city collate "C"), array_agg(distinct lower(city)), string_agg(distinct city, s::text), jsonb_agg(distinct flag) from p where s < 2
+select sum(distinct s) filter (where flag), sum(distinct s), array_agg(distinct s) filter (where s > 45), sum(distinct s + 1), sum(distinct 1) from p
+select sum(distinct s), array_agg(distinct s) filter (where s > 45), count(*) filter (where flag) from p
+select sum(distinct f), trim_scale(sum(distinct free) filter (where id > 4500)), sum(distinct s), corr(n, s) is null from p
+select sum(distinct n), array_agg(distinct city), count(*), sum(price) from p where id < 0
+select g, sum(distinct n), count(*) from p where id < 0 group by g
+select g, flag, sum(distinct s), count(*), grouping(g, flag) from p group by cube (g, flag) having sum(distinct s) > 0 and g is distinct from 1
+select trim_scale(free), sum(distinct s) from p group by free
+select g, string_agg(distinct city, ', '), count(distinct s) filter (where flag), count(distinct (flag, code)), count(distinct free), sum(distinct 2) from p group by g
+select s, sum(distinct s), array_agg(distinct s) from p group by s
+select sum(distinct 1000 / n) from p
+select g, own from (select g, sum(distinct 1000 / n), sum(distinct s) own from p group by g) unread
+select g, own from (select g, sum(1000 / n), sum(distinct s) own from p group by g) unread
+select sum(distinct n + 2147483000), sum(distinct n::int8 * 9000000000000000) from p
+select id, (select sum(distinct b.s) from p b where b.g = a.id), (select sum(distinct b.s + a.id) + count(*) from p b where b.id < 0) from p a where id < 6
+
+-- The first element of an aggregated array.
+select s, (array_agg(city order by id))[1], (array_agg(id order by n desc nulls last, id))[1], (array_agg(price order by city collate "C" desc, id))[1],
+    (array_agg(free order by id desc) filter (where flag))[1], (array_agg(distinct code))[1], (array_agg(n order by id))[2], (array_agg(n order by id))[1:1] from p group by s
+select (array_agg(id order by id))[1], (array_agg(id order by id) filter (where false))[1], (array_agg(array[id] order by id))[1], (array_agg(id order by id))[1][1] from p
+select (array_agg(city))[1], (array_agg(city order by g))[1] from p where id < 0
+select (array_agg(id))[1] from (select * from p where id < 6 order by id desc) few
+select (array_agg(id order by flag))[1] from (select * from p where id < 6 order by id desc) few
+select id, (array_agg(n) over (order by id rows 1 preceding))[1] from p where id < 9

@@ -1,12 +1,13 @@
 //! `extract`, which gives a numeric, and `date_part`, which gives a float.
 
+use datafusion::arrow::array::ArrayRef;
 use types::time::*;
-use types::{Numeric, PgType, Result, Rounding, Value};
+use types::{Error, Numeric, PgType, Result, Rounding, Value};
 
 use super::unit::Unit;
 use super::{in_utc, on_clocks};
 use crate::functions::{Call, Declared, Function, Table, cast, decimal, form, functions, kernel};
-use crate::functions::{Form, Kernel};
+use crate::functions::{Form, Kernel, short};
 use crate::plan::Scalar;
 
 macro_rules! extractors {
@@ -14,10 +15,19 @@ macro_rules! extractors {
         let parameters = vec![form::Text::DECLARED, form::$form::DECLARED];
         let result = Declared::Exact(PgType::NUMERIC);
         $table.add(&["extract"], Function::expanding(parameters, result, |arguments, _| {
-            Ok(extract(arguments, kernel!(|$call| ($unit: Text, $value: $form) {
-                let $unit = Unit::of_field($unit)?;
-                $part.map(Part::exact).transpose()?
-            })))
+            Ok(extract(arguments, |$call| {
+                let all = $call.argument::<form::$form>(1);
+                let quick = short_parts($call, |$unit, row| {
+                    let $value = all.get(row)?;
+                    let part = $part;
+                    Ok(part)
+                });
+                let general = kernel!(|$call| ($unit: Text, $value: $form) {
+                    let $unit = Unit::of_field($unit)?;
+                    $part.map(Part::exact).transpose()?
+                });
+                quick.map_or_else(|| general($call), Ok)
+            }))
         }));
     )+};
 }
@@ -78,6 +88,21 @@ fn extract(arguments: Vec<Scalar>, kernel: Kernel) -> Scalar {
     Scalar::call("extract", kernel, arguments, ty)
 }
 
+/// `None` unless there is one unit, and its field is a short number wherever there is a value.
+#[inline(always)]
+fn short_parts(
+    call: &Call,
+    of_row: impl Fn(Unit, usize) -> Result<Option<Part>>,
+) -> Option<ArrayRef> {
+    let unit = (call.arguments[0].len() == 1).then(|| call.argument::<form::Text>(0))?;
+    let (unit, nulls) = (Unit::of_field(unit.get(0).ok()?).ok()?, call.nulls());
+    let quick = |row| match &nulls {
+        Some(nulls) if nulls.is_null(row) => None,
+        _ => of_row(unit, row).ok()??.short(),
+    };
+    short::column(call, quick, |_| Err(Error::internal("a field is not short"))).ok()
+}
+
 /// A field, before it is rounded in the way that PostgreSQL has for each.
 enum Part {
     Whole(i64),
@@ -103,29 +128,37 @@ enum Part {
 }
 
 impl Part {
-    #[inline]
-    fn exact(self) -> Result<Numeric> {
-        let seconds = |micros: i128| Numeric::Small { units: micros, scale: 6 };
-        Ok(match self {
-            Part::Whole(number) => number.into(),
-            Part::Infinite { is_past: true } => Numeric::NegativeInfinity,
-            Part::Infinite { is_past: false } => Numeric::Infinity,
-            Part::Seconds { micros } => seconds(micros.into()),
-            Part::Milliseconds { micros } => Numeric::Small { units: micros.into(), scale: 3 },
-            Part::Epoch { micros } if micros < i64::MAX.into() => seconds(micros),
-            // Past 64 bits PostgreSQL divides, and so loses digits.
-            Part::Epoch { micros } => Numeric::Small { units: micros, scale: 0 }
-                .divide(&MICROS_PER_SECOND.into())?
-                .round(6, Rounding::HalfAwayFromZero)?,
-            Part::ZonedEpoch(time) => seconds(in_utc(time).into()),
+    /// Its units and scale, unless it is infinite or takes a division.
+    #[inline(always)]
+    fn short(&self) -> Option<short::Short> {
+        Some(match *self {
+            Part::Whole(number) => (number.into(), 0),
+            Part::Seconds { micros } => (micros.into(), 6),
+            Part::Milliseconds { micros } => (micros.into(), 3),
+            Part::Epoch { micros } if micros < i64::MAX.into() => (micros, 6),
+            Part::ZonedEpoch(time) => (in_utc(time).into(), 6),
             Part::Length(interval) => {
                 // A year has 365.25 days here, and not 12 times 30.
-                let extra = i128::from(interval.months / 12) * i128::from(MICROS_PER_DAY) * 21 / 4;
-                seconds(interval.span() + extra)
+                let extra = i128::from(interval.months / 12) * i128::from(MICROS_PER_DAY * 21 / 4);
+                (interval.span() + extra, 6)
             }
-            Part::Julian { day, time } => {
+            Part::Infinite { .. } | Part::Epoch { .. } | Part::Julian { .. } => return None,
+        })
+    }
+
+    #[inline]
+    fn exact(self) -> Result<Numeric> {
+        Ok(match (self.short(), self) {
+            (Some((units, scale)), _) => Numeric::Small { units, scale },
+            // Past 64 bits PostgreSQL divides, and so loses digits.
+            (_, Part::Epoch { micros }) => Numeric::Small { units: micros, scale: 0 }
+                .divide(&MICROS_PER_SECOND.into())?
+                .round(6, Rounding::HalfAwayFromZero)?,
+            (_, Part::Julian { day, time }) => {
                 Numeric::from(time).divide(&MICROS_PER_DAY.into())?.add(&day.into())?
             }
+            (_, Part::Infinite { is_past: true }) => Numeric::NegativeInfinity,
+            _ => Numeric::Infinity,
         })
     }
 
@@ -215,7 +248,7 @@ fn of_infinity(unit: Unit, is_past: bool) -> Option<Part> {
     unit.is_unbounded().then_some(Part::Infinite { is_past })
 }
 
-#[inline]
+#[inline(always)]
 fn of_moment(unit: Unit, moment: i64, zone: Option<&Zone>) -> Result<Option<Part>> {
     if !is_finite_timestamp(moment) {
         return Ok(of_infinity(unit, moment < 0));
@@ -247,6 +280,7 @@ fn of_zoned_time(unit: Unit, time: TimeTz) -> Result<Part> {
     }
 }
 
+#[inline]
 fn of_interval(call: &Call, unit: Unit, interval: Interval) -> Result<Option<Part>> {
     let part = of_finite_interval(call, unit, interval)?;
     Ok(match (call.session.infinity(interval), unit) {
