@@ -13,6 +13,7 @@ mod encode;
 mod error;
 mod functions;
 mod introspection;
+mod legend;
 mod literals;
 mod lower;
 mod parser;
@@ -37,17 +38,18 @@ pub use encode::{Format, decode, encode};
 pub use error::from_datafusion;
 pub use functions::signature::{Signature, signatures};
 pub use introspection::Introspection;
+pub use legend::Legend;
 pub use literals::{
     FunctionLiteral, FunctionLiterals, Occasion, Readings, changed_meaning, is_changed_meaning,
     may_name_the_clock,
 };
 pub use parser::{constants, without_constants};
-pub use physical::{EXACT_CONSUMER, Sieve, explained, passing, planner, with_nulls};
+pub use physical::{EXACT_CONSUMER, Sieve, passing, planner, with_nulls};
 pub use prepared::{Invalidations, Revision};
 pub use query::{Description, Field, Plan, Query, Resolved};
 pub use scatter::{Errand, Helpers, Scatter, Share};
 pub use session::{Backends, Session};
-pub use statement::{CopiedTable, Statement, parse, parse_as};
+pub use statement::{CopiedTable, ExplainOptions, Statement, parse, parse_as};
 pub use temporary::{
     Action, Change, Creation, EDITED, Edit, Insertion, OnCommit, ROW_NUMBER, STAGED,
     SYSTEM_COLUMNS, Shape, TEMPORARY_SCHEMA, choose_name, duplicate_relation,

@@ -1,5 +1,6 @@
 //! A query from its parse tree to something that DataFusion can run.
 
+use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use datafusion::execution::SessionState;
@@ -15,11 +16,12 @@ use crate::bind::{Assignment, Binder, Bound, UNKNOWN_DOMAIN, check_ends, may_not
 use crate::error::from_planning;
 use crate::functions::aggregate::is_row;
 use crate::introspection::has_system_schema;
+use crate::legend::Legend;
 use crate::literals::{
     FunctionLiteral, Occasion, Readings, changed_meaning, changed_style, may_name_the_clock,
     may_print_by_style,
 };
-use crate::lower::{Lowering, OwnPlanner};
+use crate::lower::{Lowering, OwnPlanner, SharedTable};
 use crate::plan::{Collated, Named, Optimized, Rel, Scalar, bounds, totals};
 use crate::prepared::LastAnalysis;
 use crate::{Catalog, Scatter, Session};
@@ -112,6 +114,8 @@ pub struct Plan {
     pub logical: LogicalPlan,
     /// How many it is expected to read from stored tables.
     pub rows: usize,
+    labels: HashMap<String, String>,
+    apart: Vec<Arc<SharedTable>>,
 }
 
 /// A query whose names have all been looked up. Nothing in it depends on its tables' rows yet.
@@ -521,7 +525,14 @@ impl Plan {
         optimized.plans().for_each(crate::plan::finish);
         let mut lowering = Lowering::new(session.clone());
         let logical = lowering.plan(&optimized).map_err(from_planning)?;
-        Ok(Plan { columns, logical, rows: lowering.rows })
+        let Lowering { rows, labels, apart, .. } = lowering;
+        Ok(Plan { columns, logical, rows, labels, apart })
+    }
+
+    /// For the [physical](Plan::physical) plan that has been made.
+    pub fn take_legend(&mut self) -> Legend {
+        let shared = self.apart.iter().filter_map(|table| table.physical()).collect();
+        Legend { labels: std::mem::take(&mut self.labels), shared }
     }
 
     /// `state` must come from [`planner`](crate::planner).

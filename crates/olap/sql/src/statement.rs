@@ -76,7 +76,7 @@ pub enum Statement {
     Change(Box<Change>),
     Explain {
         query: Query,
-        analyze: bool,
+        options: ExplainOptions,
     },
     /// `COPY ... TO STDOUT`. If it names a table, the query only describes it: the columns are for
     /// [`CopiedTable::query`] to choose.
@@ -85,6 +85,12 @@ pub enum Statement {
         table: Option<Box<CopiedTable>>,
         format: CopyFormat,
     },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ExplainOptions {
+    pub analyze: bool,
+    pub is_json: bool,
 }
 
 /// The bits of `DeclareCursorStmt::options`.
@@ -165,11 +171,14 @@ fn statement(node: AstNode, text: &str, version: types::Version) -> Result<State
         }
         Ast::ExplainStmt(explain) => {
             let options = options(&explain.options)?;
-            if options.iter().any(|(name, value)| *name == "format" && value != "text") {
-                return Err(Error::unsupported("EXPLAIN in a format other than text"));
-            }
-            let analyze = options.iter().any(|(name, value)| *name == "analyze" && is_on(value));
-            Statement::Explain { query: query(&explain.query, None)?, analyze }
+            let last = |name| options.iter().rfind(|it| it.0 == name).map(|it| it.1.as_str());
+            let is_json = match last("format") {
+                None | Some("text") => false,
+                Some("json") => true,
+                _ => return Err(Error::unsupported("EXPLAIN in a format other than text or JSON")),
+            };
+            let options = ExplainOptions { analyze: last("analyze").is_some_and(is_on), is_json };
+            Statement::Explain { query: query(&explain.query, None)?, options }
         }
         Ast::UnlistenStmt(_) => Statement::Unlisten,
         Ast::CopyStmt(copy) => copy_statement(copy, text, version)?,

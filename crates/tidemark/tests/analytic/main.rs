@@ -2,6 +2,7 @@
 
 mod access;
 mod bench;
+mod explain;
 mod fallback;
 mod freshness;
 mod functions;

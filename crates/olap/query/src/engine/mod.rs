@@ -40,6 +40,7 @@ use crate::metrics::METRICS;
 use crate::spill::{Full, Spill};
 use lane::{Lane, Turn};
 use memory::QueryMemory;
+pub use pace::PaceExec;
 use pacing::PaceLongValues;
 use trial::{Trial, run_on};
 pub use turns::{Permits, Shares};

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use datafusion::execution::memory_pool::MemoryLimit;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_plan::metrics::{BaselineMetrics, Count, MetricBuilder};
+use datafusion::physical_plan::metrics::{Count, MetricBuilder};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream};
@@ -19,6 +19,7 @@ use lake::{Condition, DataFile, FileIndex, FileReader, ROW_GROUP_ROWS, Section, 
 use super::block::Block;
 use super::filter::RowFilter;
 use super::leaf::{Leaf, LeafExec, Pieces, Place};
+use super::stopwatch::Stopwatch;
 use super::{Conditions, TableScan, Tally, batch_of};
 use crate::engine::storage_failure;
 use crate::tail::Part;
@@ -242,6 +243,10 @@ impl Leaf for Scanning {
     type Piece = Piece;
     type Shared = ();
 
+    fn scanned(&self) -> &TableScan {
+        &self.table
+    }
+
     fn stream(
         &self,
         pieces: Pieces<Piece>,
@@ -263,11 +268,14 @@ impl Leaf for Scanning {
         let blocks = opened.map_ok(each).try_flatten();
         let blocks = blocks.map_ok(move |it| each(chooser.still_wanted(it))).try_flatten();
         let values = blocks.and_then(move |block| reader.clone().read(block)).try_flatten();
+        let (mut values, mut watch) = (values.boxed(), Stopwatch::new(metrics, partition));
+        let values = stream::poll_fn(move |task| watch.time(|| values.poll_next_unpin(task)));
 
-        let (schema, baseline) = (self.table.arrow(), BaselineMetrics::new(metrics, partition));
+        let (schema, rows) =
+            (self.table.arrow(), MetricBuilder::new(metrics).output_rows(partition));
         let batch = move |values: anyhow::Result<Values>| {
             let values = values.map_err(storage_failure)?;
-            baseline.record_output(values.rows);
+            rows.add(values.rows);
             batch_of(&schema, values)
         };
         Box::pin(RecordBatchStreamAdapter::new(self.table.arrow(), values.map(batch)))
@@ -279,8 +287,8 @@ impl fmt::Display for Scanning {
         let table = &self.table;
         let names: Vec<_> = table.columns.iter().map(|column| column.name.as_str()).collect();
         let Tally { files, files_pruned, tail_rows, .. } = self.tally;
-        write!(f, "ScanExec: columns=[{}], ", names.join(", "))?;
-        self.filters.iter().try_for_each(|filter| write!(f, "filter={}, ", filter.test))?;
+        write!(f, "ScanExec: table={}, columns=[{}], ", table.name, names.join(", "))?;
+        self.filters.iter().try_for_each(|filter| write!(f, "filter={filter}, "))?;
         write!(f, "files={files} of {}, tail_rows={tail_rows}", files + files_pruned)
     }
 }

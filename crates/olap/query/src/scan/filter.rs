@@ -1,5 +1,6 @@
 //! The filters that a scan applies itself, before it copies any value.
 
+use std::fmt;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::SchemaRef;
@@ -7,9 +8,11 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column as Name, DFSchema, Result};
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::{BinaryExpr, Expr, binary_expr, lit};
-use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr, expressions};
+use itertools::Itertools;
 use rows::Column;
 use rows::catalog::arrow_schema;
+use types::{PgType, Value, Zone, text};
 
 use super::{Conditions, TableScan};
 
@@ -48,6 +51,33 @@ impl RowFilter {
         let is_slow = filter.exists(|part| Ok(matches!(part, Expr::ScalarFunction(_))))?;
         let failing = table.conditions(&[failing(filter, &[])]);
         Ok(RowFilter { columns, schema, test, failing, is_slow })
+    }
+}
+
+/// Columns have no places, and a time's constants are not its bare numbers.
+impl fmt::Display for RowFilter {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let is_time = |ty: &&PgType| {
+            matches!(ty, PgType::Date | PgType::Timestamp(_) | PgType::Timestamptz(_))
+        };
+        let time = self.columns.iter().map(|it| &it.pg_type).exactly_one().ok().filter(is_time);
+        let words = |part: &dyn PhysicalExpr| {
+            if let Some(column) = part.downcast_ref::<expressions::Column>() {
+                return Some(column.name().to_owned());
+            }
+            let (constant, ty) = (part.downcast_ref::<expressions::Literal>()?.value(), time?);
+            let constant = constant.to_array().ok().filter(|it| *it.data_type() == ty.arrow())?;
+            let value = Value::at(&constant, 0, ty).ok().filter(|it| !it.is_null())?;
+            Some(format!("'{}'", text::to_string(&value, ty, &Zone::utc()).ok()?))
+        };
+        // A text is shown as it is.
+        let shown = self.test.clone().transform(|part| {
+            Ok(match words(&*part) {
+                Some(words) => Transformed::yes(expressions::lit(words)),
+                None => Transformed::no(part),
+            })
+        });
+        shown.map_or_else(|_| self.test.clone(), |it| it.data).fmt(f)
     }
 }
 

@@ -18,6 +18,7 @@ use datafusion::physical_plan::{
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, future};
 
+use super::TableScan;
 use super::exec::OPEN_AHEAD;
 
 /// Fewer rows than this are not worth another thread.
@@ -29,6 +30,8 @@ pub trait Leaf: fmt::Display + Send + Sync + 'static {
     type Piece: Clone + Send + Sync;
     /// What the partitions share while they run.
     type Shared: Default + Send + Sync;
+
+    fn scanned(&self) -> &TableScan;
 
     fn stream(
         &self,
@@ -117,6 +120,10 @@ impl<L: Leaf> LeafExec<L> {
         ));
         let (shared, metrics) = Default::default();
         LeafExec { leaf: leaf.into(), partitions, shared, properties, metrics }
+    }
+
+    pub fn scanned(&self) -> &TableScan {
+        self.leaf.scanned()
     }
 }
 

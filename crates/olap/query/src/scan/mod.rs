@@ -12,6 +12,7 @@ mod filter;
 mod leaf;
 mod packed;
 mod selection;
+mod stopwatch;
 mod stripes;
 pub mod totals;
 mod withheld;
@@ -39,9 +40,10 @@ use crate::tail::Part;
 use decoded::Decoded;
 use exec::{Piece, Scanning};
 use filter::RowFilter;
+use leaf::LeafExec;
 pub use selection::Selection;
 pub use stripes::Stripes;
-use totals::{History, Kept, Standing};
+use totals::{History, Kept, Standing, TotalsLeaf};
 
 const BATCH_ROWS: usize = 8192;
 /// The rows of more files than this are only estimated, until a scan is to read them.
@@ -115,6 +117,7 @@ pub struct Conditions {
 
 #[derive(Clone)]
 pub struct TableScan {
+    pub name: Arc<str>,
     pub files_from: Arc<Files>,
     /// Of the whole plan.
     pub tally: Arc<Mutex<Tally>>,
@@ -136,12 +139,13 @@ pub struct TableScan {
 impl TableScan {
     /// A scan of these columns that has no rows.
     pub fn empty(
+        name: Arc<str>,
         files_from: Arc<Files>,
         tally: Arc<Mutex<Tally>>,
         columns: Arc<[Column]>,
     ) -> TableScan {
         let (files, ended, tail, sieves, only, standing) = Default::default();
-        TableScan { files_from, tally, columns, files, ended, tail, sieves, only, standing }
+        TableScan { name, files_from, tally, columns, files, ended, tail, sieves, only, standing }
     }
 
     /// About so many.
@@ -279,6 +283,13 @@ impl TableProvider for TableScan {
         let (conditions, wants_rows) = (self.conditions(filters), limit != Some(0));
         Ok(Arc::new(Scanning::plan(table, conditions, own, wants_rows, threads)))
     }
+}
+
+/// The one that an operator reads, if it is a scan or stands for one.
+pub fn table_of(plan: &dyn ExecutionPlan) -> Option<String> {
+    let scanned = plan.downcast_ref::<LeafExec<Scanning>>().map(LeafExec::scanned);
+    let totalled = plan.downcast_ref::<LeafExec<TotalsLeaf>>().map(LeafExec::scanned);
+    scanned.or(totalled).map(|table| table.name.to_string())
 }
 
 fn batch_of(schema: &SchemaRef, Values { rows, arrays }: Values) -> Result<RecordBatch> {

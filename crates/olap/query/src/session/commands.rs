@@ -27,8 +27,8 @@ impl Session {
         self.check_not_failed(&statement)?;
         let rows = match &*statement {
             Statement::Query(query) => self.start_query(query, &parameters).await?,
-            Statement::Explain { query, analyze } => {
-                self.explain(query, &parameters, *analyze).await?
+            Statement::Explain { query, options } => {
+                self.explain(query, &parameters, *options).await?
             }
             Statement::Show(name) => self.show(name)?,
             Statement::SetConfig { calls, arguments } => {

@@ -7,8 +7,8 @@ use tokio::time::Instant;
 use types::{Error, PgType, Result, SqlState};
 
 use super::commands::{set_config_columns, show_columns};
+use super::explain::explain_columns;
 use super::portal::{Parameters, Portal, Work};
-use super::queries::explain_columns;
 use super::{Session, check_room};
 use crate::engine::work::apart;
 use crate::protocol::backend::{Signal, TransactionStatus};
@@ -102,9 +102,10 @@ impl Session {
                 let description = self.describe_query(query, types).await?;
                 (description.parameters, Some(description.columns))
             }
-            Some(Statement::Explain { query, .. }) => {
-                (self.describe_query(query, types).await?.parameters, Some(explain_columns()))
-            }
+            Some(Statement::Explain { query, options }) => (
+                self.describe_query(query, types).await?.parameters,
+                Some(explain_columns(*options)),
+            ),
             Some(Statement::SetConfig { calls, arguments }) => {
                 let description = self.describe_query(arguments, types).await?;
                 (description.parameters, Some(set_config_columns(&description.columns, calls)))

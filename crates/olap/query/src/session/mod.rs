@@ -3,6 +3,7 @@
 mod changes;
 mod commands;
 mod copy_in;
+mod explain;
 mod extended;
 mod fallback;
 mod fetch;

@@ -4,18 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use datafusion::physical_plan::ExecutionPlan;
-use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use futures::StreamExt;
 use quota::Holder;
 use rows::TableKind;
-use sql::{CopiedTable, Description, Field, Query, Resolved};
+use sql::{CopiedTable, Description, Field, Legend, Query, Resolved};
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
-
 use tokio::time::Instant;
 use types::{Error, PgType, Result, SqlState, Value};
 
-use super::rows::{Rows, text_column};
+use super::rows::Rows;
 use super::transaction::Progress;
 use super::{Oversight, SEARCH_PATH, Session, Stored};
 use crate::choice::Choice;
@@ -37,10 +34,11 @@ pub(super) struct Context {
     pub memory: Arc<Holder>,
 }
 
-struct Planned {
+pub(super) struct Planned {
     columns: Vec<Field>,
-    plan: Arc<dyn ExecutionPlan>,
-    tally: Tally,
+    pub plan: Arc<dyn ExecutionPlan>,
+    pub legend: Arc<Legend>,
+    pub tally: Tally,
     /// As many as would take as long to scan.
     rows: usize,
     may_fail_needlessly: bool,
@@ -191,45 +189,7 @@ impl Session {
         Ok(rows.or_else(referral.requests, parameters))
     }
 
-    pub(super) async fn explain(
-        &mut self,
-        query: &Query,
-        parameters: &[(PgType, Value)],
-        analyze: bool,
-    ) -> Result<Rows> {
-        let (context, planned, wait) = self.plan(query, parameters).await?;
-        let (planned, hides_rows) = (planned?, context.tables.hides_rows());
-        let (plan, tally, reading) = (planned.plan.clone(), planned.tally, context.tables.reading);
-        let mut lines = vec![
-            format!("Position: {}", reading.position()),
-            format!("Files: {} read, {} pruned", tally.files, tally.files_pruned),
-            format!("Tail Rows: {} read, {} pruned", tally.tail_rows, tally.tail_rows_pruned),
-        ];
-        if hides_rows {
-            lines.truncate(1);
-        }
-        let shown = if analyze {
-            let (began, (tell, queued)) = (Instant::now(), oneshot::channel());
-            self.stream(planned, reading, |wait| _ = tell.send(wait))
-                .skip(None, &mut self.output)
-                .await?;
-            let queued = queued.await.unwrap_or_default();
-            lines.push(format!("Wait: {} ms", milliseconds(wait)));
-            lines.push(format!("Queued: {} ms", milliseconds(queued)));
-            lines.push(format!("Execution Time: {} ms", milliseconds(began.elapsed() - queued)));
-            DisplayableExecutionPlan::with_metrics(&*plan)
-        } else {
-            DisplayableExecutionPlan::new(&*plan)
-        };
-        for mut line in sql::explained(&shown.indent(false).to_string()) {
-            // Only the operator's name, since its figures count hidden rows too.
-            line.truncate(line.find([':', ',']).filter(|_| hides_rows).unwrap_or(line.len()));
-            lines.push(line);
-        }
-        Ok(Rows::of_text("EXPLAIN", explain_columns(), vec![lines]))
-    }
-
-    fn stream(
+    pub(super) fn stream(
         &self,
         Planned { columns, plan, rows, may_fail_needlessly, .. }: Planned,
         reading: Reading,
@@ -256,7 +216,7 @@ impl Session {
 
     /// Chooses a query's position, and plans it there. It waits for the tables that it reads, and no
     /// others. Also gives how long it waited.
-    async fn plan(
+    pub(super) async fn plan(
         &mut self,
         query: &Query,
         parameters: &[(PgType, Value)],
@@ -526,10 +486,11 @@ impl Server {
             (!tables.has_read_temporary()).then(|| Asking::scatter(self, tables, session));
         let may_fail_needlessly = resolved.may_fail_needlessly();
         let (guards_too_late, may_not_end) = (resolved.guards_too_late(), resolved.may_not_end());
-        let logical = resolved.plan_among(scatter.flatten(), session)?;
+        let mut logical = resolved.plan_among(scatter.flatten(), session)?;
         let planner = self.engine.planner(self.engine.threads_for(logical.rows));
         let plan = Handle::current().block_on(logical.physical(planner))?;
         Ok(Planned {
+            legend: logical.take_legend().into(),
             columns: logical.columns,
             plan,
             tally: tables.take_tally(),
@@ -543,10 +504,6 @@ impl Server {
 
 pub fn oids(parameters: &[(PgType, Value)]) -> Vec<u32> {
     parameters.iter().map(|(ty, _)| ty.oid()).collect()
-}
-
-pub fn explain_columns() -> Vec<Field> {
-    vec![text_column("QUERY PLAN")]
 }
 
 pub fn milliseconds(time: Duration) -> String {

@@ -318,7 +318,8 @@ impl Tables {
                 Error::internal(format!("{} lacks a column of its parent", member.name))
             })?
         };
-        let empty = TableScan::empty(self.files.clone(), self.tally.clone(), columns);
+        let name = member.name.as_str().into();
+        let empty = TableScan::empty(name, self.files.clone(), self.tally.clone(), columns);
         match &member.kind {
             // A member is refused at its scan, so that `ONLY` can read the parent.
             TableKind::Unavailable(why) if member.id == head.id => {

@@ -31,6 +31,7 @@ use types::{ColumnBuilder, Value};
 pub use accumulator::fold_function;
 pub use own::OwnPlanner;
 pub use series::Series;
+pub use shared::SharedTable;
 use sieves::Sifting;
 pub use window::window_call;
 
@@ -49,6 +50,12 @@ pub struct Lowering {
     shared: HashMap<Id, Arc<dyn TableProvider>>,
     /// Names are dealt in order, so that the same query always explains the same way.
     names: HashMap<Id, String>,
+    /// See [`Legend`](crate::Legend).
+    pub labels: HashMap<String, String>,
+    /// How many scans have been labelled, of each table.
+    scans: HashMap<String, usize>,
+    /// Each plan that is not run as the input of an operator.
+    pub apart: Vec<Arc<SharedTable>>,
     /// The recursion that comes next, if a limit is sure to stop it.
     stopped: Option<Id>,
     /// How many it is inside of. Their joins hold other rows in each round, so they fill no sieves.
@@ -63,6 +70,9 @@ impl Lowering {
             session,
             shared: HashMap::new(),
             names: HashMap::new(),
+            labels: HashMap::new(),
+            scans: HashMap::new(),
+            apart: vec![],
             stopped: None,
             recursions: 0,
             rows: 0,
@@ -74,10 +84,34 @@ impl Lowering {
         self.names.entry(id).or_insert_with(|| format!("#{next}")).clone()
     }
 
+    /// A table's second scan is `table_1`, as in PostgreSQL's plans.
+    fn label_columns(&mut self, scan: &Scan) {
+        let earlier = self.scans.entry(scan.name.clone()).and_modify(|it| *it += 1).or_default();
+        let number = if *earlier > 0 { format!("_{earlier}") } else { String::new() };
+        let schema = scan.source.schema();
+        for (place, column) in &scan.columns {
+            let (name, own) = (self.name(column.id), schema.field(*place).name());
+            self.labels.entry(name).or_insert_with(|| format!("{}{number}.{own}", scan.name));
+        }
+    }
+
+    fn label_copy(&mut self, from: Id, to: Id) {
+        let (from, to) = (self.name(from), self.name(to));
+        if from != to {
+            let label = self.labels.get(&from).cloned().unwrap_or(from);
+            self.labels.entry(to).or_insert(label);
+        }
+    }
+
+    fn keep_apart(&mut self, table: SharedTable) -> Arc<SharedTable> {
+        self.apart.push_mut(table.into()).clone()
+    }
+
     pub fn plan(&mut self, Optimized { rel, shared }: &Optimized) -> Result<LogicalPlan> {
         for (id, plan) in shared {
-            let table = shared::SharedTable::new(self.rel(plan)?, estimate_rows(plan));
-            self.shared.insert(*id, Arc::new(table));
+            let table = SharedTable::new(self.rel(plan)?, estimate_rows(plan));
+            let table = self.keep_apart(table);
+            self.shared.insert(*id, table);
         }
         self.rel(rel)
     }
@@ -172,8 +206,8 @@ impl Lowering {
                 let none = self.scalar(&Scalar::null(failure.ty.clone()))?;
                 let mut exprs = Vec::from_iter(own.iter().map(|column| self.column(column.id)));
                 exprs.push(none.alias(self.name(failure.id)));
-                let table = shared::SharedTable::attempting(project(input, exprs)?);
-                self.whole_table("attempt", Arc::new(table), &rel.columns())?
+                let table = self.keep_apart(SharedTable::attempting(project(input, exprs)?));
+                self.whole_table("attempt", table, &rel.columns())?
             }
             Node::Recursive { id, columns, distinct, may_be_cut_short } => {
                 let is_stopped = self.stopped.take() == Some(*id);
@@ -214,9 +248,14 @@ impl Lowering {
     }
 
     fn named(&mut self, list: &[Named]) -> Result<Vec<Expr>> {
-        list.iter()
-            .map(|named| Ok(self.scalar(&named.value)?.alias(self.name(named.column.id))))
-            .collect()
+        let one = |Named { column, value }: &Named| {
+            let expr = self.scalar(value)?;
+            if let Expr::Column(_) = expr {
+                self.label_copy(value.columns()[0].id, column.id);
+            }
+            Ok(expr.alias(self.name(column.id)))
+        };
+        list.iter().map(one).collect()
     }
 
     fn schema(&mut self, columns: &[Column]) -> SchemaRef {
@@ -240,6 +279,7 @@ impl Lowering {
         to: &[Column],
     ) -> Result<LogicalPlan> {
         let exprs = from.iter().zip(to).map(|(from, to)| {
+            self.label_copy(from.id, to.id);
             Ok(self.column(from.id).cast_to(&to.ty.arrow(), plan.schema())?.alias(self.name(to.id)))
         });
         let exprs = exprs.collect::<Result<_>>()?;
@@ -297,6 +337,7 @@ impl Lowering {
     }
 
     fn scan(&mut self, scan: &Scan, siftings: &[Sifting]) -> Result<LogicalPlan> {
+        self.label_columns(scan);
         let placed = siftings.iter().filter_map(|Sifting { column, sieve, .. }| {
             Some((scan.columns.iter().find(|(_, own)| own.id == *column)?.0, sieve.clone()))
         });

@@ -53,6 +53,11 @@ impl SharedTable {
         SharedTable { keeps_failure: true, ..SharedTable::new(plan, 1.0) }
     }
 
+    /// Once a reader of it has been planned.
+    pub fn physical(&self) -> Option<Arc<dyn ExecutionPlan>> {
+        self.source.get().map(|source| source.plan.clone())
+    }
+
     fn shown(&self, schema: SchemaRef) -> SchemaRef {
         let nullable = schema.fields().iter().map(|it| Field::clone(it).with_nullable(true));
         match self.keeps_failure {

@@ -13,7 +13,7 @@ use super::Lowering;
 use super::join::compile;
 use crate::RouteToTotals;
 use crate::plan::totals::{Totalling, slides};
-use crate::plan::{Named, Node, Rel, Scan};
+use crate::plan::{Named, Node, Op, Rel, Scan};
 use crate::totals::{Measure, Recipe, Step};
 
 #[derive(Debug)]
@@ -32,6 +32,12 @@ impl Lowering {
         let input = rel.inputs[0].clone().project(keys.iter().cloned().chain(arguments).collect());
         let (mut own, mut steps) = (Lowering::new(self.session.unconsulted().into()), vec![]);
         let scan = own.steps(&input, &mut steps)?;
+        self.label_columns(scan);
+        for Named { column, value } in keys {
+            if let Op::Column(id) = value.op {
+                self.label_copy(id, column.id);
+            }
+        }
         let measures = measures.iter().map(|it| Measure::of(&it.value)).collect::<Option<_>>();
         let recipe = Recipe {
             schema: self.schema(&rel.columns()),

@@ -32,7 +32,7 @@ use datafusion::prelude::SessionConfig;
 
 pub use gather::GatherExec;
 pub use leading::LeadingExec;
-pub use opaque::explained;
+pub use opaque::OpaqueExec;
 pub use recursion::recursion_name;
 pub use sieve::{Sieve, passing, with_nulls};
 pub use spilling::EXACT_CONSUMER;

@@ -37,21 +37,6 @@ pub fn no_claims(input: &Operator) -> Arc<PlanProperties> {
     ))
 }
 
-/// The lines of an indented plan, without these operators, which do no work.
-pub fn explained(plan: &str) -> Vec<String> {
-    let (mut lines, mut hidden_at) = (vec![], vec![]);
-    for line in plan.lines() {
-        let text = line.trim_start_matches(' ');
-        let indent = line.len() - text.len();
-        hidden_at.retain(|hidden| *hidden < indent);
-        match text.starts_with(NAME) {
-            true => hidden_at.push(indent),
-            false => lines.push(line[indent.min(2 * hidden_at.len())..].to_owned()),
-        }
-    }
-    lines
-}
-
 impl DisplayAs for OpaqueExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(NAME)

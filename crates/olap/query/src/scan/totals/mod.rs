@@ -9,6 +9,7 @@ mod totaller;
 mod upkeep;
 
 use std::fmt;
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -25,6 +26,7 @@ use sql::{KeptTotals, Recipe, RouteToTotals, Totals};
 use super::TableScan;
 use super::exec::row_bytes_max;
 use super::leaf::{Leaf, LeafExec, Pieces, Place};
+use super::stopwatch::Stopwatch;
 use crate::engine::storage_failure;
 use crate::metrics::METRICS;
 use history::Watch;
@@ -171,7 +173,7 @@ fn moved(total: &Total, mut changes: Totals) -> Result<Arc<Sums>> {
     Ok(Sums::new(changes.take()?.settled()?).into())
 }
 
-struct TotalsLeaf {
+pub struct TotalsLeaf {
     journey: Arc<Journey>,
     /// The scan that it stands for.
     shown: String,
@@ -179,7 +181,7 @@ struct TotalsLeaf {
 
 /// What the partitions that are done have come to. The last one takes it from there.
 #[derive(Default)]
-struct Pooled {
+pub struct Pooled {
     partitions: usize,
     totals: Option<Totals>,
     rows_crossed: usize,
@@ -300,6 +302,10 @@ impl Leaf for TotalsLeaf {
     type Piece = Task;
     type Shared = Mutex<Pooled>;
 
+    fn scanned(&self) -> &TableScan {
+        &self.journey.goal.whole
+    }
+
     fn stream(
         &self,
         tasks: Pieces<Task>,
@@ -320,14 +326,15 @@ impl Leaf for TotalsLeaf {
             rows_totalled: counter("rows_totalled"),
             totals_moved: counter("totals_moved"),
         };
-        let pool = shared.clone();
-        batches.spawn(async move {
+        let (pool, mut watch) = (shared.clone(), Stopwatch::new(metrics, partition));
+        let mut work = Box::pin(async move {
             let outcome = match &own.journey.start {
                 Some((start, _)) => own.go_from(start, tasks, &pool, partitions).await,
                 None => own.scan(tasks, &pool, partitions).await,
             };
             outcome.map_err(|error| error.downcast().unwrap_or_else(storage_failure))
         });
+        batches.spawn(poll_fn(move |task| watch.time(|| work.as_mut().poll(task))));
         batches.build()
     }
 }

@@ -90,8 +90,8 @@ fn newest_rows(total: &Total, view: &View) -> Result<Option<TableScan>> {
         return failure.map_or(Ok(None), |why| bail!("the table is stuck: {why}"));
     };
     ensure!(!snapshot.is_unproven(table), "the table's files are an earlier release's");
-    let TableScan { files_from, tally, columns, only, .. } = total.rows.clone();
-    let empty = TableScan { only, ..TableScan::empty(files_from, tally, columns) };
+    let TableScan { name, files_from, tally, columns, only, .. } = total.rows.clone();
+    let empty = TableScan { only, ..TableScan::empty(name, files_from, tally, columns) };
     Ok(Some(snapshot.scan(snapshot.catalog.table(table).context("the table is gone")?, empty)?))
 }
 

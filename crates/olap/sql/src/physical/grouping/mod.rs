@@ -29,6 +29,7 @@ use super::Operator;
 use super::parallel::{Once, for_each_thread, side_by_side};
 use super::spilling::Batches;
 use super::spilling::room::Room;
+use crate::legend::{aggregate, defined, listed};
 use buckets::Buckets;
 use table::{Grouping, Table};
 
@@ -117,8 +118,10 @@ impl GroupingExec {
 
 impl DisplayAs for GroupingExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
-        let keys = Vec::from_iter(self.grouping.keys.iter().map(ToString::to_string));
-        write!(f, "{}: by=[{}]", self.name(), keys.join(", "))
+        let Grouping { keys, aggregates, results, .. } = &*self.grouping;
+        let keys = keys.iter().zip(results.fields()).map(|(key, it)| defined(&**key, it.name()));
+        let aggregates = aggregates.iter().map(|(it, _)| aggregate(it));
+        write!(f, "{}: by=[{}], aggr=[{}]", self.name(), listed(keys), listed(aggregates))
     }
 }
 

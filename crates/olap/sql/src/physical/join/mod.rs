@@ -21,7 +21,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::EquivalenceProperties;
-use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet, MetricsSet};
+use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricsSet};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, Distribution, ExecutionPlan, ExecutionPlanProperties,
@@ -183,7 +183,7 @@ impl ExecutionPlan for JoinExec {
     ) -> Result<SendableRecordBatchStream> {
         let room = Room { context: context.clone(), partition, metrics: self.metrics.clone() };
         let schemas = [self.held.schema(), self.streamed.schema()];
-        let joining = Joining { join: self.join.clone(), schemas, room, splits: 0 };
+        let joining = Joining { join: self.join.clone(), schemas, room: room.clone(), splits: 0 };
         let (count, streamed) =
             (self.properties.partitioning.partition_count(), self.streamed.clone());
         let (holder, held) = (joining.clone(), self.held.clone());
@@ -210,13 +210,11 @@ impl ExecutionPlan for JoinExec {
             }
             joining.stream(held, streamed.execute(partition, context)?.boxed()).await
         };
-        let baseline = BaselineMetrics::new(&self.metrics, partition);
         let batches = start.try_flatten_stream().try_filter_map(|batch| async {
             tokio::task::coop::consume_budget().await;
             Ok(batch)
         });
-        let batches = batches.inspect_ok(move |batch| baseline.record_output(batch.num_rows()));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), room.counting(batches.boxed()))))
     }
 
     fn metrics(&self) -> Option<MetricsSet> {
