@@ -8,7 +8,7 @@
 | Print our own plan, whose expressions have their types | Not built. It lacks the sorts and exchanges that are added later, and the figures belong to those operators |
 | **Keep the numbers, with a legend beside the plan** | Chosen (`sql/src/legend.rs`). Only `EXPLAIN` reads it, so a mistake there changes no answer |
 
-The legend has each table's column, and each copy of one. Operators that only copy or pass rows on are left out, which took one plan of a join from 19 lines to 10.
+The legend has each table's column, and each copy of one. Operators that only copy or pass rows on are left out, which took one plan of a join from 20 lines to 10.
 Only `#3@0` is replaced, with its place, so a text such as `'#3'` stays as it is.
 
 A scan times its polls, and the gaps after those that had to wait. It reads the clock twice for each batch, with or without `ANALYZE`.

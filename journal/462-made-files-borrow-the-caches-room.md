@@ -4,7 +4,7 @@
 What the node makes had 64 MiB, though the tables' own files left most of the cache empty.
 
 **The cause.** That load was run again, on a machine with a load of over 100. No reader had finished or failed after 100 s. By then the node had written 16 million rows, for tails of at most 1.2 million,
-and filled its room in 20 s. From the sixth sample on, a table was nearly always behind. Such a table is brought to each reader's position by itself, which merges its newest parts anew, and a merged part is a new file.
+and filled its room in about 25 s. From then on, a table was nearly always behind. Such a table is brought to each reader's position by itself, which merges its newest parts anew, and a merged part is a new file.
 That is from reading the code. If it is right, journal 400's lead, to keep positions for longer, would not be enough: no two readers have the same position.
 
 | Option | |

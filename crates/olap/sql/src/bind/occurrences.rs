@@ -31,6 +31,14 @@ fn by_windows(input: Rel, keys: Vec<Named>, mut aggregates: Vec<Named>) -> Rel {
     input.windows(aggregates.iter_mut().map(|it| &mut it.value)).aggregate(keys, aggregates)
 }
 
+/// An argument takes a `varchar` column as `text`, and the aggregate's `ORDER BY` takes it as it is.
+fn as_stored(value: &Scalar) -> &Scalar {
+    match (&value.op, &value.args[..]) {
+        (Op::Relabel, [column @ Scalar { op: Op::Column(_), .. }]) => column,
+        _ => value,
+    }
+}
+
 #[derive(Default)]
 struct TwoSteps {
     /// The keys of the first step, and what it computes of the aggregates without `DISTINCT`.
@@ -54,7 +62,7 @@ impl TwoSteps {
             aggregate.value.any(&mut |part| {
                 let own =
                     part.args.iter().filter(|it| tells_apart(&part.op) && it.reads_any(&columns));
-                values.extend(own.cloned());
+                values.extend(own.map(as_stored).cloned());
                 false
             });
         }
@@ -90,7 +98,9 @@ impl TwoSteps {
             let mut own = aggregate.clone();
             own.value.replace(&mut |part| {
                 let is_sure = part.op == Op::FirstOccurrence
-                    && values.iter().all(|value| part.args.contains(value));
+                    && values
+                        .iter()
+                        .all(|value| part.args.iter().map(as_stored).any(|it| it == value));
                 is_sure.then(|| Scalar::bool(true))
             });
             own.value.replace(&mut |part| {

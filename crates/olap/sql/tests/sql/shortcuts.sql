@@ -122,6 +122,7 @@ select g, sum(distinct n), count(*) from p where id < 0 group by g
 select g, flag, sum(distinct s), count(*), grouping(g, flag) from p group by cube (g, flag) having sum(distinct s) > 0 and g is distinct from 1
 select trim_scale(free), sum(distinct s) from p group by free
 select g, string_agg(distinct city, ', '), count(distinct s) filter (where flag), count(distinct (flag, code)), count(distinct free), sum(distinct 2) from p group by g
+select g, string_agg(distinct v, ',' order by v desc), count(distinct v), max(v) from (select g, city::varchar v from p offset 0) typed group by g
 select s, sum(distinct s), array_agg(distinct s) from p group by s
 select sum(distinct 1000 / n) from p
 select g, own from (select g, sum(distinct 1000 / n), sum(distinct s) own from p group by g) unread
