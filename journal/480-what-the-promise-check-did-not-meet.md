@@ -27,6 +27,7 @@ A limit of a second or two cannot be in the minute that CI runs, since a starved
 | One sync | Unknown | 95,517 groups took 98,732 syncs. `power_loss` and `damaged_safekeeper` put it to the test. Nothing here damages a seal itself |
 | Fresh snapshots | Not read. Other engines read one table at a time, so half a transaction could not show | DuckDB and pyiceberg read several tables, in four ways |
 | Streams, replicas, vanished clients | `--stream`, `--replicas`, `--lasting` | The same. A replica's recovery is probed by the scan that the others get |
+| Branches | They did not exist | `--branches`. Its first trial drew no fault beside any of three branches, so each now has at least one |
 | Replaced nodes | By command, and on empty disks | The same. A spare needs a layout of several machines, so only `regress/log/lost_zone_is_never_mended` has one |
 
 A client that is meant to meet a path may miss it, so the nodes' counters are now recorded, and a run that shows no batch, early reply, moved total or single sync is incomplete.

@@ -12,7 +12,7 @@ OF_MORE_LOAD = {"old_disks": {77}, "wide": {34}, "further": {34}, "shares": {106
 OF_MORE_FAULTS = {
     "harsh": {68, 69, 78, 81, 92}, "harsher": {61, 68, 74, 79, 81, 82, 97}, "further": {24, 48, 55, 73, 78, 80, 82, 92}, "reboots": {99, 100, 101},
     "growth": {98, 102, 103, 104, 105}, "shares": {107, 109, 114}, "follow": {121, 122, 124, 125}, "lasting": {240, 241, 242, 243, 244},
-    "replicas": {262, 263, 264}, "bounds": {30, 34, 88},
+    "replicas": {262, 263, 264}, "bounds": {30, 34, 88}, "branches": {280, 281},
 }
 
 
