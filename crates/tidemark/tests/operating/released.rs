@@ -49,25 +49,36 @@ async fn assert_has(cluster: &Cluster, rows: &str) {
     assert_eq!(cluster.olap(&by_the_engine()).await, rows);
 }
 
-/// Gives the cluster, stopped.
-async fn opens_whole(release: &str) -> Cluster {
-    let cluster = unpack(&format!("released/{release}.tar.xz"), FIRST_PORT).await;
-    let (latest, past) = (read(&cluster, "latest"), past(&cluster));
+async fn assert_has_every_position(cluster: &Cluster) {
+    let past = past(cluster);
     let [(first, at_first), _, _] = &past[..] else { panic!("three positions") };
-    cluster.up(&[]).await;
     cluster.checkpoint().await;
-    assert_has(&cluster, &latest).await;
+    assert_has(cluster, &read(cluster, "latest")).await;
     for (position, rows) in &past {
         assert_eq!(&cluster.olap_at(*position, &by_the_engine()).await, rows, "at {position}");
     }
     assert_eq!(&cluster.rows_at(*first).await.psql(ROWS).await, at_first);
+}
+
+/// Gives the cluster, stopped.
+async fn opens_whole(release: &str) -> Cluster {
+    let cluster = unpack(&format!("released/{release}.tar.xz"), FIRST_PORT).await;
+    cluster.up(&[]).await;
+    assert_has_every_position(&cluster).await;
     let as_ann = format!("postgresql://ann:secret@{}", cluster.url().split_once('@').unwrap().1);
     let rights =
         "SELECT has_table_privilege('ledger', 'SELECT'), has_table_privilege('long', 'SELECT')";
     assert_eq!(psql(&as_ann, rights).await, "t|f");
 
+    // The pageservers' own files have answered for the bucket's so far.
+    cluster.down().await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    cluster.tidemark(&["restore"]).await;
+    cluster.up(&[]).await;
+    assert_has_every_position(&cluster).await;
+
     cluster.compact().await;
-    assert_has(&cluster, &latest).await;
+    assert_has(&cluster, &read(&cluster, "latest")).await;
     cluster.assert_no_image_was_refused();
     cluster.tidemark(&["down", "--now"]).await;
     cluster
