@@ -84,6 +84,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [347](347-custom-settings-keep-plans.md) A custom setting's change keeps the plans that cannot hold its value
 - [340](340-a-write-has-no-large-item-left.md) A write has no large item left, so five small ones go
 - [341](341-a-backend-changes-to-a-unix-socket.md) A busy backend changes to a Unix socket after its login
+- [496](496-a-cold-burst-at-one-row.md) A cold burst at one row no longer fills the pool
 
 ## The log
 
@@ -139,6 +140,9 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [215](215-verify-and-restore-in-pieces.md) `verify` in pieces, and copies bounded by bytes
 - [276](276-an-epoch-has-random-digits.md) An epoch has random digits
 - [375](375-a-restore-asks-for-what-is-missing.md) A restore asks for what is missing, and a copy goes on
+- [440](440-a-branch-borrows-by-links-or-loans.md) A branch borrows its parent's objects, by links or by loans
+- [441](441-a-branch-is-sealed-before-it-admits-anybody.md) A branch is sealed before it admits anybody
+- [455](455-listings-that-end-too-soon.md) Listings that end too soon
 
 ## From pages to rows, and the lake
 
@@ -215,6 +219,9 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [406](406-cliffs-among-untuned-queries.md) 406: Cliffs among untuned queries
 - [430](430-a-prepared-clock-stands-while-the-catalogs-do.md) A prepared statement's clock stands while the catalogs do
 - [431](431-a-query-node-computes-what-the-primary-stores.md) A query node computes what the primary stores
+- [460](460-explain-names-what-it-reads.md) 460: EXPLAIN names what it reads
+- [461](461-cliffs-among-new-queries.md) 461: Cliffs among 32 new queries
+- [462](462-made-files-borrow-the-caches-room.md) 462: Files for other engines borrow the cache's unused room
 
 ## The peak, and size
 
@@ -251,6 +258,8 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [380](380-a-rush-divides-the-cores-at-once.md) A rush divides the cores at once
 - [381](381-the-peak-within-every-limit.md) The peak within every limit
 - [382](382-leads-at-the-peak-that-gave-nothing.md) Leads at the peak that gave nothing
+- [450](450-what-the-first-minute-touches.md) What the first minute touches
+- [456](456-after-a-failover-to-another-zone.md) After a failover to another zone
 
 ## Moving in, deploying and versions of PostgreSQL
 
@@ -297,3 +306,6 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [435](435-replicas-and-offload-checked-independently.md) Read replicas, offload and the engine's shortcuts, checked independently
 - [436](436-an-independent-check-of-early-replies.md) Early replies, fresh snapshots and following, checked independently
 - [437](437-tests-that-failed-beside-replicas-and-early-replies.md) Tests that failed when replicas and early replies came in
+- [465](465-shares-spares-and-replicas-checked-independently.md) Shares of the log, deployments, replicas and offload, checked independently
+- [480](480-what-the-promise-check-did-not-meet.md) What the promise check did not meet
+- [481](481-changed-tests-checked-independently.md) Changed tests, checked independently
