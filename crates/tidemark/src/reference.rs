@@ -1,5 +1,6 @@
 //! Generates the manual's reference of commands and of built-in settings, and fails if the pages differ.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use clap::{Arg, Command, CommandFactory};
@@ -9,7 +10,13 @@ fn is_own(argument: &&Arg) -> bool {
     !argument.is_hide_set() && !["dir", "help"].contains(&argument.get_id().as_str())
 }
 
-fn describe(parent: &Command, path: &str, page: &mut String) {
+/// An argument is described once. `firsts` has the command under which each description stands.
+fn describe(
+    parent: &Command,
+    path: &str,
+    firsts: &mut BTreeMap<String, String>,
+    page: &mut String,
+) {
     let is_shown = |it: &&Command| !it.is_hide_set() && it.get_name() != "help";
     for command in parent.get_subcommands().filter(is_shown) {
         let path = format!("{path}{} ", command.get_name());
@@ -25,12 +32,16 @@ fn describe(parent: &Command, path: &str, page: &mut String) {
                 }
                 _ => String::new(),
             };
-            writeln!(page, "- `{argument}`: {help}{default}").unwrap();
+            let line = format!("- `{argument}`: {help}{default}");
+            match firsts.entry(line.clone()).or_insert_with(|| path.clone()) {
+                first if *first == path => writeln!(page, "{line}").unwrap(),
+                first => writeln!(page, "- `{argument}`: See `{}`", first.trim_end()).unwrap(),
+            }
         }
         if !page.ends_with("\n\n") {
             page.push('\n');
         }
-        describe(command, &path, page);
+        describe(command, &path, firsts, page);
     }
 }
 
@@ -38,7 +49,7 @@ fn describe(parent: &Command, path: &str, page: &mut String) {
 fn the_manual_has_every_command() {
     let (mut command, mut page) = (crate::Arguments::command(), String::new());
     command.build();
-    describe(&command, "", &mut page);
+    describe(&command, "", &mut BTreeMap::new(), &mut page);
     assert_section("commands.md", "Each command", &page);
 }
 
