@@ -8,6 +8,6 @@
 
 Refusing every whole row would have been simpler, but `to_jsonb(q)` is common in stored queries.
 
-**Left.** By reading, a stable function still reads the earlier moment if it is a trigger, is in a check, is an argument of `EXECUTE`, or is called by a volatile SQL function that is inlined.
+That left triggers, checks, domains and other readers of the earlier moment. [497](../497-one-reader-of-a-snapshot.md) mends them by one rule.
 
 **Tests.** `primary/offload_means_another_query` and `primary/offload_mixes_two_moments`, which fail at cc54789b.

@@ -195,6 +195,7 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
         return;
     session_note_function(object);
     early_note_function(object);
+    moments_note_function(object);
     /* Whether an INSERT succeeds shows it, with no row version to tell. */
     if (sets_sequence(object))
         endings_announce_to_all();

@@ -98,6 +98,7 @@ void _PG_init(void)
     withdrawals_init();
     overwrites_init();
     offload_init();
+    moments_init();
     stops_init();
     stamps_init();
     serial_init();

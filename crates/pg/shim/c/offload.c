@@ -5,14 +5,13 @@
  * query node's rows in its place, if all of them have come. After any refusal or failure, the plan runs.
  *
  * The rows are those of a later moment than the statement's snapshot, as if it had begun then. That is PostgreSQL's
- * answer only under READ COMMITTED, and while the transaction has written nothing.
+ * answer only under READ COMMITTED, while the transaction has written nothing, and if nothing else reads by that snapshot (moments.c).
  */
 #include "shim.h"
 
 #include "access/xact.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_inherits.h"
-#include "catalog/pg_proc.h"
 #include "catalog/pg_type.h"
 #include "executor/executor.h"
 #include "nodes/extensible.h"
@@ -36,6 +35,7 @@ typedef struct Offload {
     /* NULL if the plan runs. */
     Tuplestorestate *rows;
     TupleTableSlot *row;
+    bool has_begun;
 } Offload;
 
 static planner_hook_type next_planner_hook;
@@ -74,6 +74,13 @@ static const char *fetch_rows(Offload *it, EState *state)
     return refusal != NULL || strcmp(sql, portable_text(query, state)) == 0 ? refusal : "a name has changed meanwhile";
 }
 
+static void fall_back(Offload *it, const char *why)
+{
+    say_why_not(why);
+    tuplestore_end(it->rows);
+    it->rows = NULL;
+}
+
 static void begin(CustomScanState *scan, EState *state, int flags)
 {
     Offload *it = (Offload *) scan;
@@ -84,11 +91,8 @@ static void begin(CustomScanState *scan, EState *state, int flags)
         return;
     it->row = ExecInitExtraTupleSlot(state, ExecGetResultType(&scan->ss.ps), &TTSOpsMinimalTuple);
     it->rows = tuplestore_begin_heap(false, false, work_mem);
-    if ((refusal = fetch_rows(it, state)) != NULL) {
-        say_why_not(refusal);
-        tuplestore_end(it->rows);
-        it->rows = NULL;
-    }
+    if ((refusal = fetch_rows(it, state)) != NULL)
+        fall_back(it, refusal);
 }
 
 static TupleTableSlot *next_row(CustomScanState *scan)
@@ -96,6 +100,9 @@ static TupleTableSlot *next_row(CustomScanState *scan)
     Offload *it = (Offload *) scan;
     TupleTableSlot *row = it->row, *own = ExecClearTuple(scan->ss.ps.ps_ResultTupleSlot);
 
+    if (it->rows != NULL && !it->has_begun && !moments_leave_snapshot(scan->ss.ps.state))
+        fall_back(it, "a function reads by the statement's snapshot");
+    it->has_begun = true;
     if (it->rows != NULL)
         tuplestore_gettupleslot(it->rows, true, false, row);
     else
@@ -171,24 +178,11 @@ static bool reads_elsewhere(Query *insert)
     return has_rules || insert->hasSubLinks || insert->querySource != QSRC_ORIGINAL;
 }
 
-static bool is_users_stable(Oid function, void *unused pg_attribute_unused())
-{
-    return function >= FirstNormalObjectId && func_volatile(function) == PROVOLATILE_STABLE;
-}
-
-static bool calls_stable(Node *node, void *unused)
-{
-    return node != NULL && (check_functions_in_node(node, is_users_stable, NULL) || expression_tree_walker(node, calls_stable, unused));
-}
-
-/* A stable function in a default, a policy, RETURNING or ON CONFLICT would read an earlier moment than the rows'. */
 static const char *objection_to(Query *statement, Query *query)
 {
     const char *objection = portable_objection(query);
 
-    if (objection == NULL && statement->commandType == CMD_INSERT && query_tree_walker(statement, calls_stable, NULL, QTW_IGNORE_RC_SUBQUERIES))
-        return "the INSERT calls a stable function that a user has made";
-    return objection;
+    return objection == NULL && statement->commandType == CMD_INSERT ? moments_objection(statement) : objection;
 }
 
 /* The place of an INSERT's SELECT among its sources, or 0. A refresh has INSERTs of its own, of temporary tables. */

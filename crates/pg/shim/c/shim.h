@@ -456,7 +456,7 @@ void rewrites_note_utility(struct Node *statement);
 /* definitions.c */
 void definitions_init(void);
 
-/* offload.c, portable.c and errand.c */
+/* offload.c, moments.c, portable.c and errand.c */
 struct EState;
 struct Query;
 struct TupleDescData;
@@ -464,6 +464,10 @@ struct Tuplestorestate;
 void offload_init(void);
 void offload_note_utility(struct Node *statement, const char *text);
 void offload_note_utility_end(const char *text, bool is_subcommand);
+void moments_init(void);
+void moments_note_function(Oid function);
+bool moments_leave_snapshot(struct EState *state);
+const char *moments_objection(struct Query *insert);
 const char *portable_objection(struct Query *query);
 char *portable_text(struct Query *query, struct EState *state);
 const char *errand_run(const char *sql, struct TupleDescData *columns, int count, struct Tuplestorestate *rows);
