@@ -47,4 +47,11 @@ def function_in_a_worker() -> None:
     check(setup, "DELETE FROM t WHERE v > 5", "VACUUM FULL t", f"{costs}; RESET enable_seqscan; SELECT sum(counted(n)) FROM single", 10)
 
 
-run(brin_summary, large_object, toast_index, function_in_a_worker)
+def hash_split() -> None:
+    setup = """CREATE TABLE t (v int) WITH (fillfactor = 50); INSERT INTO t SELECT generate_series(1, 1000); ALTER TABLE t RESET (fillfactor);
+        ANALYZE t; CREATE INDEX ON t USING hash (v)"""
+    read = "SET enable_seqscan = off; SET enable_bitmapscan = off; SELECT count(*) FROM generate_series(1, 1000) n WHERE (SELECT true FROM t WHERE v = n)"
+    check(setup, "DELETE FROM t", f"{read}; INSERT INTO t SELECT generate_series(1001, 1300)", read, 1000)
+
+
+run(brin_summary, large_object, toast_index, function_in_a_worker, hash_split)

@@ -4,7 +4,9 @@
  */
 #include "replica.h"
 
+#include "access/hash.h"
 #include "access/nbtxlog.h"
+#include "access/relscan.h"
 #include "access/tableam.h"
 #include "access/xlog.h"
 #include "access/xloginsert.h"
@@ -13,6 +15,8 @@
 #include "storage/bufmgr.h"
 #include "storage/procarray.h"
 #include "storage/standby.h"
+#include "utils/fmgroids.h"
+#include "utils/fmgrprotos.h"
 
 static TableAmRoutine plain;
 
@@ -71,6 +75,21 @@ static void rewrite(Relation table, Relation copy, Relation index, bool sorts, T
     plain.relation_copy_for_cluster(table, copy, index, sorts, oldest, xid_cutoff, multi_cutoff, rows, removed, recently_dead);
 }
 
+/* A hash index's split or squeeze drops the entries that scans have marked dead, with no conflict. So scans mark none. */
+static bool next_of_hash(IndexScanDesc scan, ScanDirection direction)
+{
+    scan->kill_prior_tuple &= !RelationNeedsWAL(scan->indexRelation);
+    return hashgettuple(scan, direction);
+}
+
+static Datum hash_methods(PG_FUNCTION_ARGS)
+{
+    IndexAmRoutine *methods = (IndexAmRoutine *) DatumGetPointer(hashhandler(fcinfo));
+
+    methods->amgettuple = next_of_hash;
+    return PointerGetDatum(methods);
+}
+
 void feedback_init(void)
 {
     TableAmRoutine *heap = (TableAmRoutine *) GetHeapamTableAmRoutine();
@@ -80,4 +99,5 @@ void feedback_init(void)
     heap->index_build_range_scan = scan_for_index;
     make_writable(&heap->relation_copy_for_cluster);
     heap->relation_copy_for_cluster = rewrite;
+    replace_builtin(F_HASHHANDLER, hash_methods);
 }
