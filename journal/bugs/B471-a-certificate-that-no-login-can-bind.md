@@ -4,6 +4,6 @@
 
 **Cause.** PostgreSQL offers channel binding on every encrypted connection. Ed25519 names no digest for it, so libpq gives up, as it does with a stock server. With SHA-3 the gateway had none to pass on.
 
-**Fix.** A change to such a certificate is refused, and the old one stays in use. A cluster that has one still starts, and a new one can still be made with one.
+**Fix.** A change to such a certificate is refused, and the old one stays in use. So is a new cluster with one. A cluster that has one still starts.
 
-**Test.** Two more pairs in `security/certificate_change_refuses_logins`.
+**Test.** Two more pairs, and a new cluster, in `security/certificate_change_refuses_logins`.

@@ -272,6 +272,7 @@ impl UpOptions {
         }
         move_ports(&mut cluster, PORT_BASE)?;
         self.adjust(&mut cluster)?;
+        cluster.tls.check_may_follow(&Tls::default())?;
         cluster.inform_store();
         Ok(cluster)
     }

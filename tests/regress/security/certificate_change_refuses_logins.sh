@@ -14,7 +14,9 @@ issue() { local key=(-newkey "$4") use=basicConstraints=critical,CA:false
         openssl x509 -req -CA "$2.pem" -CAkey "$2.key" -copy_extensions copy -days "$3" "${@:5}" -out "$1.pem" || exit 2
     [ "$2" = root ] || cat "$2.pem" >>"$1.pem"; } 2>/dev/null
 issue middle root 99 ec; issue old root 9 ec; issue new middle 90 rsa:2048 -sha384; issue third root 90 ec -sigopt rsa_padding_mode:pss -sha512; issue past root 0 ec
-give() { { tm up --detach --tls-certificate "$1" --tls-key "$2" >/dev/null; } 2>&1; }
+give() { { tm up --detach --tls-certificate "$1" --tls-key "$2" "${@:3}" >/dev/null; } 2>&1; }
+openssl req -x509 -newkey ed25519 -nodes -subj /CN=edwards -keyout edwards.key -out edwards.pem 2>/dev/null || exit 2
+[[ $(give edwards.pem edwards.key --postgres "${POSTGRES:-15}" --port "${PORT:-7400}") == *"error: "*"cannot be bound"* ]] || { bad "a cluster is made with edwards.pem"; exit 1; }
 up --postgres "${POSTGRES:-15}" --pageserver-memory 2GB --query-memory 1GB --read-replicas 1 --tls-on-loopback --tls-certificate old.pem --tls-key old.key
 find_doors
 log_in() { local door; for door in "${DOORS[@]}"; do
@@ -44,7 +46,6 @@ says "*Another certificate than*gateway-1*The certificate expires at*query-1*"
 put query-1 old.pem new.pem; says "*the key is not that of the first certificate*query-1*"; shows "new new old old"
 put query-1 old.key new.key; shows "new new new old"
 
-openssl req -x509 -newkey ed25519 -nodes -subj /CN=edwards -keyout edwards.key -out edwards.pem 2>/dev/null || exit 2
 issue sha3 root 90 ec -sha3-256
 head -c -100 new.pem >half.pem; head -c 300 new.key >half.key
 for pair in "half.pem new.key cut short" "new.pem half.key cut short" "new.pem old.key is not that of" "past.pem past.key has expired" \
