@@ -57,7 +57,8 @@ pub fn listing() -> String {
            class::regclass::text ~ 'policy|trigger|rewrite' AND identity !~ '^(tidemark_import|.RI_Con)'
                OR EXISTS (SELECT FROM pg_constraint WHERE (tableoid, oid) = (class, object) AND conbin IS NOT NULL) AS is_guard,
            md5(concat(CASE WHEN p.oid NOT IN (SELECT aggfnoid FROM pg_aggregate) THEN pg_get_functiondef(p.oid) END,
-                      regexp_replace(whole, {MOVED_CAST}, '', 'g'))) AS definition, md5({}) AS portable
+                      regexp_replace(whole, {MOVED_CAST}, '', 'g'))) AS definition,
+           md5(regexp_replace(whole, {MOVED_CAST}, '', 'g')) AS meaning, md5({}) AS portable
     FROM objects JOIN pg_extension e ON e.oid = extension
     LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (class, object) LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (class, object)
     LEFT JOIN pg_class c ON (c.tableoid, c.oid) = (class, object),
@@ -87,6 +88,8 @@ pub struct Member {
     /// The settings and the rights that a function runs with, if they are not its caller's, a table's row security, a view's options, or [`OF_GUARD`].
     surroundings: String,
     definition: String,
+    /// Without what only the planner goes by.
+    meaning: String,
     portable: String,
 }
 
@@ -134,7 +137,7 @@ impl Extension<'_> {
     /// What only one of the two has, or the `copy` defines otherwise.
     pub fn unlike(&self, copy: Option<&Extension>) -> BTreeSet<String> {
         let mut unlike = self.select(copy, |it, kept| {
-            !it.is_entry && kept.is_none_or(|kept| kept.portable != it.portable)
+            !it.is_entry && kept.is_none_or(|kept| kept.meaning != it.meaning)
         });
         let lacking = |copy: &Extension| {
             copy.select(Some(self), |kept, it| it.is_none() && kept.would_come_back())
