@@ -18,7 +18,6 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, internal_err};
 use datafusion::config::ConfigOptions;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_plan::coop::make_cooperative;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricsSet};
 use datafusion::physical_plan::sorts::sort::SortExec;
@@ -28,6 +27,7 @@ use datafusion::physical_plan::windows::WindowAggExec;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PhysicalExpr, PlanProperties,
 };
+use futures::StreamExt;
 use futures::stream::BoxStream;
 
 use super::Operator;
@@ -112,6 +112,11 @@ impl ExecutionPlan for SpillingExec {
             it if let Some(window) = it.downcast_ref() => window::run(window, room.clone())?,
             other => return internal_err!("{} is not ours to run", other.name()),
         });
-        Ok(make_cooperative(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches))))
+        // After each batch. If it were before, a long chain of these would use the budget up on the way to its scan.
+        let batches = batches.then(|batch| async {
+            tokio::task::coop::consume_budget().await;
+            batch
+        });
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }
