@@ -102,7 +102,8 @@ async fn a_row_that_is_changed_in_the_copy_during_the_cutover_fails_it() {
     let write = "SET session_replication_role = replica; BEGIN; DELETE FROM ledger WHERE id = 5";
     writer.batch_execute(write).await.unwrap();
     let commit = async {
-        let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+        // The follower may be waiting for the cutover meanwhile.
+        let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted AND mode = 'AccessExclusiveLock' AND relation::regclass::text ~ 'ledger'";
         wait_until("the cutover", async || psql(&it.copy, waiting).await == "1").await;
         writer.batch_execute("COMMIT").await.unwrap();
     };
