@@ -17,14 +17,14 @@ Answers were compared with the transaction endpoint's, by text and type, with `t
 | 6 or 12 transactions of up to 350 savepoints, a third rolled back, ended by commit, rollback or in two phases. An index scan was held against a sequential scan of its snapshot, and against a sum | 744 transactions and 9,875 reads, with two killed leaders and a handover | Equal |
 | Beside those, 200 MB of rows that carry their checksum and version, with a `--primary-cache` of 64 MB | 481,000 reads and updates | No stale row, and `verify` agreed |
 
-## The cause of B460, which is still open
+## The cause of B460
 
 A query with 127 nested `ORDER BY ... LIMIT` never finishes, and one with 126 does. **One `SELECT` with 64 different windows never finishes either**, where 63 do. `statement_timeout` ends both, and a cancel was seen to end the first.
 
 Tokio gives a task 128 units of budget for each poll. `SpillingExec` wraps each sort and window in DataFusion's `make_cooperative`, which takes a unit *before* it polls its input, and gives it back if that is pending.
 So a chain that deep uses the budget up before it reaches the scan, and starts again for ever. A window costs two units, with its sort. That is from reading, and predicted the 64.
 
-The likely fix is to call `consume_budget` after each batch, as the join does. It was not built, since the release was closed to all but losses and wrong answers.
+Calling `consume_budget` after each batch, as the join does, has mended it since. `many_windows_never_finish.sh` failed before that.
 
 ## The changed fault test
 

@@ -309,3 +309,6 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [465](465-shares-spares-and-replicas-checked-independently.md) Shares of the log, deployments, replicas and offload, checked independently
 - [480](480-what-the-promise-check-did-not-meet.md) What the promise check did not meet
 - [481](481-changed-tests-checked-independently.md) Changed tests, checked independently
+- [497](497-one-reader-of-a-snapshot.md) An offloaded statement's snapshot has one reader, and the latest fixes are checked independently
+- [498](498-tests-that-failed-beside-branches.md) Tests that failed in the full runs with branches
+- [520](520-shortcuts-and-elders-checked-independently.md) 520: The engine's newest shortcuts and the elders, checked independently
