@@ -26,6 +26,8 @@ pub struct Loan {
     pub lenders: Vec<Place>,
     /// The key of the list of what this register's bucket has lent.
     pub list: Option<String>,
+    /// What the command asked for. One that goes on with an unfinished branch must ask for the same.
+    pub request: String,
     /// `None` until the branch has answered.
     pub position: Option<Lsn>,
 }

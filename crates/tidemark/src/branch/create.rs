@@ -13,11 +13,13 @@ use base::{Lsn, Mark};
 use clap::{Args, value_parser};
 use loans::{Loan, Names, Place};
 use node::bucket::{BORROWED, Debts, put_and_check};
+use node::config::StoreConfig;
 use node::deed::Directory;
 use node::lending::Lender;
 use node::{ClusterConfig, Role, Secret, State};
 use pageclient::Holder;
 use pageserver::restore::{Copier, Lost, Offshoot, Survey, Target};
+use serde_json::json;
 
 use super::seal::Kept;
 use super::{Parent, links, parse_name};
@@ -51,6 +53,19 @@ pub struct Options {
     kept: Kept,
 }
 
+impl Options {
+    /// All that says what the branch holds, and where.
+    fn request(&self) -> String {
+        let Options { at, store, kept, name: _, into: _, port: _ } = self;
+        let at = at.map(|at| match at {
+            Target::Position(position) => json!(position.to_string()),
+            Target::Time(time) => json!(time.0),
+        });
+        let store = store.clone().map(StoreConfig::from).map(|it| [it.bucket, it.prefix]);
+        json!([at, store, kept]).to_string()
+    }
+}
+
 pub async fn run(parent: &Parent<'_>, options: Options) -> Result<()> {
     let dir = ClusterDir::at(&options.into)?;
     check_parent(parent, &dir, &options).await?;
@@ -59,6 +74,11 @@ pub async fn run(parent: &Parent<'_>, options: Options) -> Result<()> {
         let mark = dir.load_if_created()?.map(|it| it.owner().mark).or(create::saved_mark(&dir)?);
         let taken = loans::Refusal::Taken(other.name.clone(), other.dir.clone());
         ensure!(other.position.is_none() && mark == Some(other.mark), taken);
+        ensure!(
+            other.request == options.request(),
+            "the unfinished branch {0} was begun with other options; give those, or run \"tidemark branch delete {0}\" first",
+            other.name
+        );
     }
     let is_new = !dir.root().exists();
     ensure_dir(dir.root(), PASSABLE)?;
@@ -143,7 +163,7 @@ async fn make(
     for member in &cluster.members {
         nodes::await_free_ports(member).await?;
     }
-    let loan = describe(&parent.cluster, &cluster, dir, &options.name);
+    let loan = describe(&parent.cluster, &cluster, dir, options);
     if loan.place.is_some() {
         node::deed::check_claim(&cluster.store, Some(cluster.owner())).await?;
     }
@@ -219,10 +239,16 @@ fn place_of(cluster: &ClusterConfig) -> Place {
 }
 
 /// The parent's bucket has been surveyed, so what it has borrowed itself is known.
-fn describe(parent: &ClusterConfig, branch: &ClusterConfig, dir: &ClusterDir, name: &str) -> Loan {
+fn describe(
+    parent: &ClusterConfig,
+    branch: &ClusterConfig,
+    dir: &ClusterDir,
+    options: &Options,
+) -> Loan {
     let lenders = [place_of(parent)].into_iter().chain(parent.store.borrowed.lenders().cloned());
     Loan {
-        name: name.to_owned(),
+        name: options.name.clone(),
+        request: options.request(),
         mark: branch.owner().mark,
         dir: dir.root().to_string_lossy().into(),
         place: branch.store.local.is_none().then(|| place_of(branch)),

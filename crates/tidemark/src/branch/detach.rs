@@ -2,11 +2,12 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use node::ClusterConfig;
 use node::bucket::{BORROWED, delete_all, put_and_check};
 use node::processes::Processes;
+use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use pageserver::restore::{COPIES_MAX, Content, Survey, room_for};
 
@@ -63,6 +64,9 @@ async fn copy(cluster: &ClusterConfig, copied: &mut HashSet<Path>) -> Result<()>
         "the branch is being split; finish \"tidemark reshard\" first"
     );
     let mut wanted = survey.image(std::iter::empty()).await?.contents;
+    if cluster.store.borrowed.lenders().next().is_none() {
+        return require_own(&survey, wanted.into_keys()).await;
+    }
     let is_borrowed = |path: &Path| cluster.store.borrowed.lender_of(path.as_ref()).is_some();
     wanted.retain(|path, _| is_borrowed(path) && !copied.contains(path));
     let copy = async |(path, content): (&Path, &Content)| {
@@ -79,4 +83,16 @@ async fn copy(cluster: &ClusterConfig, copied: &mut HashSet<Path>) -> Result<()>
         meter.show_bytes(done, all);
     }
     Ok(())
+}
+
+/// For a branch without its list: an earlier attempt has deleted that, a backup has taken the bucket's place, or it is lost.
+async fn require_own(survey: &Survey, paths: impl Iterator<Item = Path>) -> Result<()> {
+    let require = async |path: Path| match survey.store().head(&path).await {
+        Err(object_store::Error::NotFound { .. }) => bail!(
+            "the branch's bucket has neither {path} nor {BORROWED}, which says who lends it; put the last version of that list back"
+        ),
+        found => found.map(drop).with_context(|| format!("cannot read {path}")),
+    };
+    let lendable = paths.filter(|it| loans::may_be_lent(it.as_ref()));
+    stream::iter(lendable).map(Ok).try_for_each_concurrent(COPIES_MAX, require).await
 }

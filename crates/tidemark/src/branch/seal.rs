@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio_postgres::{Client, Config};
 
 use crate::cluster_dir::{ClusterDir, remove_file};
-use crate::{operator, password, progress};
+use crate::{backup, operator, password, progress};
 
 /// An event trigger is the parent's code, and a prepared transaction may hold a row for ever.
 const SESSION: &str = "-c session_preload_libraries= -c session_replication_role=replica \
@@ -23,6 +23,8 @@ const MAPPINGS: &str = "SELECT format('DROP USER MAPPING FOR %s SERVER %I',
 
 const DATABASES: &str = "SELECT datname, datallowconn FROM pg_database
     WHERE datconnlimit <> -2 AND (datallowconn OR datname <> 'template0')";
+
+const SHUT: &str = "the branch admits nobody until \"tidemark up\" has succeeded";
 
 // Neither gains speed. Both are off, so that what is meant for production cannot reach a branch by a
 // slip, nor a branch production. Give them for a rehearsal with the real roles or servers. See journal/441.
@@ -41,8 +43,10 @@ pub async fn run(dir: &ClusterDir, cluster: &ClusterConfig) -> Result<()> {
     let kept = toml::from_str(&std::fs::read_to_string(dir.unsealed_file())?)?;
     seal(cluster, kept).await.map_err(|error| match password::is_locked(&error) {
         true => error.context("a prepared transaction is in the way; branch at another position"),
-        false => error.context("the branch admits nobody until \"tidemark up\" has succeeded"),
+        false => error.context(SHUT),
     })?;
+    // A restore gives up what the bucket lacks, and would open the branch again.
+    backup::until_stored(cluster).await.context(SHUT)?;
     remove_file(&dir.unsealed_file())
 }
 
