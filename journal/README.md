@@ -285,6 +285,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [426](426-who-may-connect.md) Who may connect, and from where
 - [427](427-operating-a-deployment.md) Restarting and watching a deployment
 - [414](414-the-first-copy-goes-table-by-table.md) The first copy goes table by table, and can be resumed
+- [490](490-every-released-format-is-opened.md) Every released format is opened
 
 ## Testing
 
@@ -312,3 +313,4 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [497](497-one-reader-of-a-snapshot.md) An offloaded statement's snapshot has one reader, and the latest fixes are checked independently
 - [498](498-tests-that-failed-beside-branches.md) Tests that failed in the full runs with branches
 - [520](520-shortcuts-and-elders-checked-independently.md) 520: The engine's newest shortcuts and the elders, checked independently
+- [506](506-branches-checked-independently.md) Branches, checked independently
