@@ -4,7 +4,7 @@
 
 ## Found
 
-Each has a script that failed there. The tester also wrote the fixes, so nobody else has checked them.
+Each has a script that failed there. Whoever found them also wrote the fixes, so nobody else has checked them.
 
 | Id | What a client got |
 |---|---|

@@ -6,3 +6,16 @@ The first run was on `3632babf`, at a load of 200 to 530, since the last indepen
 |---|---|---|
 | `branches::a_branch_outlives_its_parents_tables` | "cannot start threads". The machine has 32,768 process ids, and some 20 other clusters ran beside the suite. Another program failed so in the same seconds | Unchanged |
 | `comparing::a_row_that_is_changed_in_the_copy_during_the_cutover_fails_it` | The test was wrong. It waited for exactly one waiter at any lock. But the follower soon waits behind the cutover, as a trace of `pg_locks` showed, and a slow poll saw none and then two | It waits for the cutover's own lock on that table. Its assertions are as before |
+
+## Changed tests, checked independently
+
+These verdicts are from reading the changes since cc54789b. Nothing was run for them.
+
+| Test | Verdict |
+|---|---|
+| `comparing.rs`, above | **As strict.** Both assertions, the writer and the patience are the same. The commit now comes only once an exclusive lock on the ledger is awaited, as when the cutover drops its triggers |
+| `offload_mixes_two_moments`, against its first version | **Stricter in its cases, with half the tries.** Its three statements stay, nine checks are new, and an error now counts as the bug. But each statement runs 10 times beside the writer, where it ran 20. A `max_wait` of two minutes keeps a slow node from passing by leaving the query to the primary |
+| `gateway/readings.rs` | **As strict.** Sixteen tests moved. Only a heading and imports differ, and their recorded times moved with them |
+| `gateway/cores.rs` | **Stricter.** Two more threads must be on the background's cores |
+| `first_format.rs`, `seaweed.rs`, `outside.py` | **As strict.** Only their setting up changed |
+| `offload_means_another_query`, `certificate_change_refuses_logins`, `collations.sql`, `shortcuts.sql` | Cases were added, and none was removed. The first now runs its old cases too with a user's `=` first in the path |

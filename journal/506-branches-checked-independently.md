@@ -6,7 +6,7 @@ The checks ran on a development build of ef42b286, as separate processes, on a m
 ## Found
 
 All three came from reading the commands, and each needs a fault first. Each has a script in `tests/regress/restore` that failed there.
-The tester also wrote the fixes, so nobody else has checked them.
+Whoever found them also wrote the fixes, so nobody else has checked them.
 
 | Id | What happened | Cause | Now |
 |---|---|---|---|
