@@ -349,3 +349,40 @@ The longest time in seconds in which no client got a commit, or an answer at `la
 | With two foreign keys | 2,497‡ · 121 · 106 | 216‡ · 106 · 228 |
 
 ‡ The host took 1.8 to 4.3 cores. The slowest run made only 35,495 writes a second.
+
+## What the manual had at cc54789b
+
+† marks figures from before `e56d42f9`. [Journal 445](445-variants-and-faults-at-the-peak.md) has the runs that replaced them.
+
+### Against replicated PostgreSQL †
+
+`make bench-closed-loop`, in runs of 6 s with 2 million bookings and no analysts. The peer is stock PostgreSQL with two standbys, of which one must confirm each commit.
+
+| Acknowledgements late by | Connections: ours, the peer's | Tidemark, writes a second | Times the peer's |
+|---|---|--:|--:|
+| 0 ms | 2,000, 128 | 54,824 · 49,166 · 53,214 | 2.02 · 2.10 · 2.06 |
+| 1 ms | 2,000, 128 | 52,433 · 47,695 · 53,731 | 2.63 · 2.48 · 2.83 |
+| 0 ms | 16, 16 | 8,404 · 7,507 · 7,834 | **0.90 · 0.89 · 0.85** |
+| 1 ms | 16, 16 | 4,067 · 4,020 · 4,119 | **0.72 · 0.76 · 0.78** |
+
+In single runs of a later build, 16 connections made only **0.65** of the peer's rate, and TLS between all nodes cost **14%**. With a hot row or TPC-C's shape, 2,000 connections made 94 to 95% of the best rate (`make bench-overload`).
+
+`5f178e56` was measured only on a host that stole cores, where both sides made half these rates or less. The ratios were 2.82 · 2.81 · 2.12, and **0.77 · 0.30 · 0.51** with 16 connections.
+With the analysts, at 10,000 writes a second for 15 s (`make bench-job`), the writers' p99 was 432 · 38 · 33 ms against the peer's 223 · 345 · 652. The short queries' worst p95 was 94 · 63 · 77 ms against 1,077 · 1,225 · 717, and the peer gave 59 to 80 stale answers in each run, against none.
+
+### Faults at the peak
+
+`make bench-faults`, at 40,000 writes a second. These are single, short runs with 4 to 5 million bookings. [Journal 182](182-the-peak-through-faults.md) has the worse ones, on hosts that stole cores.
+
+| Fault | Outcome |
+|---|---|
+| The leader is killed | The first commit after 1.3 s, the full rate after 2.3, and the p99 back after 7.3 |
+| A handover | 0.3, 1.4 and 6.4 s, with no error |
+| A safekeeper or a pageserver is killed | The limits held |
+| Safekeepers pause, or the store stalls for two minutes | **1.5%** of writes took over 25 ms, as did 2.2% with no fault |
+
+### Queries and history
+
+`make bench-queries BOOKINGS="20000000 live"`: Kestrel's 30 queries a second took 0.72 to 0.89 cores in three runs †, with an earlier form of [kept totals](../docs/sql.md#speed-and-memory).
+
+History comes on top: † at the default retention, a run of eight minutes ended at 213%.
