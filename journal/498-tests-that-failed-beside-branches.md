@@ -1,6 +1,6 @@
 # Tests that failed in the full runs with branches
 
-The first run was on `3632babf`, at a load of 200 to 530, since the last independent checks shared the machine.
+The first run was on `3632babf`. Two of its 2,027 tests failed, at a load of 100 to 530, since the last independent checks shared the machine.
 
 | Test | Cause | Outcome |
 |---|---|---|

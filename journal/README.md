@@ -260,6 +260,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [382](382-leads-at-the-peak-that-gave-nothing.md) Leads at the peak that gave nothing
 - [450](450-what-the-first-minute-touches.md) What the first minute touches
 - [456](456-after-a-failover-to-another-zone.md) After a failover to another zone
+- [445](445-variants-and-faults-at-the-peak.md) Variants and faults at the peak
 
 ## Moving in, deploying and versions of PostgreSQL
 
