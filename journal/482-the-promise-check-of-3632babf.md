@@ -27,7 +27,7 @@ The counters also show 120,937 early replies, 3,565 moved totals, and 1.01 to 1.
 | `ADD d DEFAULT 7`: `COPY` | `(1, old, 7)` | `(1, old, 7)` | 40001 |
 | Either: `SELECT` | Right | Right | Right |
 
-A replica refuses a snapshot that is older than the table's row in `pg_class`, which dropping a column leaves alone. Looking at `pg_attribute` too should mend it. It is **not mended**, and the check is unchanged, so it can find this again.
+A replica refuses a snapshot that is older than the table's row in `pg_class`, which dropping a column leaves alone. It now looks at each column's row in `pg_attribute` too, and gives 40001. The case `dropped_column` of `summary_or_rewrite_hides_rows` failed before that. The primary does what stock PostgreSQL does.
 
 **P60.** Both pageservers ended within seconds of each other, by a panic: the machine had run out of threads, and `feed::changed::blocks` could not start one. Other programs failed in that minute too. Both were started again, and lost nothing.
 An error for that one request would do. Clients' processes also aborted three times in 482102 and 482103, so those runs have fewer reads by other engines.

@@ -315,3 +315,4 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [498](498-tests-that-failed-beside-branches.md) Tests that failed in the full runs with branches
 - [520](520-shortcuts-and-elders-checked-independently.md) 520: The engine's newest shortcuts and the elders, checked independently
 - [506](506-branches-checked-independently.md) Branches, checked independently
+- [482](482-the-promise-check-of-3632babf.md) The promise check of 3632babf

@@ -54,4 +54,17 @@ def hash_split() -> None:
     check(setup, "DELETE FROM t", f"{read}; INSERT INTO t SELECT generate_series(1001, 1300)", read, 1000)
 
 
-run(brin_summary, large_object, toast_index, function_in_a_worker, hash_split)
+def dropped_column() -> None:
+    """The primary, as stock PostgreSQL, gives the old row without the column."""
+    owner = primary()
+    owner.execute("DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT 1 v, 'old' c")
+    db = replica()
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
+    owner.execute("UPDATE t SET v = 2; ALTER TABLE t DROP c")
+    same(one(replica(), "SELECT t::text FROM t"), "(2)")
+    answer = code_of(partial(one, db, "SELECT t::text FROM t"))
+    if not db.closed:
+        same(answer, "40001")
+
+
+run(brin_summary, large_object, toast_index, function_in_a_worker, hash_split, dropped_column)

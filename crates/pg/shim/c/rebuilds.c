@@ -60,10 +60,9 @@ static bool are_catalogs_rewritten(void)
     return may_be_rewritten && (is_unnoted || classes != file_of(RelationRelationId) || indexes != file_of(IndexRelationId));
 }
 
-/* A cached row is never frozen, so its id may be of an earlier lap. */
-static bool is_newer(int cache, Oid id, Snapshot snapshot)
+/* Releases the `row`. A cached one is never frozen, so its id may be of an earlier lap. */
+static bool is_row_newer(HeapTuple row, Snapshot snapshot)
 {
-    const HeapTuple row = SearchSysCache1(cache, ObjectIdGetDatum(id));
     TransactionId writer;
 
     if (row == NULL)
@@ -74,18 +73,28 @@ static bool is_newer(int cache, Oid id, Snapshot snapshot)
            XidInMVCCSnapshot(writer, snapshot);
 }
 
+static bool is_newer(int cache, Oid id, Snapshot snapshot)
+{
+    return is_row_newer(SearchSysCache1(cache, ObjectIdGetDatum(id)), snapshot);
+}
+
 static void check_table(Oid id, Snapshot snapshot)
 {
     const Relation table = RelationIdGetRelation(id);
     bool has_changed;
+    int columns;
     List *indexes;
     ListCell *it;
 
     if (table == NULL)
         return;
     indexes = RelationGetIndexList(table);
+    columns = RelationGetNumberOfAttributes(table);
     RelationClose(table);
     has_changed = is_newer(RELOID, id, snapshot);
+    /* Dropping or renaming a column leaves the table's own row alone. */
+    for (int column = 1; column <= columns; column++)
+        has_changed |= is_row_newer(SearchSysCache2(ATTNUM, ObjectIdGetDatum(id), Int16GetDatum(column)), snapshot);
     foreach (it, indexes)
         has_changed |= is_newer(RELOID, lfirst_oid(it), snapshot) || is_newer(INDEXRELID, lfirst_oid(it), snapshot);
     list_free(indexes);
