@@ -37,9 +37,17 @@ After the crash of PostgreSQL they paused for 3.05 s, where 3 are allowed: a mis
 
 **P88, at a load of 149.** One of three handovers kept a new session's commit for 2.05 s, and the others 0.9 s. After the leader's death the writers paused for 1.4 to 1.6 s. A page read without one replica took at most 0.12 s.
 
+## Again, after the last fixes
+
+S506, W507, L508, W470, W496, B460 and W480 were mended after that build. The unchanged check was then run three more times, each once, with new seeds and `--defaults`. These runs were not made independently. **Every promise that they exercised held.**
+
+| Seed | Build | Options and faults | Minutes | Commits |
+|---|---|---|--:|--:|
+| 498201 | Release, all fixes but W480, on 15 | A crowd of 640, `--shortcuts`. 20 kills, 10 pauses, 3 handovers, 6 times held replies | 2.1 | 1,549,356. The crowd made **11,011 a second** |
+| 498202 | The same | `--lasting --branches`. Two slow leaders, lost zones, vanished clients and branches, and full safekeepers | 3.1 | 68,946 |
+| 498203 | Debug, all fixes, on 18 | Two replicas, `--stream --snapshots --shortcuts --branches`. A new replica, a pause, a rewrite, withdrawn rights | 3.2 | 97,837 |
+
 ## Not checked
 
-- **Any later commit.** The fixes of S506, W507 and L508 in branches, W470, W496, B460 and others came after this build.
-- A whole run at 10,000 writes a second, or any run on a quiet machine.
-- Spares, a slow leader, full safekeepers, Debezium, branches in S3, and the faults of `--harsh`, `--further`, `--reboots`, `--growth`, `--shares` and `--follow`. Of `--harsher`, only two.
+- Spares, Debezium, branches in S3, and the faults of `--harsh`, `--further`, `--reboots`, `--growth`, `--shares` and `--follow`. Of `--harsher`, only two.
 - The long outage, in which `available` [failed on cc54789b](480-what-the-promise-check-did-not-meet.md).
