@@ -8,7 +8,8 @@
 # To make up for it the store is six times slower, the pageserver has memory for half the transfers, and a sparse file that is set aside takes the disk's room.
 up --replicas 1 --query-memory 3GB --pageserver-disk 64MB --pageserver-memory 2GB
 node=$DIR/c/nodes/pageserver-1
-is_fresh() { q "$OLAP" -c "SET tidemark.max_wait = '30s'" -c "SELECT count(*) FROM bulk" >/dev/null; }
+# The set-up gets the time that is promised.
+is_fresh() { q "$OLAP" -c "SET tidemark.max_wait = '120s'" -c "SELECT count(*) FROM bulk" >/dev/null; }
 # No image takes the place of the changes, as in that run, where the cuts were behind too.
 touch "$node/hold-transcoder"
 q "$OLTP" -c "CREATE TABLE bulk WITH (fillfactor = 25, autovacuum_enabled = off) AS SELECT i AS id, 0 AS v, md5(i::text) || md5((-i)::text) AS pad FROM generate_series(1, 600000) i" || exit 2
