@@ -19,3 +19,12 @@ These verdicts are from reading the changes since cc54789b. Nothing was run for 
 | `gateway/cores.rs` | **Stricter.** Two more threads must be on the background's cores |
 | `first_format.rs`, `seaweed.rs`, `outside.py` | **As strict.** Only their setting up changed |
 | `offload_means_another_query`, `certificate_change_refuses_logins`, `collations.sql`, `shortcuts.sql` | Cases were added, and none was removed. The first now runs its old cases too with a user's `=` first in the path |
+
+## The second run
+
+It was on `63890840`, and its first minutes shared the machine with two promise checks and an upgrade, at a load of 330.
+
+`pageserver/updated_table_falls_ever_further_behind`, the script of the open B55, could not be set up: after 32 large updates on a disk of 64 MB, `latest` took over 30 s. That had happened [once before](437-tests-that-failed-beside-replicas-and-early-replies.md), at a load of 400.
+It is B55's own symptom, met early. That the load brings it on is likely, and unproven.
+
+The promise is 120 s, so the set-up now waits that long. The workload, the faults and the check are unchanged. This was checked independently, by reading: what is no longer checked is freshness within 30 s there, which nothing promises.
