@@ -261,6 +261,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [450](450-what-the-first-minute-touches.md) What the first minute touches
 - [456](456-after-a-failover-to-another-zone.md) After a failover to another zone
 - [445](445-variants-and-faults-at-the-peak.md) Variants and faults at the peak
+- [446](446-the-final-code-at-the-peak.md) The final code at the peak
 
 ## Moving in, deploying and versions of PostgreSQL
 

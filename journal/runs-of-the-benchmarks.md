@@ -386,3 +386,9 @@ With the analysts, at 10,000 writes a second for 15 s (`make bench-job`), the wr
 `make bench-queries BOOKINGS="20000000 live"`: Kestrel's 30 queries a second took 0.72 to 0.89 cores in three runs †, with an earlier form of [kept totals](../docs/sql.md#speed-and-memory).
 
 History comes on top: † at the default retention, a run of eight minutes ended at 213%.
+
+From 1 query node to 4 (`make bench-scatter`, one run), TPC-H's query 1 was 2.53 times as fast, and its query 3 slower.
+
+A sparse 12 TB was split from 4 shards to 8 in 82 s, with a p99 of 35 ms, in a development build.
+
+A source of 641 MB caught up in 20 s, and its writers stopped for 1.0 s.
