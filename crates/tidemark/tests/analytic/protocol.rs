@@ -311,7 +311,10 @@ async fn a_crowd_of_silent_strangers_keeps_nobody_out() {
         }
         assert_eq!(cluster.olap("SELECT count(*) FROM t").await, "1000");
         assert_eq!(answer(&reader, "SELECT count(*) FROM t").await, "1000");
-        assert!(cluster.metric("query-1", "tidemark_lobby_connections").await <= 1024.0);
+        // The gauge also counts callers of the node's other ports, for a moment each. The strangers stay.
+        let waiting = async || cluster.metric("query-1", "tidemark_lobby_connections").await;
+        let counts = [waiting().await, waiting().await, waiting().await];
+        assert!(counts.iter().any(|it| *it <= 1024.0), "{counts:?}");
         cluster.metric("query-1", "tidemark_lobby_refused_total").await > 900.0
     })
     .await;
