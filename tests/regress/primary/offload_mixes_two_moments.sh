@@ -29,7 +29,7 @@ also_stop() { kill $WRITER; }
 while read -r statement; do
     for offload in off on; do
         torn=$({ echo "SET tidemark.offload = $offload; SET client_min_messages = warning;"
-                 for _ in {1..10}; do echo "DELETE FROM seen; INSERT INTO seen VALUES (0, 0, 0); $statement;"; done; } | q "$OLTP") &&
+                 for _ in {1..20}; do echo "DELETE FROM seen; INSERT INTO seen VALUES (0, 0, 0); $statement;"; done; } | q "$OLTP") &&
             [[ $torn != *t* ]] || { [ $offload = on ] || exit 2; bad "$statement"; }
     done
 done <<'SQL'

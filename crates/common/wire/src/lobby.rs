@@ -11,7 +11,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use prometheus::{IntCounter, IntGauge, register_int_counter, register_int_gauge};
+use prometheus::{IntCounter, IntGauge, IntGaugeVec, register_int_counter, register_int_gauge_vec};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -22,8 +22,9 @@ const RETRY_EVERY: Duration = Duration::from_millis(10);
 /// So that a flood cannot fill the disk with the log of it.
 const REFUSALS_LOGGED_PER_MINUTE: u32 = 60;
 
-static WAITING: LazyLock<IntGauge> = LazyLock::new(|| {
-    register_int_gauge!("tidemark_lobby_connections", "Connections yet to prove who they are")
+static WAITING: LazyLock<IntGaugeVec> = LazyLock::new(|| {
+    let help = "Connections yet to prove who they are";
+    register_int_gauge_vec!("tidemark_lobby_connections", help, &["lobby"])
         .expect("the name is unique")
 });
 static REFUSED: LazyLock<IntCounter> = LazyLock::new(|| {
@@ -36,6 +37,7 @@ pub struct Lobby {
     /// Nobody is thrown out sooner, so that a crowd of honest clients is only made to queue.
     stay_min: Duration,
     arrivals: AtomicU64,
+    waiting: IntGauge,
     visitors: Mutex<BTreeMap<u64, (Instant, Arc<Notify>)>>,
 }
 
@@ -51,13 +53,13 @@ struct Place {
 }
 
 impl Lobby {
-    pub fn new(visitors_max: usize, stay_min: Duration) -> Arc<Lobby> {
-        LazyLock::force(&WAITING);
+    pub fn new(name: &str, visitors_max: usize, stay_min: Duration) -> Arc<Lobby> {
         LazyLock::force(&REFUSED);
         Arc::new(Lobby {
             visitors_max,
             stay_min,
             arrivals: AtomicU64::new(0),
+            waiting: WAITING.with_label_values(&[name]),
             visitors: Mutex::default(),
         })
     }
@@ -95,12 +97,11 @@ impl Lobby {
             let oldest =
                 visitors.first_entry().filter(|it| it.get().0.elapsed() >= self.stay_min)?;
             oldest.remove().1.notify_one();
-            WAITING.dec();
             REFUSED.inc();
         }
         let number = self.arrivals.fetch_add(1, Ordering::Relaxed);
         visitors.insert(number, (Instant::now(), thrown_out.clone()));
-        WAITING.inc();
+        self.waiting.set(visitors.len() as i64);
         Some(number)
     }
 }
@@ -136,9 +137,9 @@ impl Visitor {
 
 impl Place {
     fn leave(&self) {
-        if self.lobby.visitors.lock().remove(&self.number).is_some() {
-            WAITING.dec();
-        }
+        let mut visitors = self.lobby.visitors.lock();
+        visitors.remove(&self.number);
+        self.lobby.waiting.set(visitors.len() as i64);
     }
 }
 
@@ -153,7 +154,8 @@ pub async fn serve<F>(listener: TcpListener, handle: impl Fn(TcpStream, Visitor)
 where
     F: Future<Output = ()> + Send + 'static,
 {
-    let lobby = Lobby::new(VISITORS_MAX, STAY_MIN);
+    let port = listener.local_addr().expect("it is bound").port();
+    let lobby = Lobby::new(&port.to_string(), VISITORS_MAX, STAY_MIN);
     loop {
         let (stream, visitor) = lobby.accept(&listener).await;
         tokio::spawn(visitor.clone().unless_thrown_out(handle(stream, visitor)));

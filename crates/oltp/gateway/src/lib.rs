@@ -180,7 +180,7 @@ pub async fn run(
         crowd_turns: CrowdTurns::new(workers.turns),
         crowds: Default::default(),
         lengths: Default::default(),
-        logins: Lobby::new(LOGINS_MAX, LOGIN_STAY_MIN),
+        logins: Lobby::new("logins", LOGINS_MAX, LOGIN_STAY_MIN),
         greetings: Semaphore::new(GREETINGS_MAX),
         login_queue: Default::default(),
         silent_logins: Default::default(),
@@ -195,7 +195,7 @@ pub async fn run(
     });
     tokio::spawn(control::keep_connected(gateway.clone(), questions));
 
-    let newcomers = Lobby::new(newcomers_max as usize, NEWCOMER_STAY_MIN);
+    let newcomers = Lobby::new("newcomers", newcomers_max as usize, NEWCOMER_STAY_MIN);
     let connections = Arc::new(());
     // The process may outlive the gateway, and its sessions must not.
     let cut_off = CancellationToken::new();

@@ -297,6 +297,8 @@ async fn a_crowd_of_silent_strangers_keeps_nobody_out() {
     setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).unwrap();
     let (cluster, reader) = start(&[]).await;
     let address = cluster.config().member("query-1").unwrap().address.clone();
+    let port = address.rsplit(':').next().unwrap();
+    let waiting = format!("tidemark_lobby_connections{{lobby=\"{port}\"}}");
     let mut crowd = std::collections::VecDeque::new();
     // On a slow machine many run out of time before they are thrown out, and so more must come.
     testkit::wait_until("hundreds to be thrown out", async || {
@@ -311,10 +313,7 @@ async fn a_crowd_of_silent_strangers_keeps_nobody_out() {
         }
         assert_eq!(cluster.olap("SELECT count(*) FROM t").await, "1000");
         assert_eq!(answer(&reader, "SELECT count(*) FROM t").await, "1000");
-        // The gauge also counts callers of the node's other ports, for a moment each. The strangers stay.
-        let waiting = async || cluster.metric("query-1", "tidemark_lobby_connections").await;
-        let counts = [waiting().await, waiting().await, waiting().await];
-        assert!(counts.iter().any(|it| *it <= 1024.0), "{counts:?}");
+        assert!(cluster.metric("query-1", &waiting).await <= 1024.0);
         cluster.metric("query-1", "tidemark_lobby_refused_total").await > 900.0
     })
     .await;
