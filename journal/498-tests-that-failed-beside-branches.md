@@ -30,7 +30,9 @@ It is B55's own symptom, met early. That the load brings it on is likely, and un
 The promise is 120 s, so the set-up now waits that long. The workload, the faults and the check are unchanged. This was checked independently, by reading: what is no longer checked is freshness within 30 s there, which nothing promises.
 
 `protocol::a_crowd_of_silent_strangers_keeps_nobody_out` once read over 1,024 connections in the lobby, and did not print how many. By reading, the test was wrong: 1,024 bounds one port, and the gauge sums all of a node's ports.
-The gauge is also lowered just after the lobby's lock is let go, so it can be one too high for a moment. Neither was shown to be the cause. The limit stays, and one of three readings in a row must keep it, which strangers beyond the bound would outlast.
-Checked independently, by reading, and accepted as slightly less strict: a lasting excess of one still fails, and a brief one no longer does.
+The gauge is also lowered just after the lobby's lock is let go, so it can be one too high for a moment. Neither was shown to be the cause. 
+The first remedy let one of three readings keep the limit. Checked independently, that was slightly less strict, so it was undone. Now each lobby has its own series, which is set under its lock, and the test holds one reading of its port's to 1,024. That version was not checked independently.
 
-No full run followed these two changes. Each changed test was run again by itself.
+`offload_mixes_two_moments` has its 20 tries of each statement again.
+
+No full run followed these changes. The changed tests were run again, with the linters and the tests of metrics, the protocol and the gateway's security.
