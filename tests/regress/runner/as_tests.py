@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from heads import REPOSITORY, chosen
+from heads import REPOSITORY, all_scripts, chosen
 from running import lack, lack_of_root, run, tests_of
 
 RESULTS = REPOSITORY / "target/test-results"
@@ -29,6 +29,8 @@ def main(arguments: list[str]) -> int:
     lacks = {name: lack(test.script) for name, test in tests.items()}
     lacks |= dict.fromkeys(PROMISES if "promises" in choices else [], lack_of_root())
     if "--left-out" in arguments:
+        if "ci" in choices:
+            lacks |= {it.name: "time (`# CI: no`)" for it in tests_of(all_scripts()) if it.name not in tests}
         sys.stdout.writelines(f"{name}\t{needed}\n" for name, needed in lacks.items() if needed)
         return 0
     if "--list" in arguments:

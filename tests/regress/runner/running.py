@@ -13,13 +13,13 @@ from pathlib import Path
 
 from heads import FOLDER, Script
 
-MENDED_SECONDS = 900
-OPEN_SECONDS = 180
+LIMIT_SECONDS = 900
 UNTIMED_SECONDS = 60
 LAST_LINES = 12
 # Nothing that a script starts or mounts outlives these namespaces.
 NAMESPACES = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
-ISOLATED = [*NAMESPACES, "bash", "-c", 'ip link set lo up; timeout "$@"; exit $?', "-"]
+# A script's exit trap calls the program again, which may hang too.
+ISOLATED = [*NAMESPACES, "bash", "-c", 'ip link set lo up; timeout --kill-after 5 "$@"; exit $?', "-"]
 
 
 class Verdict(Enum):
@@ -36,7 +36,7 @@ class Verdict(Enum):
         return self in (Verdict.PASSES, Verdict.FAILS_AS_EXPECTED, Verdict.RACE_MISSED)
 
 
-BY_EXIT_CODE = {0: Verdict.PASSES, 1: Verdict.FAILS, 124: Verdict.TIMED_OUT}
+BY_EXIT_CODE = {0: Verdict.PASSES, 1: Verdict.FAILS}
 
 
 @dataclass(frozen=True)
@@ -102,26 +102,28 @@ def lack(script: Script) -> str | None:
 
 
 def run_case(script: Script, case: str, program: Path, log: Path) -> Verdict:
-    seconds = os.environ.get("SCRIPT_SECONDS") or str(OPEN_SECONDS if script.is_open else MENDED_SECONDS)
+    seconds, started = int(os.environ.get("SCRIPT_SECONDS") or LIMIT_SECONDS), time.monotonic()
     # The cluster goes here, so that a script which is cut off leaves nothing.
     scratch = tempfile.mkdtemp(prefix="")
     os.chmod(scratch, 0o1777)
     variables = [f"TMPDIR={scratch}", f"BIN={program}", *case.split()]
     variables += [f"OLD={earlier_program(script)}"] if script.release else []
-    command = [*ISOLATED, seconds, "env", *variables, f"./{script.name}.sh", str(program)]
+    command = [*ISOLATED, str(seconds), "env", *variables, f"./{script.name}.sh", str(program)]
     try:
         with log.open("w") as output:
             code = subprocess.call(command, cwd=FOLDER, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+        is_late = time.monotonic() - started >= seconds
     finally:
         if not os.environ.get("KEEP"):
             shutil.rmtree(scratch, ignore_errors=True)
-    return BY_EXIT_CODE.get(code, Verdict.NOT_SET_UP)
+    return Verdict.TIMED_OUT if is_late else BY_EXIT_CODE.get(code, Verdict.NOT_SET_UP)
 
 
 def verdict_on_open(script: Script, verdicts: list[Verdict]) -> Verdict:
-    if Verdict.NOT_SET_UP in verdicts:
-        return Verdict.NOT_SET_UP
-    if set(verdicts) != {Verdict.PASSES}:
+    for error in Verdict.TIMED_OUT, Verdict.NOT_SET_UP:
+        if error in verdicts:
+            return error
+    if Verdict.FAILS in verdicts:
         return Verdict.FAILS_AS_EXPECTED
     return Verdict.RACE_MISSED if script.is_race else Verdict.PASSES_UNEXPECTEDLY
 
