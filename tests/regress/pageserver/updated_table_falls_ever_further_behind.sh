@@ -8,8 +8,10 @@
 # To make up for it the store is six times slower, the pageserver has memory for half the transfers, and a sparse file that is set aside takes the disk's room.
 up --replicas 1 --query-memory 3GB --pageserver-disk 64MB --pageserver-memory 2GB
 node=$DIR/c/nodes/pageserver-1
-# The set-up gets the time that is promised.
-is_fresh() { q "$OLAP" -c "SET tidemark.max_wait = '120s'" -c "SELECT count(*) FROM bulk" >/dev/null; }
+ask() { why=$(q "$OLAP" -v VERBOSITY=verbose "$@" 2>&1); }
+# On a busy machine the bug shows here already, before the store is slow.
+is_fresh() { ask -c "SET tidemark.max_wait = '30s'" -c "SELECT count(*) FROM bulk" && return
+    echo "$why"; [[ $why == *57P03* ]] || exit 2; bad "\`latest\` took over 30 s with no fault"; exit 1; }
 # No image takes the place of the changes, as in that run, where the cuts were behind too.
 touch "$node/hold-transcoder"
 q "$OLTP" -c "CREATE TABLE bulk WITH (fillfactor = 25, autovacuum_enabled = off) AS SELECT i AS id, 0 AS v, md5(i::text) || md5((-i)::text) AS pad FROM generate_series(1, 600000) i" || exit 2
@@ -27,8 +29,8 @@ for reader in 1 2 3 4 5 6; do
 done
 q "$OLTP" -c "UPDATE bulk SET v = v + 1 WHERE id % 8 = 0" -c "UPDATE bulk SET v = v + 1 WHERE id % 8 = 1" || exit 2
 updated=$SECONDS
-until why=$(q "$OLAP" -c "SELECT sum(v) FROM bulk" 2>&1); do
-    [[ $why == *"still taking in a large change"* ]] || { echo "$why"; FAILED=2; break; }
+until ask -c "SELECT sum(v) FROM bulk"; do
+    [[ $why == *57P03* ]] || { echo "$why"; FAILED=2; break; }
     [ $((SECONDS - updated)) -lt 120 ] || { bad "120 s after the update: $why"; break; }
     sleep 0.3
 done

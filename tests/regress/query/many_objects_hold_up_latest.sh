@@ -13,7 +13,9 @@ for round in $(seq "${ROUNDS:-12}"); do
     q "$U_OLTP" -c "SET default_toast_compression = lz4" -c "DO \$\$ DECLARE body text := 'SELECT 1 AS a WHERE 0 IN (0' || repeat(', 1', 600) || ')'; BEGIN FOR i IN 1..500 LOOP
         EXECUTE format('CREATE VIEW mine.v${round}_%s AS %s', i, body); END LOOP; END \$\$" || exit 2
 done
-q "$OLAP" -c "SET tidemark.max_wait = '2min'" -c "TABLE bystander" >/dev/null && q "$U_OLTP" -c "ALTER SCHEMA mine RENAME TO ours" || exit 2
+why=$(q "$OLAP" -v VERBOSITY=verbose -c "SET tidemark.max_wait = '2min'" -c "TABLE bystander" 2>&1) ||
+    { echo "$why"; [[ $why == *57P03* ]] || exit 2; bad "another role was refused after the views were made"; exit 1; }
+q "$U_OLTP" -c "ALTER SCHEMA mine RENAME TO ours" || exit 2
 after=$(wait_ms); echo "a login and a query took $before ms before, and $after ms after"
 [ "$after" -lt $((2000 + 3 * before)) ] || bad "another role waited $after ms"
 exit $FAILED
