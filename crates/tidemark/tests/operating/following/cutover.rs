@@ -34,31 +34,100 @@ async fn no_cutover_lets_writers_in_while_a_row_differs() {
 
 #[tokio::test]
 async fn every_cutover_reports_a_writer_that_was_left_at_the_source() {
-    assert_reported(Move::followed().await, "UPDATE item SET n = 7").await;
+    assert_reported(Move::followed().await, "UPDATE item SET n = 7", "written after the cutover")
+        .await;
 }
 
 #[tokio::test]
 async fn every_cutover_reports_a_late_write_that_no_slot_shows() {
     let view = "SET ROLE app; CREATE MATERIALIZED VIEW drawn AS SELECT random()";
     for write in ["SELECT nextval('item_id_seq')", "REFRESH MATERIALIZED VIEW drawn"] {
-        assert_reported(Move::followed_with(view).await, write).await;
+        assert_reported(Move::followed_with(view).await, write, "written after the cutover").await;
     }
 }
 
-async fn assert_reported((it, mut follower): (Move, tokio::process::Child), late_write: &str) {
+#[tokio::test]
+async fn every_cutover_reports_a_late_table() {
+    let table = "CREATE TABLE late (id int PRIMARY KEY); ALTER TABLE late OWNER TO app; INSERT INTO late VALUES (1)";
+    assert_reported(Move::followed().await, table, "schema has changed: late").await;
+}
+
+#[tokio::test]
+async fn a_write_while_the_cutover_waits_for_a_reader_keeps_the_copy_read_only() {
+    let view = "SET ROLE app; CREATE MATERIALIZED VIEW drawn AS SELECT random()";
+    let (it, mut follower) = Move::followed_with(view).await;
+    it.write_and_wait().await;
     follower.kill().await.unwrap();
+    for (write, complaint, undoing) in [
+        ("UPDATE item SET n = 7", "still being written", ""),
+        ("SELECT nextval('item_id_seq')", "item_id_seq was written", ""),
+        ("REFRESH MATERIALIZED VIEW drawn", "drawn was written", ""),
+        ("SELECT lo_create(7)", "large objects", "SELECT lo_unlink(7)"),
+        ("CREATE VIEW late AS SELECT", "schema has changed: late", "DROP VIEW late"),
+    ] {
+        let write =
+            beside_the_waiting_cutover(&it, async || drop(psql(&it.shop, write).await)).await;
+        let (said, ()) = tokio::join!(it.refusal(&["cutover"]), write);
+        assert!(said.contains(complaint) && !said.contains("Writers may"), "{said}");
+        assert_read_only(&it).await;
+        psql(&it.shop, undoing).await;
+    }
+    it.cut_over().await;
+}
+
+#[tokio::test]
+async fn rights_that_change_while_the_cutover_waits_for_a_reader_come_over() {
+    let (it, mut follower) = Move::followed_with("CREATE ROLE clerk IN ROLE app").await;
+    follower.kill().await.unwrap();
+    let change = "REVOKE app FROM clerk; REVOKE USAGE ON LANGUAGE sql FROM PUBLIC";
+    let change = beside_the_waiting_cutover(&it, async || drop(psql(&it.shop, change).await)).await;
+    let cutover = ["cutover", &it.as_mover];
+    tokio::join!(it.cluster.tidemark(&cutover), change);
+    let rights = "SELECT pg_has_role('clerk', 'app', 'MEMBER'), has_language_privilege('clerk', 'sql', 'USAGE')";
+    assert_eq!(psql(&it.copy, rights).await, "f|f");
+}
+
+fn waiters(table: &str) -> String {
+    format!("SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = '{table}'::regclass")
+}
+
+/// Takes a reader's lock in the copy. What it gives does the `work` once a cutover waits for that, and then lets it go on.
+async fn beside_the_waiting_cutover(
+    it: &Move,
+    work: impl AsyncFnOnce(),
+) -> impl Future<Output = ()> {
     let reader = connect(&it.copy).await;
     reader.batch_execute("BEGIN; LOCK event IN ACCESS SHARE MODE").await.unwrap();
-    let write_late = async {
-        let waiting =
-            "SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'event'::regclass";
-        wait_until("the cutover", async || psql(&it.copy, waiting).await == "1").await;
-        psql(&it.shop, late_write).await;
+    async move {
+        wait_until("the cutover", async || psql(&it.copy, &waiters("event")).await == "1").await;
+        work().await;
         reader.batch_execute("COMMIT").await.unwrap();
+    }
+}
+
+/// The write comes when writers have been let in, and before the source is released.
+async fn assert_reported(
+    (it, mut follower): (Move, tokio::process::Child),
+    late_write: &str,
+    complaint: &str,
+) {
+    const PROGRESS: &str = "tidemark_import.progress";
+    follower.kill().await.unwrap();
+    let (holder, is_waiting) = (connect(&it.copy).await, tokio::sync::Notify::new());
+    let reader = beside_the_waiting_cutover(&it, async || {
+        is_waiting.notify_one();
+        wait_until("the holder", async || psql(&it.copy, &waiters(PROGRESS)).await == "1").await;
+    });
+    let reader = reader.await;
+    let write_late = async {
+        is_waiting.notified().await;
+        holder.batch_execute(&format!("BEGIN; LOCK {PROGRESS}")).await.unwrap();
+        psql(&it.shop, late_write).await;
+        holder.batch_execute("COMMIT").await.unwrap();
     };
-    let (first, ()) = tokio::join!(it.refusal(&["cutover"]), write_late);
+    let (first, ..) = tokio::join!(it.refusal(&["cutover"]), reader, write_late);
     for said in [first, it.refusal(&["cutover"]).await] {
-        assert!(said.contains("written after the cutover"), "{said}");
+        assert!(said.contains("takes writes") && said.contains(complaint), "{said}");
     }
     it.cluster.tidemark(&["import", "--abandon", &it.as_mover]).await;
     assert_eq!(psql(&it.shop, KEPT).await, "0");

@@ -4,15 +4,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use backon::{ExponentialBuilder, Retryable};
+use base::Lsn;
 use tokio::process::Child;
 
 use super::compare::{self, Verdict};
 use super::progress::{AS_REPLICA, Comparison, Origin, Progress, WHILE_READ_ONLY};
+use super::schema::SIGNS_OF_CHANGE;
 use super::unfollowed::{self, Digests};
 use super::{Sides, checker, proofs, rights, tables};
 use crate::definitions::Constants;
 use crate::omissions::Omissions;
-use crate::server::run;
+use crate::server::{close, run};
 use crate::snapshot::Snapshot;
 use crate::{Import, Imported, Name, heirs, indexes, sequences, twin, undumped, values};
 
@@ -28,6 +30,26 @@ const WRITERS: &str = "
       AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
     INTERSECT SELECT virtualtransaction FROM pg_locks WHERE locktype = 'transactionid'";
 
+/// A copy that was found equal to its source.
+struct Compared {
+    origin: Origin,
+    /// From before anything was compared.
+    signs: Vec<u8>,
+    applied: Lsn,
+    unfollowed: Digests,
+    /// Statements that let writers in, and take every lock of the copy that this needs.
+    opening: String,
+    /// No rollback undoes `setval`, so these follow all that can fail.
+    sequences: String,
+}
+
+/// Whether any write to the source's catalogs undoes a comparison. A temporary table is one too, and must not put the cutover off for ever.
+#[derive(PartialEq)]
+enum Catalogs {
+    MustRest,
+    MayChange,
+}
+
 impl Import<'_> {
     /// For when the source's writers have stopped. It applies what is left, unless another command is following.
     pub(crate) async fn cut_over(&self) -> Result<Imported> {
@@ -40,18 +62,11 @@ impl Import<'_> {
             if !progress.is_cut_over {
                 let (_alone, ()) =
                     tokio::try_join!(checker::hold_off(&sides.copy), proofs::upgrade(&sides.copy))?;
-                let (origin, opening) = tokio::select! {
-                    opening = sides.giving_way(async |it| self.compare(it).await) => opening?,
-                    ended = self.follow_for(FAILING_MAX, None, &|_| {}) => return Err(match ended {
-                        Ok(()) => anyhow!("another command has cut over"),
-                        Err(error) => sides.naming_lock_holders(error).await,
-                    }),
-                };
-                if let Err(error) = self.open(&sides, &origin, &opening).await {
-                    return Err(sides
-                        .naming_lock_holders(error)
-                        .await
-                        .context("cannot let writers in"));
+                if !self.compare_and_open(&sides, Catalogs::MustRest).await? {
+                    (self.tell)(
+                        "The source's catalogs have changed meanwhile, so it is compared again.",
+                    );
+                    self.compare_and_open(&sides, Catalogs::MayChange).await?;
                 }
             }
             self.release_source(&sides).await
@@ -59,18 +74,37 @@ impl Import<'_> {
         .await
     }
 
-    /// Gives the statements that let writers in, if the copy equals the source, and that was not written meanwhile.
-    async fn compare(&self, sides: &Sides) -> Result<(Origin, String)> {
+    /// Gives whether it has let writers in.
+    async fn compare_and_open(&self, sides: &Sides, catalogs: Catalogs) -> Result<bool> {
+        let compared = tokio::select! {
+            compared = sides.giving_way(async |it| self.compare(it).await) => compared?,
+            ended = self.follow_for(FAILING_MAX, None, &|_| {}) => return Err(match ended {
+                Ok(()) => anyhow!("another command has cut over"),
+                Err(error) => sides.naming_lock_holders(error).await,
+            }),
+        };
+        match self.open(sides, &compared, catalogs).await {
+            Err(error) => {
+                Err(sides.naming_lock_holders(error).await.context("cannot let writers in"))
+            }
+            opened => opened,
+        }
+    }
+
+    /// Fails unless the copy equals the source, and no table of that was written meanwhile.
+    async fn compare(&self, sides: &Sides) -> Result<Compared> {
         let Sides { slot, copy, database, .. } = sides;
         (self.tell)("Applying the source's last changes.");
         twin::discard_abandoned(&slot.source, self.tell).await;
         let before = sides.at_rest().await?;
+        let signs = slot.source.execute(SIGNS_OF_CHANGE).await?;
         let stored = Origin::of(copy).await?;
         let origin = &stored;
         // What is quickly seen must not keep the writers waiting for the rows' comparison.
         // It takes no guard, with which a command that is suspended would hold up another.
         let check_rights = async {
-            run(self.change_rights(sides, origin, "").await?.0, "ROLLBACK;").await.map(drop)
+            let session = run(copy.psql(&[])?, &format!("{AS_REPLICA} BEGIN;")).await?;
+            run(self.change_rights(sides, origin, session).await?.0, "ROLLBACK;").await.map(drop)
         };
         let (source, ..) = tokio::try_join!(
             Snapshot::take(slot.source.clone(), self.version, None),
@@ -96,21 +130,38 @@ impl Import<'_> {
         undumped::copy(&slot.source, copy, &format!("{AS_REPLICA} {WHILE_READ_ONLY}")).await?;
         unfollowed.add_sequences(&sequences);
         drop(source);
-        tokio::try_join!(
-            self.require_unwritten(sides, &unfollowed),
-            sides.require_unchanged(origin),
-            tables::require_followable(&slot.source)
-        )?;
         let after = sides.at_rest().await?;
         ensure!(after.changes == before.changes, STILL_WRITTEN);
-        // No rollback undoes `setval`, so it follows all that can fail.
-        let opening = after.cut_over(&imported, &unfollowed, &seal)?;
-        Ok((stored, opening + &String::from_iter(sequences.into_values())))
+        Ok(Compared {
+            opening: after.cut_over(&imported, &unfollowed, &seal)?,
+            sequences: String::from_iter(sequences.into_values()),
+            origin: stored,
+            signs,
+            applied: after.applied,
+            unfollowed,
+        })
     }
 
-    async fn require_unwritten(&self, sides: &Sides, unfollowed: &Digests) -> Result<()> {
-        let source = Snapshot::take(sides.slot.source.clone(), self.version, None).await?;
-        unfollowed.require_unchanged(&source, self.jobs).await
+    /// Of all that no slot shows.
+    async fn require_unwritten(
+        &self,
+        sides: &Sides,
+        origin: &Origin,
+        unfollowed: &Digests,
+    ) -> Result<()> {
+        let look = async |sides: &Sides| {
+            let source = &sides.slot.source;
+            let rows = async {
+                let source = Snapshot::take(source.clone(), self.version, None).await?;
+                unfollowed.require_unchanged(&source, self.jobs).await
+            };
+            tokio::try_join!(
+                rows,
+                sides.require_unchanged(origin),
+                tables::require_followable(source)
+            )
+        };
+        sides.giving_way(look).await.map(drop)
     }
 
     /// Also gives the seal of the copy that was compared. The source must have no more than those `changes`.
@@ -158,27 +209,43 @@ impl Import<'_> {
         Ok(outcome)
     }
 
-    /// Gives a session whose open transaction has brought the roles up to date.
+    /// Brings the roles up to date in the open transaction of that `session`.
     async fn change_rights(
         &self,
         sides: &Sides,
         origin: &Origin,
-        guard: &str,
+        session: Child,
     ) -> Result<(Child, Vec<String>)> {
         let rights = rights::of_source(sides, self.version).await?;
         rights.inherited.require_known(&sides.cluster, &sides.database).await?;
-        let session = run(sides.copy.psql(&[])?, &format!("{AS_REPLICA} BEGIN; {guard}")).await?;
         rights.apply(origin.rights.as_ref(), session).await
     }
 
-    /// Changes the roles and lets writers in, in one transaction.
-    async fn open(&self, sides: &Sides, origin: &Origin, opening: &str) -> Result<()> {
-        let database = &sides.database;
-        let (session, news) = self.change_rights(sides, origin, WHILE_READ_ONLY).await?;
-        run(session, &format!("{opening} COMMIT;")).await?;
+    /// Changes the roles and lets writers in, in one transaction. Gives whether it has.
+    ///
+    /// The last look at the source comes when that has its locks, so that nothing is waited for after it. The quickest checks end it.
+    async fn open(&self, sides: &Sides, compared: &Compared, catalogs: Catalogs) -> Result<bool> {
+        let Sides { slot, copy, database, .. } = sides;
+        let Compared { origin, signs, applied, unfollowed, opening, sequences } = compared;
+        let begin = format!("{AS_REPLICA} BEGIN; {WHILE_READ_ONLY} {opening}");
+        let session = run(copy.psql(&[])?, &begin).await?;
+        self.require_unwritten(sides, origin, unfollowed).await?;
+        let (session, news) = self.change_rights(sides, origin, session).await?;
+        let (signs_now, shape, (), has_changes) = tokio::try_join!(
+            slot.source.execute(SIGNS_OF_CHANGE),
+            slot.shape(),
+            sides.require_no_writers(),
+            sides.has_changes_after(*applied)
+        )?;
+        ensure!(!has_changes && origin.shape.holds_in(&shape), STILL_WRITTEN);
+        if catalogs == Catalogs::MustRest && signs_now != *signs {
+            close(run(session, "ROLLBACK;").await?).await;
+            return Ok(false);
+        }
+        run(session, &format!("{sequences} COMMIT;")).await?;
         news.iter().for_each(|it| (self.tell)(it));
         (self.tell)(&format!("Writers may now use {database}."));
-        Ok(())
+        Ok(true)
     }
 
     /// The slot is the only witness of a writer that was left at the source, so it stays if there was one.
@@ -190,14 +257,11 @@ impl Import<'_> {
                 .await?
                 .context("an earlier release let writers in before it compared")?;
             if !comparison.is_final {
-                // A command that follows may have the slot for a moment yet.
-                let is_written = || slot.has_changes_after(progress.applied);
                 ensure!(
-                    !is_written.retry(ExponentialBuilder::new()).await?,
+                    !sides.has_changes_after(progress.applied).await?,
                     "the source was written after the cutover, and the copy lacks that"
                 );
-                sides
-                    .giving_way(async |it| self.require_unwritten(it, &comparison.unfollowed).await)
+                self.require_unwritten(sides, &Origin::of(copy).await?, &comparison.unfollowed)
                     .await?;
                 Comparison::make_final(copy).await?;
             }
@@ -221,8 +285,18 @@ impl Sides {
     /// Waits until the copy has all that the source has committed by now. Fails if more is on its way.
     async fn at_rest(&self) -> Result<Progress> {
         let progress = self.caught_up().await?;
-        // One that is in the WAL, and not yet in snapshots, still has its locks.
-        ensure!(self.slot.source.query::<Name>(WRITERS).await?.is_empty(), STILL_WRITTEN);
+        self.require_no_writers().await?;
         Ok(progress)
+    }
+
+    /// One that is in the WAL, and not yet in snapshots, still has its locks.
+    async fn require_no_writers(&self) -> Result<()> {
+        ensure!(self.slot.source.query::<Name>(WRITERS).await?.is_empty(), STILL_WRITTEN);
+        Ok(())
+    }
+
+    /// A command that follows may have the slot for a moment.
+    async fn has_changes_after(&self, applied: Lsn) -> Result<bool> {
+        (|| self.slot.has_changes_after(applied)).retry(ExponentialBuilder::new()).await
     }
 }
