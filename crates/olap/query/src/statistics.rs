@@ -72,7 +72,7 @@ impl Entry {
 
 impl Statistics {
     pub fn note(&self, who: &Identity, text: &str, cost: &Cost) {
-        let shape = sql::without_constants(&text[..text.floor_char_boundary(COMPARED_BYTES)]);
+        let shape = sql::without_constants(text, COMPARED_BYTES);
         let mut hasher = DefaultHasher::new();
         shape.hash(&mut hasher);
         let milliseconds = |it: Duration| it.as_secs_f64() * 1000.0;

@@ -43,7 +43,7 @@ pub use literals::{
     FunctionLiteral, FunctionLiterals, Occasion, Readings, changed_meaning, is_changed_meaning,
     may_name_the_clock,
 };
-pub use parser::{constants, without_constants};
+pub use parser::{complaint_without_constants, constants, without_constants};
 pub use physical::{EXACT_CONSUMER, Sieve, passing, planner, with_nulls};
 pub use prepared::{Invalidations, Revision};
 pub use query::{Description, Field, Plan, Query, Resolved};

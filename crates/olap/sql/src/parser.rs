@@ -19,18 +19,19 @@ const BYTES_PER_MARK: usize = 200;
 const BYTES_PER_CONSTANT: usize = 1500;
 const BYTES_PER_TOKEN: usize = 4000;
 
+const NEAR: &str = " at or near \"";
+const UNSCANNED: &str = "(not shown)";
+
 pub fn parse(text: &str, version: Version) -> Result<Vec<RawStmt>> {
     let too_long = || {
         SqlState::PROGRAM_LIMIT_EXCEEDED
             .error("the statement is too long: pass long lists as parameters")
     };
-    let marks = marks_in(text);
-    if marks > MARKS_MAX {
+    if marks_in(text) > MARKS_MAX {
         return Err(too_long());
     }
     let text_bytes = text.len() * BYTES_PER_BYTE;
-    let tokens = quota::foreign(text_bytes + marks * BYTES_PER_MARK, || pg_query::scan(text));
-    let tokens = tokens.map_err(|error| syntax_error(error, true))?.tokens;
+    let tokens = scan(text)?;
     if tokens.len() > TOKENS_MAX {
         return Err(too_long());
     }
@@ -65,10 +66,17 @@ pub fn constants(statement: &str) -> std::collections::BTreeSet<&str> {
     all.filter_map(|it| statement.get(it.start as usize..it.end as usize)).collect()
 }
 
-/// Any text, with `$N` for each constant, no comments, and single spaces. It is as it was if it cannot be scanned.
-pub fn without_constants(text: &str) -> String {
+/// The first `bytes_max` of any text, with `$N` for each constant, no comments, and single spaces.
+/// Only tokens are shown, so nothing is of a text that cannot be scanned.
+pub fn without_constants(whole: &str, bytes_max: usize) -> String {
     use Token::*;
-    let mut tokens = tokens_of(text);
+    let text = &whole[..whole.floor_char_boundary(bytes_max)];
+    let tokens = scan(text).or_else(|error| {
+        // The cut has fallen inside a string, a name or a comment, which the error quotes.
+        let open = near(&error.message).filter(|_| text.len() < whole.len());
+        scan(open.and_then(|(_, open)| text.strip_suffix(open)).ok_or(error.clone())?)
+    });
+    let Ok(mut tokens) = tokens else { return UNSCANNED.to_owned() };
     tokens.retain(|it| !matches!(it.token(), SqlComment | CComment));
     let written = |it: &ScanToken| text.get(it.start as usize..it.end as usize).unwrap_or_default();
     let parameters = tokens.iter().filter(|it| it.token() == Param);
@@ -88,7 +96,21 @@ pub fn without_constants(text: &str) -> String {
             shape += written(token);
         }
     }
-    if tokens.is_empty() { text.to_owned() } else { shape.trim_end_matches([';', ' ']).to_owned() }
+    shape.trim_end_matches([';', ' ']).to_owned()
+}
+
+/// The same for the text that a syntax error quotes.
+pub fn complaint_without_constants(message: &str, bytes_max: usize) -> String {
+    match near(message) {
+        Some((complaint, text)) => {
+            format!("{complaint}{NEAR}{}\"", without_constants(text, bytes_max))
+        }
+        None => message[..message.floor_char_boundary(bytes_max)].to_owned(),
+    }
+}
+
+fn near(message: &str) -> Option<(&str, &str)> {
+    message.strip_suffix('"')?.split_once(NEAR)
 }
 
 /// Of a statement that has been parsed: what is inside its first brackets.
@@ -111,8 +133,13 @@ pub fn without_data_clause(statement: &str) -> &str {
 }
 
 fn tokens_of(text: &str) -> Vec<ScanToken> {
+    scan(text).unwrap_or_default()
+}
+
+fn scan(text: &str) -> Result<Vec<ScanToken>> {
     let bytes = text.len() * BYTES_PER_BYTE + marks_in(text) * BYTES_PER_MARK;
-    quota::foreign(bytes, || pg_query::scan(text)).map_or(vec![], |scanned| scanned.tokens)
+    let scanned = quota::foreign(bytes, || pg_query::scan(text));
+    Ok(scanned.map_err(|error| syntax_error(error, true))?.tokens)
 }
 
 /// Between two tokens there is nearly always a space or a sign.
@@ -218,4 +245,29 @@ fn depth(tokens: &[ScanToken]) -> usize {
         is_name = token == T::Ascii46;
     }
     outer.iter().chain([&level]).map(|level| level.depth() + 1).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_cut_shows_a_constant() {
+        let text = r#"SELECT "a b", 'zz''zz', E'z\'z', $q$zz$q$, U&'zz', 777.77 /* zz /* zz */ zz */ FROM t -- zz"#;
+        for bytes_max in 0..=text.len() {
+            let shown = without_constants(text, bytes_max);
+            assert!(!shown.contains(['z', '7']), "{shown}");
+        }
+        assert_eq!(without_constants(text, 21), r#"SELECT "a b","#);
+        assert_eq!(without_constants(text, 1000), r#"SELECT "a b", $1, $2, $3, $4, $5 FROM t"#);
+    }
+
+    #[test]
+    fn a_text_that_cannot_be_scanned_is_not_shown() {
+        let text = "CREATE ROLE r PASSWORD 'it's zz";
+        assert_eq!(without_constants(&format!("{text}'"), 1000), UNSCANNED);
+        let error = parse("CREATE ROLE r PASSWORD 'zz", Version::V18).unwrap_err();
+        let shown = complaint_without_constants(&error.message, 1000);
+        assert_eq!(shown, r#"unterminated quoted string at or near "(not shown)""#);
+    }
 }

@@ -129,11 +129,10 @@ impl Session {
         METRICS.statement_seconds.observe(cost.time.as_secs_f64());
         METRICS.statement_cpu_seconds.inc_by(cost.cpu.as_secs_f64());
         if let Some(error) = error {
-            let text = &request.text[..request.text.floor_char_boundary(FAILED_BYTES_MAX)];
             // Nobody has asked for this line, and a constant may be a password.
-            let statement = rules
-                .logs_failed_statements
-                .then(|| format!(" statement={:?}", sql::without_constants(text)));
+            let statement = rules.logs_failed_statements.then(|| {
+                format!(" statement={:?}", sql::without_constants(&request.text, FAILED_BYTES_MAX))
+            });
             log_error(occupant, error, &statement.unwrap_or_default());
         }
         let is_slow = rules.logs_slower_than.is_some_and(|it| cost.time >= it);
@@ -163,7 +162,7 @@ impl Session {
 }
 
 fn log_error(occupant: &Occupant, Error { code, message, .. }: &Error, statement: &str) {
-    let message = &message[..message.floor_char_boundary(FAILED_BYTES_MAX)];
+    let message = sql::complaint_without_constants(message, FAILED_BYTES_MAX);
     tracing::info!(
         "fails: {} sqlstate={:?} message={message:?}{statement}",
         Who(occupant),
