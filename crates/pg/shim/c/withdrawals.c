@@ -21,6 +21,7 @@
 #include "catalog/pg_policy.h"
 #include "catalog/pg_proc.h"
 #include "executor/executor.h"
+#include "replication/walsender.h"
 #include "storage/lock.h"
 #include "storage/procsignal.h"
 #include "tcop/tcopprot.h"
@@ -233,11 +234,21 @@ static void log_mark_if_set(void)
     overwrites_announce();
 }
 
-/* No hook follows the mark. But the drop's first sleep after it is for a checkpoint, with none of PostgreSQL's inner locks. */
+/*
+ * No hook follows the mark. But the drop's first sleep after it is for a checkpoint, with none of PostgreSQL's inner locks.
+ *
+ * That sleep is on a condition variable, and nothing inside it may use another: the backend would then be entered twice
+ * in the list of waiters. On 18 a flush wakes the walsenders by one, so that is left to the next flush.
+ */
 void withdrawals_note_sleep(uint32 event)
 {
     if (event == WAIT_EVENT_CHECKPOINT_START || event == WAIT_EVENT_CHECKPOINT_DONE) {
+        const int senders = max_wal_senders;
+
+        max_wal_senders = 0;
         log_mark_if_set();
+        max_wal_senders = senders;
+        WalSndWakeupRequest();
         pgstat_report_wait_start(event);
     }
 }
