@@ -36,7 +36,7 @@ const PRIMARY_CACHE: ByteSize = ByteSize::gb(4);
 #[derive(Args, Default)]
 pub struct UpOptions {
     /// Return once the cluster answers, and leave it running
-    #[arg(long)]
+    #[arg(long, overrides_with = "detach")]
     pub detach: bool,
     // 18 gains years of support; its speed is not measured. It is not the default, since 18.6 fails a suite by a bug of its own.
     // Choose it to try it out, at best with 18.7. See journal/109.

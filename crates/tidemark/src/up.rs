@@ -1,6 +1,6 @@
 //! `tidemark up`: starts the nodes that are not running, and waits for the cluster to answer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
@@ -83,12 +83,13 @@ async fn bring_up(
     options.check_settings(&postgres)?;
     ensure_dir(dir.root(), PASSABLE)?;
     let lock = dir.lock().await?;
-    let mut has_stale_primaries = false;
+    let mut former_settings = Default::default();
     let mut cluster = match dir.load_if_created()? {
         Some(mut cluster) => {
             progress(format_args!("Resuming the cluster in {}.", dir.root().display()));
             crate::preflight::check(dir, &mut cluster).await?;
-            has_stale_primaries = adjust(dir, options, &mut cluster)?;
+            former_settings = cluster.stream_settings();
+            adjust(dir, options, &mut cluster)?;
             cluster
         }
         None => {
@@ -125,11 +126,11 @@ async fn bring_up(
 
     let url = await_endpoints(&cluster, started).await?;
     access::until_taken(&cluster, &told).await?;
-    if has_stale_primaries {
+    if has_stale_primary(&cluster, &former_settings).await {
         progress("Restarting the primaries, one at a time.");
         maintenance::restart_those(dir, Unlogged::default(), |it| it.role == Role::Primary)
             .await
-            .context("the settings are saved, and take effect after \"tidemark restart\"")?;
+            .context("the settings are saved, and take effect when this command or \"tidemark restart\" has passed")?;
     }
     // A full disk must not stop the cluster. Without the note, a restore only asks more.
     drop(restore::home::note(dir, cluster.epoch));
@@ -183,8 +184,16 @@ async fn await_leader(cluster: &ClusterConfig, started: &mut [Started]) -> Resul
     }
 }
 
-/// Says whether primaries are running with other settings of the change stream. Only those, the certificate and the rules can change under load.
-fn adjust(dir: &ClusterDir, options: &UpOptions, cluster: &mut ClusterConfig) -> Result<bool> {
+/// Whether one runs with other settings of the change stream. One that does not say is taken to have the `former`.
+async fn has_stale_primary(cluster: &ClusterConfig, former: &BTreeMap<String, String>) -> bool {
+    let primaries = maintenance::ask_primaries(cluster).await;
+    primaries
+        .iter()
+        .any(|(_, it)| *it.stream_settings.as_ref().unwrap_or(former) != cluster.stream_settings())
+}
+
+/// Only the change stream's settings, the certificate and the rules can change under load.
+fn adjust(dir: &ClusterDir, options: &UpOptions, cluster: &mut ClusterConfig) -> Result<()> {
     let but_for_stream = |cluster: &ClusterConfig| {
         let mut rest = cluster.clone();
         rest.postgres.settings.retain(|name, _| !postmaster::stream::is_setting(name));
@@ -192,19 +201,18 @@ fn adjust(dir: &ClusterDir, options: &UpOptions, cluster: &mut ClusterConfig) ->
         anyhow::Ok(toml::to_string(&rest)?)
     };
     let (before, rest_before) = (toml::to_string(cluster)?, but_for_stream(cluster)?);
-    let (tls, settings) = (cluster.tls.clone(), cluster.postgres.settings.clone());
+    let tls = cluster.tls.clone();
     options.adjust(cluster)?;
     cluster.tls.check_may_follow(&tls)?;
     if toml::to_string(cluster)? == before {
-        return Ok(false);
+        return Ok(());
     }
     let is_running = !Processes::scan().belonging_to(&dir.homes()).is_empty();
     ensure!(
         !is_running || but_for_stream(cluster)? == rest_before,
         "the cluster is running with other options; run \"tidemark down\" first"
     );
-    dir.save(cluster)?;
-    Ok(is_running && cluster.postgres.settings != settings)
+    dir.save(cluster)
 }
 
 async fn await_answer(url: &str, tls: &Tls) {

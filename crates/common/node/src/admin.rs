@@ -129,6 +129,9 @@ pub struct Status {
     /// A leader's replication slots.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub slots: Vec<crate::slots::SlotStatus>,
+    /// From a primary: [`crate::ClusterConfig::stream_settings`], as it was started with them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stream_settings: Option<BTreeMap<String, String>>,
     /// The version in which a primary asks for pages.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub page_protocol: Option<u64>,

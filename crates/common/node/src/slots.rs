@@ -26,3 +26,18 @@ pub enum SlotState {
     Idle,
     Invalid,
 }
+
+/// PostgreSQL's settings of the change stream.
+pub const STREAM_SETTINGS: [&str; 3] = ["wal_level", "max_wal_senders", "max_replication_slots"];
+
+impl crate::ClusterConfig {
+    /// Those of the [`STREAM_SETTINGS`] that it names, in lower case.
+    pub fn stream_settings(&self) -> std::collections::BTreeMap<String, String> {
+        let all = self
+            .postgres
+            .settings
+            .iter()
+            .map(|(name, it)| (name.to_lowercase(), it.to_lowercase()));
+        all.filter(|(name, _)| STREAM_SETTINGS.contains(&&**name)).collect()
+    }
+}

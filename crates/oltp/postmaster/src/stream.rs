@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail, ensure};
 use pgformat::state::Slots;
 
-const WAL_LEVEL: &str = "wal_level";
-const MAX_WAL_SENDERS: &str = "max_wal_senders";
-const MAX_SLOTS: &str = "max_replication_slots";
-
 /// Only the cluster's configuration may name these, and only a primary reads them.
-pub const SETTINGS: [&str; 3] = [WAL_LEVEL, MAX_WAL_SENDERS, MAX_SLOTS];
+pub const SETTINGS: [&str; 3] = node::slots::STREAM_SETTINGS;
+
+const WAL_LEVEL: &str = SETTINGS[0];
+const MAX_WAL_SENDERS: &str = SETTINGS[1];
+const MAX_SLOTS: &str = SETTINGS[2];
 
 /// PostgreSQL's, for both counts.
 const DEFAULT_COUNT: usize = 10;

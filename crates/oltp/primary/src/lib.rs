@@ -62,9 +62,11 @@ pub async fn run<F: Future<Output = Result<()>> + Send + 'static>(
         own.borrow().state == State::Leading
     }));
     let page_protocol = Some(pageclient::protocol::PROTOCOL.version.into());
+    let stream_settings = config.cluster.stream_settings();
     let throttle = supervisor.throttle.clone();
     let status = move || {
-        let mut status = Status { page_protocol, ..current.borrow().clone() };
+        let stream_settings = Some(stream_settings.clone());
+        let mut status = Status { page_protocol, stream_settings, ..current.borrow().clone() };
         if status.state == State::Waiting {
             status.problem = status.problem.or_else(|| throttle.waiters_complaint());
         }

@@ -10,7 +10,7 @@
 
 #define SNAPSHOTS "pg_logical/snapshots"
 
-#define HOW_TO_STREAM "Turn the change stream on with \"tidemark up --set wal_level=logical\"."
+#define HOW_TO_STREAM "Turn the change stream on with \"tidemark up --detach --set wal_level=logical\"."
 
 #define each_slot(slot) \
     (ReplicationSlot *slot = ReplicationSlotCtl->replication_slots; slot < ReplicationSlotCtl->replication_slots + max_replication_slots; slot++)

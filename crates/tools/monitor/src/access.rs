@@ -1,4 +1,4 @@
-//! What is wrong with the certificates that the nodes show, and the rules that they go by.
+//! What is wrong with the certificates that the nodes show, and the rules and settings that they go by.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
@@ -25,6 +25,12 @@ pub fn problems(cluster: &ClusterConfig, nodes: &[Sighting]) -> Vec<Problem> {
         let mut note = |severity, what: String, remedy: String| {
             findings.entry((severity, what, remedy)).or_default().push(&node.name)
         };
+        if node.status.stream_settings.as_ref().is_some_and(|it| *it != cluster.stream_settings()) {
+            let what = "Other settings of the change stream than this configuration's are in use";
+            let restart =
+                if cluster.is_deployed() { ", and then \"tidemark deploy restart\"" } else { "" };
+            note(Severity::Warning, what.to_owned(), format!("Run {how}{restart}."));
+        }
         if let Some(end) = access.certificate_expires.filter(|end| *end < now + NOTICE) {
             let (severity, verb) = match end < now {
                 true => (Severity::Outage, "expired"),
