@@ -155,15 +155,22 @@ static const char *take_rows(Link *link, TupleDesc columns, int count, Tuplestor
     return "its supervisor does not answer";
 }
 
+/* The test that each comes back byte for byte is analytic/exact_types.rs, which fails for one that it has no values of. */
 static bool can_come_back(Oid type)
 {
-    Oid reader, ignored;
-    int16 length;
-    bool by_value;
-    char alignment, delimiter;
+    static const Oid EXACT[] = {
+        BITOID, BOOLOID, BOXOID, BPCHAROID, BYTEAOID, CHAROID, CIDROID, CIRCLEOID, DATEMULTIRANGEOID, DATEOID, DATERANGEOID, FLOAT4OID,
+        FLOAT8OID, INETOID, INT2OID, INT4MULTIRANGEOID, INT4OID, INT4RANGEOID, INT8MULTIRANGEOID, INT8OID, INT8RANGEOID, INTERVALOID,
+        JSONBOID, JSONOID, LINEOID, LSEGOID, MACADDR8OID, MACADDROID, MONEYOID, NAMEOID, NUMERICOID, NUMMULTIRANGEOID, NUMRANGEOID,
+        OIDOID, PATHOID, PG_LSNOID, POINTOID, POLYGONOID, TEXTOID, TIDOID, TIMEOID, TIMESTAMPOID, TIMESTAMPTZOID, TIMETZOID,
+        TSMULTIRANGEOID, TSRANGEOID, TSTZMULTIRANGEOID, TSTZRANGEOID, TSVECTOROID, UUIDOID, VARBITOID, VARCHAROID, XID8OID, XIDOID,
+    };
 
-    get_type_io_data(type, IOFunc_receive, &length, &by_value, &alignment, &delimiter, &ignored, &reader);
-    return type_is_enum(type) || (type < FirstNormalObjectId && OidIsValid(reader) && get_typtype(type) != TYPTYPE_PSEUDO);
+    for (size_t at = 0; at < lengthof(EXACT); at++) {
+        if (type == EXACT[at] || type == get_array_type(EXACT[at]))
+            return true;
+    }
+    return type_is_enum(type);
 }
 
 /* Fills the first `count` columns of all the rows. If it returns a reason, the rows so far are to be dropped. */
@@ -176,7 +183,7 @@ const char *errand_run(const char *sql, TupleDesc columns, int count, Tuplestore
 
     for (int at = 0; at < count; at++) {
         if (!can_come_back(sent_as(TupleDescAttr(columns, at)->atttypid)))
-            return "it gives rows, or values of a type that a user or an extension has made";
+            return "it gives rows, xml, or values of another type that might not come back as they are, such as a user's or an extension's";
     }
     /* Values are read as if the client had sent them. */
     if (pg_get_client_encoding() != PG_UTF8)

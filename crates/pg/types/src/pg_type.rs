@@ -213,10 +213,15 @@ impl PgType {
         let oid = match self {
             PgType::Enum(ty) => ty.array_oid,
             PgType::Record(_) => RECORD_ARRAY_OID,
-            PgType::Printed(ty) if ty.array_oid != 0 => ty.array_oid,
+            PgType::Printed(ty) if ty.array_oid != 0 && self.is_listed_by_commas() => ty.array_oid,
             _ => self.as_builtin().map(|b| b.array_oid).filter(|oid| *oid != 0)?,
         };
         Some(PgType::Array(Arc::new(ArrayType { oid, element: self.clone(), domain: None })))
+    }
+
+    /// Only such a type's arrays are held, read and printed.
+    pub fn is_listed_by_commas(&self) -> bool {
+        *self.kind() != Kind::Simple(crate::disk::Printer::Box)
     }
 
     pub fn element(&self) -> Option<&PgType> {

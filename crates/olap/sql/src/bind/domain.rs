@@ -66,7 +66,9 @@ impl<'a> Binder<'a> {
 
     /// The type of arrays of `element`, or of a domain over it.
     pub(super) fn array_type(&self, element: &PgType, domain: Option<u32>) -> Result<PgType> {
-        let Some(domain) = domain else { return cast::array_of(element) };
+        let Some(domain) = domain.filter(|_| element.is_listed_by_commas()) else {
+            return cast::array_of(element);
+        };
         if element.element().is_some() {
             return Err(Error::unsupported("an array of a domain that is itself an array"));
         }

@@ -7,6 +7,7 @@ use datafusion::arrow::array::{ArrayRef, AsArray, PrimitiveArray};
 use datafusion::arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal128Type, Int16Type, Int32Type, Int64Type,
 };
+use types::disk::Printer;
 use types::named::Kind;
 use types::time::*;
 use types::{ArrayType, DECIMAL_NAN, Error, Numeric, PgType, Result, SqlState, Value, text};
@@ -352,6 +353,10 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
             Text | Varchar(_) | Bpchar(_),
         )
         | (Jsonb, Json) => return Ok(value.relabel(to.plain())),
+        // PostgreSQL gives the text as it was stored, and only what it prints as is held.
+        (Printed(own), Text | Varchar(_) | Bpchar(_)) if own.kind == Kind::Simple(Printer::Xml) => {
+            return Err(unsupported(&value.ty, to));
+        }
         (_, Text | Varchar(_) | Bpchar(_)) => {
             kernel!(|call| (value: Any) text::to_string(&value, &call.types[0], call.session.zone)?)
         }

@@ -33,8 +33,11 @@ macro_rules! accessors {
                 whole if path.elements.is_empty() && whole.is_scalar() => Some(json.trim_ascii_end()),
                 whole => whole.at(&path.elements).map(Node::json),
             };
-            "#>>"(json: $ty, path: TextArray) -> Text =
-                $open(json)?.at(&path.elements).and_then(Node::text);
+            "#>>"(json: $ty, path: TextArray) -> Text = match $open(json)? {
+                whole if path.elements.is_empty() && whole.is_scalar() && whole.kind() != Kind::String =>
+                    whole.text().map(|_| json.trim_ascii_end().into()),
+                whole => whole.at(&path.elements).and_then(Node::text),
+            };
             #[total] $typeof(json: $ty) -> Text = Node::new(json).kind().name();
             $length(json: $ty) -> Int4 = expect($open(json)?, Kind::Array)?.parts().count() as i32;
             #[set] $keys(json: $ty) -> Text = rows($open(json)?, Kind::Object, |key, _| key)?;
