@@ -213,6 +213,29 @@ pub fn fixed() -> impl Iterator<Item = &'static str> {
         .chain([WAL_CONSISTENCY_CHECKING, LISTEN_ADDRESSES, PORT])
 }
 
+/// The shim's settings that a configuration may name, after `tidemark.`.
+pub const OWN: [&str; 19] = [
+    "all_definitions_limit",
+    "definitions_limit",
+    "disk_reserve",
+    "fallback",
+    "fallback_timeout",
+    "ignore_stored_settings",
+    "keep_totals",
+    "logging_access_methods",
+    "max_slot_xid_age",
+    "max_wait",
+    "memory_group",
+    "memory_reserve",
+    "offload",
+    "prepare_transactions",
+    "process_memory_limit",
+    "read_at",
+    "replica_snapshot_time",
+    "scatter",
+    "time_limit",
+];
+
 /// Refuses a cluster's configuration that names a pinned setting.
 pub fn check(settings: &BTreeMap<String, String>) -> Result<()> {
     anyhow::ensure!(
@@ -224,6 +247,10 @@ pub fn check(settings: &BTreeMap<String, String>) -> Result<()> {
             !settings.keys().any(|key| key.eq_ignore_ascii_case(name)),
             "the PostgreSQL setting {name} cannot be changed, because Tidemark's safety rests on it"
         );
+    }
+    for name in settings.keys().map(|it| it.to_lowercase()) {
+        let is_known = name.strip_prefix("tidemark.").is_none_or(|it| OWN.contains(&it));
+        anyhow::ensure!(is_known, "Tidemark has no setting {name} that a cluster can be given");
     }
     stream::check(settings)
 }
@@ -275,6 +302,8 @@ impl Settings {
         settings.set(MAX_PREPARED_TRANSACTIONS, 0);
         // It would say, rightly, that it has nowhere to get more log from. Clients get their errors.
         settings.set("log_min_messages", "fatal");
+        // Its log is the node's, which has a statement only without its constants.
+        settings.set("log_min_error_statement", "panic");
         Ok(settings)
     }
 

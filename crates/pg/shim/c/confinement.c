@@ -382,6 +382,11 @@ static void on_subtransaction_event(SubXactEvent event, SubTransactionId own pg_
     }
 }
 
+bool confinement_is_on(void)
+{
+    return is_confined;
+}
+
 void confinement_init(void)
 {
     /*

@@ -357,6 +357,10 @@ void make_writable(void *entry);
 void replace_builtin(Oid function, Datum (*replacement)(struct FunctionCallInfoBaseData *));
 void operator_init(void);
 void confinement_init(void);
+bool confinement_is_on(void);
+
+/* prefix.c */
+void prefix_reserve(void);
 
 /* messages.c */
 void messages_init(void);

@@ -2,6 +2,7 @@
 
 mod access;
 mod bench;
+mod exact_types;
 mod explain;
 mod fallback;
 mod freshness;
@@ -15,6 +16,7 @@ mod load;
 mod offload;
 mod outages;
 mod oversight;
+mod own_settings;
 mod past_privileges;
 mod past_routes;
 mod plans;

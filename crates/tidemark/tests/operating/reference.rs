@@ -10,6 +10,10 @@ async fn the_manual_has_every_setting_of_both_endpoints() {
         WHERE name LIKE 'tidemark.%' AND name <> 'tidemark.confined' ORDER BY name COLLATE \"C\"";
     let table = format!("| Setting | Meaning |\n|---|---|\n{}", cluster.psql(rows).await);
     assert_section("settings.md", "On the transaction endpoint", &table);
+    let names =
+        "SELECT string_agg(substr(name, 10), ' ' ORDER BY name COLLATE \"C\") FROM pg_settings
+        WHERE name LIKE 'tidemark.%'";
+    assert_eq!(cluster.psql(names).await, postmaster::settings::OWN.join(" "));
 
     let (page, all) =
         (include_str!("../../../../docs/settings.md"), cluster.olap("SHOW ALL").await);

@@ -142,7 +142,7 @@ pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<R
     let mut seeds = SmallRng::seed_from_u64(seed);
     let (oltp, olap) = target.endpoints()?;
     let olap_is_tidemark =
-        olap.connect().await?.simple_query("SHOW tidemark.read_at").await.is_ok();
+        olap.connect().await?.simple_query("SHOW tidemark.last_wait").await.is_ok();
     let oltp = login::without_privileges(oltp).await?;
     let olap = olap.with_login_of(&oltp);
     let loaded = schema::prepare(&oltp, job, &progress).await?;

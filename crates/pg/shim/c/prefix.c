@@ -1,0 +1,72 @@
+/*
+ * Reserves the prefix "tidemark.", so that a misspelt setting is refused. For that it defines those that are stored
+ * here and heeded elsewhere: by query nodes, and by the supervisor.
+ */
+#include "shim.h"
+
+#include <limits.h>
+
+#include "utils/guc.h"
+
+#define FOR_QUERY_NODES "For the analytic endpoint. "
+
+enum { SCATTER_OFF, SCATTER_ON, SCATTER_ALWAYS };
+
+static const struct config_enum_entry SCATTERINGS[] = {
+    {"off", SCATTER_OFF, false}, {"on", SCATTER_ON, false},  {"always", SCATTER_ALWAYS, false},
+    {"false", SCATTER_OFF, true}, {"true", SCATTER_ON, true}, {"no", SCATTER_OFF, true},
+    {"yes", SCATTER_ON, true},   {"0", SCATTER_OFF, true},   {"1", SCATTER_ON, true},
+    {NULL, 0, false},
+};
+
+/* Nothing here reads them. */
+static char *read_at;
+static int max_wait_ms, fallback_timeout_ms, time_limit_ms, scattering;
+static bool keeps_totals, falls_back, ignores_stored;
+
+/* ALTER ROLE and ALTER DATABASE may store any position. A login that would take it is warned, and goes without. */
+static bool check_read_at(char **value, void **extra pg_attribute_unused(), GucSource source)
+{
+    if (source == PGC_S_TEST || pg_strcasecmp(*value, "latest") == 0 || pg_strcasecmp(*value, "available") == 0)
+        return true;
+    GUC_check_errcode(ERRCODE_FEATURE_NOT_SUPPORTED);
+    GUC_check_errmsg("only the analytic endpoint can read at another position, as tidemark.read_at = '%s' asks", *value);
+    GUC_check_errhint("To get old rows back, copy them from there, or use \"tidemark rows-at\".");
+    return false;
+}
+
+static bool check_time_limit(int *value pg_attribute_unused(), void **extra pg_attribute_unused(), GucSource source)
+{
+    GUC_check_errcode(ERRCODE_CANT_CHANGE_RUNTIME_PARAM);
+    GUC_check_errmsg("tidemark.time_limit can only be stored, by ALTER ROLE, ALTER DATABASE or ALTER SYSTEM");
+    return source != PGC_S_SESSION && source != PGC_S_CLIENT;
+}
+
+static void define_time(const char *name, const char *meaning, int *ms, int default_ms, GucContext context, GucIntCheckHook check)
+{
+    DefineCustomIntVariable(name, meaning, NULL, ms, default_ms, 0, INT_MAX, context, GUC_UNIT_MS, check, NULL, NULL);
+}
+
+/* After every other setting of ours has been defined. */
+void prefix_reserve(void)
+{
+    /* A replica heeds these two, and so defines them itself. */
+    if (!channel->replica) {
+        DefineCustomStringVariable("tidemark.read_at", FOR_QUERY_NODES "Here a position or a time can only be stored, for a role or a database.",
+                                   NULL, &read_at, "latest", PGC_USERSET, 0, check_read_at, NULL, NULL);
+        define_time("tidemark.max_wait", FOR_QUERY_NODES "How long a query waits for its position.", &max_wait_ms, 5000, PGC_USERSET, NULL);
+    }
+    define_time("tidemark.fallback_timeout", FOR_QUERY_NODES "For how long the row store may answer.", &fallback_timeout_ms, 600 * 1000,
+                PGC_USERSET, NULL);
+    define_time("tidemark.time_limit", FOR_QUERY_NODES "A limit on each statement's time that a session cannot lift.", &time_limit_ms, 0,
+                PGC_SUSET, check_time_limit);
+    DefineCustomBoolVariable("tidemark.fallback", FOR_QUERY_NODES "Whether the row store answers what the engine cannot.", NULL, &falls_back, true,
+                             PGC_USERSET, 0, NULL, NULL, NULL);
+    DefineCustomBoolVariable("tidemark.keep_totals", FOR_QUERY_NODES "Whether repeated aggregates read only what changed.", NULL, &keeps_totals, true,
+                             PGC_USERSET, 0, NULL, NULL, NULL);
+    DefineCustomEnumVariable("tidemark.scatter", FOR_QUERY_NODES "Whether a large query uses all query nodes.", NULL, &scattering, SCATTER_ON,
+                             SCATTERINGS, PGC_USERSET, 0, NULL, NULL, NULL);
+    DefineCustomBoolVariable("tidemark.ignore_stored_settings", "Leaves out all that ALTER SYSTEM has stored. It takes only --set.", NULL,
+                             &ignores_stored, false, PGC_POSTMASTER, GUC_DISALLOW_IN_AUTO_FILE, NULL, NULL, NULL);
+    MarkGUCPrefixReserved("tidemark");
+}
