@@ -231,6 +231,7 @@ fn main() -> ExitCode {
             return node::worker::serve(&Vec::from_iter(pageserver::jobs()));
         }
         let runtime = tokio::runtime::Runtime::new().context("cannot start threads")?;
+        runtime.spawn(node::threads::keep_one(runtime.handle().clone()));
         let outcome = runtime.block_on(run(arguments));
         let mut runtime = Some(runtime);
         gateway::linger(&mut runtime);

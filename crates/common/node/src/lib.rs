@@ -28,6 +28,7 @@ pub mod slots;
 pub mod spares;
 pub mod sql;
 pub mod testimony;
+pub mod threads;
 pub mod vitals;
 pub mod waits;
 pub mod worker;

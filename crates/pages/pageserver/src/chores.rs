@@ -16,6 +16,19 @@ const AT_ONCE_MIN: usize = 2;
 /// A turn takes its part of this, which lets the number of turns follow the cores.
 const ALL_TURNS: u32 = 1 << 20;
 
+// A thread can lower its priority, and never raise it again.
+static YIELDING: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_current_thread()
+        .thread_name("chores")
+        .on_thread_start(|| node::cores::be_nice(NICENESS))
+        .build()
+        .expect("it has no driver that could fail")
+});
+
+pub fn keep_a_thread() {
+    tokio::spawn(node::threads::keep_one(YIELDING.handle().clone()));
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Chore {
     Queues,
@@ -67,14 +80,6 @@ pub async fn block<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, JoinError> {
     static TURNS: Turns = Turns::new();
-    // A thread can lower its priority, and never raise it again.
-    static YIELDING: LazyLock<Runtime> = LazyLock::new(|| {
-        Builder::new_current_thread()
-            .thread_name("chores")
-            .on_thread_start(|| node::cores::be_nice(NICENESS))
-            .build()
-            .expect("it has no driver that could fail")
-    });
     let runtime = Handle::current();
     let Ok(chore) = CHORE.try_get() else { return runtime.spawn_blocking(work).await };
     let work = move || {

@@ -75,6 +75,7 @@ pub async fn run(mut config: NodeConfig) -> Result<()> {
     capacity::find_bound(&mut config)?;
     let me = config.me()?;
     memory::Shares::of(&config.cluster).enforce()?;
+    chores::keep_a_thread();
     // A replica that has never published reports these too, as zeros.
     std::sync::LazyLock::force(&lake::metrics::METRICS);
     let health = Arc::new(Health::new());

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::thread::Builder;
 
 use base::Lsn;
 use pgformat::relation::{Fork, PageId, RelFile, RelFork};
@@ -58,9 +59,12 @@ pub fn blocks(
     };
     let shares = layers.chunks(layers.len().div_ceil(shard.shares.large_tasks).max(1));
     std::thread::scope(|scope| {
-        let searches: Vec<_> = shares.map(|share| scope.spawn(|| search(share))).collect();
-        for search in searches {
-            let found = search.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        let start = |share| (share, Builder::new().spawn_scoped(scope, move || search(share)));
+        for (share, thread) in Vec::from_iter(shares.map(start)) {
+            let found = match thread {
+                Ok(thread) => thread.join().unwrap_or_else(|it| std::panic::resume_unwind(it))?,
+                Err(_no_thread) => search(share)?,
+            };
             found
                 .into_iter()
                 .for_each(|(file, blocks)| *changed.entry(file).or_default() |= blocks);
