@@ -9,13 +9,19 @@ build:
 	@scripts/install-dependencies
 	cargo build --release --locked --workspace
 
+# That program alone. Each of the others has all its crates optimised again as it is linked.
+.PHONY: program
+program:
+	@scripts/install-dependencies
+	cargo build --release --locked --workspace --bin tidemark
+
 # Kestrel's job for a minute, with a failover in the middle and a verification at the end.
 demo: build
 	@scripts/demo
 
 # Leaves target/tidemark.deb.
 .PHONY: package
-package: build
+package: program
 	scripts/package target/release/tidemark
 
 # The linters, and one queue of the suite, the bugs' scripts and a minute of the promise check.
@@ -23,7 +29,7 @@ package: build
 test: lint test-docs test-queue
 
 .PHONY: test-queue
-test-queue: test-programs $(if $(IS_ROOT),build script-dependencies)
+test-queue: test-programs $(if $(IS_ROOT),program script-dependencies)
 	@TIDEMARK_SCRIPTS="ci promises" scripts/test
 
 # The suite alone. ARGS go to nextest: ARGS="--test gateway pooling".
@@ -35,8 +41,18 @@ test-suite: test-dependencies
 # SCRIPTS="open mended" is all of them, with those that CI has no time for, and takes about an hour.
 .PHONY: test-scripts
 SCRIPTS ?= ci promises
-test-scripts: build script-dependencies
+test-scripts: program script-dependencies
 	@TIDEMARK_SCRIPTS="$(SCRIPTS)" scripts/test --test scripts
+
+# The scripts that upgrade an earlier release. Those releases are built from the history, as far as this clone has it.
+.PHONY: test-earlier earlier-programs
+EARLIER = $(shell scripts/build-earlier --list)
+test-earlier: earlier-programs program script-dependencies
+	$(if $(EARLIER),RELEASES=target/releases LOGS=target/releases/logs JOBS=2 setsid --wait tests/regress/run target/release/tidemark $(EARLIER),\
+		@echo "LEFT OUT: this clone lacks the history.")
+
+earlier-programs: test-programs
+	nice -n 19 scripts/build-earlier $(EARLIER)
 
 .PHONY: test-docs
 test-docs: test-programs
@@ -51,6 +67,7 @@ test-quick: test-programs
 .PHONY: record-times
 record-times:
 	scripts/test-queue --record
+	[ ! -f target/stages/seconds.tsv ] || cp target/stages/seconds.tsv tests/stages.tsv
 
 # Writes the generated parts of docs/commands.md and docs/settings.md.
 .PHONY: reference

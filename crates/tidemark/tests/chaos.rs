@@ -142,6 +142,12 @@ mod with_probes {
         replay(11).await;
     }
 
+    /// The same faults, at a shim that is compiled otherwise.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn sessions_that_share_four_backends_on_postgresql_18() {
+        replay(18).await;
+    }
+
     /// Each alone, beside a bystander who must be served, and then two with nodes that die meanwhile.
     #[tokio::test(flavor = "multi_thread")]
     async fn large_jobs_and_hostile_clients() {

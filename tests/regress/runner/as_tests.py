@@ -2,6 +2,7 @@
 """Answers nextest as a test program does, for the scripts that TIDEMARK_SCRIPTS chooses. See scripts/test.
 
 The choice `promises` is the check of tests/promises. With --left-out it names those that cannot run here, and why.
+The scripts of the releases that TIDEMARK_EARLIER names are left to `make test-earlier`.
 """
 
 import os
@@ -9,13 +10,13 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from heads import REPOSITORY, all_scripts, chosen
-from running import lack, lack_of_root, run, tests_of
+from heads import REPOSITORY, Script, all_scripts, chosen
+from running import Test, lack, lack_of_root, run, tests_of
 
 RESULTS = REPOSITORY / "target/test-results"
 PROGRAM = Path(os.environ.get("TIDEMARK_PROGRAM") or REPOSITORY / "target/release/tidemark")
 CHECK = REPOSITORY / "tests/promises/check"
-A_MINUTE = ["--seed", "470001", "--minutes", "1", "--rate", "300", "--only", "kill", "pause", "isolate", "handover"]
+A_MINUTE = ["--seed", "470001", "--minutes", "1", "--rate", "300", "--snapshots", "--only", "kill", "pause", "isolate", "handover"]
 PROMISES = {
     "promises/judge_catches_each_corruption": ["--self-test"],
     "promises/a_minute_of_faults": [str(PROGRAM), "--out", "target/promises", *A_MINUTE],
@@ -25,12 +26,17 @@ PROMISES = {
 def main(arguments: list[str]) -> int:
     os.chdir(REPOSITORY)
     choices = os.environ["TIDEMARK_SCRIPTS"].split()
-    tests = {it.name: it for it in tests_of(chosen([choice for choice in choices if choice != "promises"]))}
+    earlier = os.environ.get("TIDEMARK_EARLIER", "").split()
+
+    def own(scripts: list[Script]) -> dict[str, Test]:
+        return {it.name: it for it in tests_of(scripts) if not any(map(it.script.needs_release, earlier))}
+
+    tests = own(chosen([choice for choice in choices if choice != "promises"]))
     lacks = {name: lack(test.script) for name, test in tests.items()}
     lacks |= dict.fromkeys(PROMISES if "promises" in choices else [], lack_of_root())
     if "--left-out" in arguments:
         if "ci" in choices:
-            lacks |= {it.name: "time (`# CI: no`)" for it in tests_of(all_scripts()) if it.name not in tests}
+            lacks |= {name: "time (`# CI: no`)" for name in own(all_scripts()) if name not in tests}
         sys.stdout.writelines(f"{name}\t{needed}\n" for name, needed in lacks.items() if needed)
         return 0
     if "--list" in arguments:

@@ -35,9 +35,12 @@ class Script:
     def name(self) -> str:
         return f"{self.path.parent.name}/{self.path.stem}"
 
+    def needs_release(self, commit: str) -> bool:
+        return self.release is not None and self.release[:7] == commit[:7]
+
     def answers_to(self, choice: str) -> bool:
         words = [*self.bugs, self.name, self.path.stem, self.path.parent.name, "open" if self.is_open else "mended"]
-        if choice.removesuffix(".sh") in words or (choice == "ci" and self.in_ci):
+        if choice.removesuffix(".sh") in words or (choice == "ci" and self.in_ci) or self.needs_release(choice):
             return True
         return Path(choice).resolve() in (self.path, self.path.parent)
 
@@ -91,6 +94,8 @@ def mistakes(scripts: list[Script]) -> Iterator[str]:
             yield f"{script.name} uses OLD, and has no line `# Needs: release COMMIT`."
         if script.is_open and not script.bugs:
             yield f"{script.name} is open, and has no line `# Bug: ID`."
+        if not script.in_ci and any(re.fullmatch(r"[LWS]\d+", bug) for bug in script.bugs):
+            yield f"{script.name} is of a loss, a wrong answer or a hole, and may not say `# CI: no`."
         for bug in script.bugs:
             if script.is_open and bug not in known:
                 yield f"{script.name}: {bug} is open, but not in {KNOWN_ISSUES}."
