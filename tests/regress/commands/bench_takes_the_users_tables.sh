@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Bug: L11
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: "An acknowledged commit is never lost". `bench` takes tables in the database postgres for its own by their names alone,
 # and for this customer those are the real names. It meets the user's `customer`, advises --reload, and that drops the table.

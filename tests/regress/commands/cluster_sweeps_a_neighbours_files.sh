@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Bug: L8
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: an acknowledged commit is never lost; a bucket that holds a cluster is refused with "give --store another prefix".
 # If that other prefix is the first cluster's plus /lake, it is accepted. The first cluster's sweep lists all below lake/, judges
@@ -11,7 +10,7 @@ export AWS_ALLOW_HTTP=true AWS_REGION=us-east-1 AWS_ENDPOINT=$(st "s['store']['e
     AWS_ACCESS_KEY_ID=$(st "s['store']['access_key']") AWS_SECRET_ACCESS_KEY=$(st "s['store']['secret_key']")
 PREFIX=${PREFIX:-lake}; second() { "$BIN" "$@" --dir "$DIR/second"; }
 trap '{ second down --now; tm down --now; } >/dev/null 2>&1; rm -rf "$DIR"' EXIT
-SECOND=$(second up --detach --store s3://tidemark/$PREFIX --port $((${PORT:-7400} + 50)) 2>"$DIR/err") || { tail -n 1 "$DIR/err"; exit 0; }
+SECOND=$(second up --detach --store s3://tidemark/$PREFIX --port $((${PORT:-7400} + 50)) 2>"$DIR/err") || { cat "$DIR/err"; grep -q "already holds a cluster" "$DIR/err" && exit 0; exit 2; }
 q "$SECOND" -c "CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n" && second checkpoint --compact >/dev/null 2>&1 && second down 2>/dev/null || exit 2
 files() { find "$DIR/c/bucket/$PREFIX" -name '*.parquet' -o -name '*.skeleton' -o -name '*.cut' | wc -l; }; before=$(files)
 q "$OLTP" -c "CREATE TABLE mine AS SELECT n FROM generate_series(1, 500000) n" || exit 2

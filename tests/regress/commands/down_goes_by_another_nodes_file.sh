@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L44
 # State: mended
-# CI: no
 # L44. L44 again: the primary's addresses are edited for the next start, another node is restarted, and `down` discards unlogged rows. CONTROL=1 restarts none.
 . "$(dirname "$0")/../lib.sh"
 up --replicas 1 --primaries 1

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L44
 # State: mended
-# CI: no
 # L44. With addresses in cluster.toml edited for the next start, `down` discards unlogged rows unasked. CONTROL=1 edits nothing.
 . "$(dirname "$0")/../lib.sh"
 up --replicas 1 --primaries 1

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: B205
 # State: mended
-# CI: no
 # Needs: release 2422e60
 # Promised: `restart` keeps sessions, and is how a running cluster is upgraded (P155, P214; limits.md, "Failovers").
 # Happens: in an upgrade from $OLD (2422e60), the old leader has no pageserver left when its turn comes. It cannot drain, and ends its

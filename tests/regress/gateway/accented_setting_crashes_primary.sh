@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W12
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # "What a role without grants does costs it its statement or its session." It sets some custom settings whose names begin with a
 # letter that is not ASCII. When the next session moves into that backend, the shim leaves PostgreSQL's table of settings out of order, has it

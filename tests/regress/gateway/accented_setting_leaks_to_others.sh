@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W12
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # "A pooled session keeps its own state, sees no other's." One session sets a few custom settings whose names begin with a letter that is
 # not ASCII. The shim fails to clear them. The next session can read them, and finds one of those values in its own app.tenant, which it had

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W28
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # "A pooled session keeps its own state, sees no other's, and gets the answers that its own backend would give." When a session moves in,
 # what the last one had from its login is put back to the server's value. Once a library is loaded, that value is not found for its settings,

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Bug: B6
-# State: mended
-# CI: no
+# State: open
+# Race: it shows on a busy machine.
 . "$(dirname "$0")/../lib.sh"
 # As crowd_delays_bystanders.sh, but the bystanders have the crowd's role, have just logged in as it has, and begin with
 # the same BEGIN. Until the next statement has run they cannot be told from it, and waited for up to 5 s.

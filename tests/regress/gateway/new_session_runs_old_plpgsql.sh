@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W11
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # "A pooled session ... gets the answers that its own backend would give." In PostgreSQL a new connection compiles
 # PL/pgSQL afresh, which is why applications reconnect after a migration. A new pooled session is handed what sessions

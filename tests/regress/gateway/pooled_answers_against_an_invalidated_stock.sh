@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W34
 # State: mended
-# CI: no
 export TIDEMARK_POSTGRES=15 # The stock server is of that version.
 . "$(dirname "$0")/../lib.sh"
 # W34 and W55. Each conversation is held on stock PostgreSQL, on stock while another database overflows the queue of invalidations before the last step,

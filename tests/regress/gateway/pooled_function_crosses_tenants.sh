@@ -1,6 +1,5 @@
 #!/bin/bash
 # State: mended
-# CI: no
 # A schema for each tenant, and one PL/pgSQL function for all. Its variable keeps the first tenant's type.
 . "$(dirname "$0")/../lib/base.sh"; up --own-backends "${OWN:-0}"
 q "$OLTP" <<'SQL'

@@ -1,6 +1,5 @@
 #!/bin/bash
 # State: mended
-# CI: no
 # Each session serves one tenant, named by SET LOCAL and read through an IMMUTABLE function.
 # With backends of their own, all get their own rows. (Any session past the 32nd is pooled.)
 . "$(dirname "$0")/../lib/base.sh"; up --own-backends "${OWN:-0}"; role

@@ -1,6 +1,5 @@
 #!/bin/bash
 # State: mended
-# CI: no
 # Sessions that set nothing run a prepared statement whose plan was made under other sessions' settings.
 . "$(dirname "$0")/../lib/base.sh"; up --own-backends "${OWN:-0}"
 session() { echo "$1 PREPARE third AS SELECT (1 / 3.0)::float8::text;"

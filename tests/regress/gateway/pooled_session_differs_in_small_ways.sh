@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W29
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # "A pooled session keeps its own state, sees no other's, and gets the answers that its own backend would give." Each conversation is held
 # with a backend of its own, and then through the pool while other sessions use it between the steps. A role is carried by its name, settings are

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W34
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # More of W34. As pooled_session_still_differs.sh: each conversation is held with the primary itself, and then through the pool
 # while other sessions use it between the steps.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W34
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # A pooled session "gets the answers that its own backend would give". These are the answers that docs/limits.md listed as different. Each
 # conversation is held with the primary itself, and then through the pool while other sessions use it between the steps.

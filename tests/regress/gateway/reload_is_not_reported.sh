@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W14
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # "A pooled session ... gets the answers that its own backend would give." Drivers read dates and quote strings by what ParameterStatus
 # tells them. After a reload only the first session in each backend is told; the others have the new values and go by the old. So

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S3
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # docs/security.md, "Throwing a user out": change the password, terminate the role's backends, and its pooled
 # sessions end at their next statement. But a session whose client does not read its result still counts as having

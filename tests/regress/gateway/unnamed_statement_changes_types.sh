@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W13
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # "A pooled session ... gets the answers that its own backend would give." Some drivers describe the unnamed statement in one
 # round trip and bind it in the next. The gateway parses it again in the next backend and tells nobody that its types have changed,

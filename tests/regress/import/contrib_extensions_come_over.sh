@@ -7,7 +7,11 @@
 # FROM and TO are the versions of PostgreSQL. STEPS="0 1 2 ..." takes each extension's later versions too. `reader` may only read.
 . "$(dirname "$0")/../lib.sh"; . "$(dirname "$0")/../lib/moving.sh"
 stock "${FROM:-15}"; up --query-nodes 0 --postgres "${TO:-15}"
-OFFERED=$(q "$OLTP" -c "SELECT array_agg(name) FROM pg_available_extensions WHERE name !~ '^(address_|adminpack|pg_walinspect|plp|plt|postgis|tidemark)|_pl'") || exit 2
+# PostgreSQL's own, and rum. Whatever else the machine has is left alone.
+WANTED="amcheck autoinc bloom btree_gin btree_gist citext cube dblink dict_int dict_xsyn earthdistance file_fdw fuzzystrmatch hstore insert_username intagg
+    intarray isn lo ltree moddatetime old_snapshot pageinspect pg_buffercache pg_freespacemap pg_prewarm pg_stat_statements pg_surgery pg_trgm pg_visibility
+    pgcrypto pgrowlocks pgstattuple postgres_fdw refint rum seg sslinfo tablefunc tcn tsm_system_rows tsm_system_time unaccent uuid-ossp xml2"
+OFFERED=$(q "$OLTP" -c "SELECT array_agg(name) FROM pg_available_extensions WHERE name = ANY (regexp_split_to_array('$WANTED', '\s+'))") || exit 2
 # install DATABASE STEP: each extension in its version of that number.
 install() { q "$SOURCE/postgres" -c "CREATE DATABASE $1" && q "$SOURCE/$1" <<SQL || exit 2
 SET client_min_messages = error;

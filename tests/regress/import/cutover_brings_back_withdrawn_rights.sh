@@ -16,6 +16,6 @@ stale() { for who in leaver leaked guest admin; do [ "$(ask "postgresql://$1_$wh
     [ "$(ask $COPY/$1 "SHOW timezone")" = Asia/Tokyo ] || echo "the time zone is the old one"; }
 make control; change control; follow control && tm cutover $SOURCE/control >/dev/null 2>&1 && [ -z "$(stale control)" ] || exit 2
 make shop; follow shop || exit 2; change shop
-tm cutover $SOURCE/shop || exit 0
+is_refused_with "these differ between the source and the cluster.* shop_" tm cutover $SOURCE/shop && exit 0
 got=$(stale shop); [ -z "$got" ] || bad $got
 exit $FAILED

@@ -17,7 +17,7 @@ make control; change control
 follow control || { grep -qw job "$DIR/follow.log" && exit 0; exit 2; }
 tm cutover $SOURCE/control >/dev/null 2>&1 && [ "$(ask $COPY/control "TABLE job" "TABLE total")" = "1 1" ] || exit 2
 make shop; follow shop || exit 2; change shop
-tm cutover $SOURCE/shop >"$DIR/told" 2>&1; cat "$DIR/told"; grep -q '^Writers may now' "$DIR/told" || exit 0
+tm cutover $SOURCE/shop >"$DIR/told" 2>&1; cat "$DIR/told"; grep -q '^Writers may now' "$DIR/told" || { grep -qwE 'job|total' "$DIR/told" && exit 0; exit 2; }
 [ "$(ask $COPY/shop "TABLE job")" = 1 ] || grep -qw job "$DIR/told" || bad "the committed row of job is not in the copy, and cutover did not name it"
 [ "$(ask $COPY/shop "TABLE total")" = 1 ] || grep -qw total "$DIR/told" || bad "the materialized view is old, and cutover did not name it"
 exit $FAILED

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W42
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"; up
 # `import` builds an index under no role's settings. If its function depends on one of the role that writes, the copy
 # gives that role other rows than the source does, and the import succeeds.

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Bug: W27
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: `import` "copies one moment" and "checks the copy", and it ends with "The database ... equals its source".
 # A materialized view is computed anew. A database that exists (always so if the source's is called postgres) keeps its

@@ -21,7 +21,7 @@ q $SOURCE/shop -c "CREATE TABLE big AS SELECT n, md5(n::text) FROM generate_seri
 "$BIN" import $SOURCE/shop --jobs 1 --dir "$DIR/c" >"$DIR/out" 2>&1 & import=$!
 until grep -q "Copying the rows" "$DIR/out"; do kill -0 $import || { cat "$DIR/out"; exit 2; }; sleep 0.01; done
 q $SOURCE/shop -c "ALTER TABLE small ADD note text" 2>/dev/null &
-for _ in $(seq 75); do kill -0 $import 2>/dev/null || { cat "$DIR/out"; exit 0; }; sleep 1; done
+for _ in $(seq 75); do kill -0 $import 2>/dev/null || { cat "$DIR/out"; wait $import || grep -q "could not obtain lock on relation" "$DIR/out" || exit 2; exit 0; }; sleep 1; done
 bad "the import has not ended after 75 s. The source's sessions:"
 q $SOURCE/shop -c "SELECT pid, state, wait_event, pg_blocking_pids(pid), date_trunc('second', now() - query_start), left(query, 50)
                    FROM pg_stat_activity WHERE datname = 'shop' AND pid <> pg_backend_pid()"

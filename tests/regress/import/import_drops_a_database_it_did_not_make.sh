@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Bug: L7
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: an acknowledged commit is never lost; a failed import drops only "a database that it made".
 # `import` notes the name as its own before it creates the database, and long after it looked whether that exists: the dump of

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W75
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # import multiplies the schema's money constants by 100 if the source database has lc_monetary = fr_CA. CONTROL=1 uses en_CA.
 L=fr_CA; [ -z "${CONTROL:-}" ] || L=en_CA

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Bug: S2
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: "Logins and privileges are PostgreSQL's", and `import` leaves the roles that the cluster has as they are.
 # It leaves them out of pg_dumpall's script line by line. A setting whose value has line breaks loses only its first

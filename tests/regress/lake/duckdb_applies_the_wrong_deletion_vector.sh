@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W1
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # docs/promises.md: "Outside readers of the Iceberg tables see the same rows"; docs/iceberg.md shows DuckDB. A cut puts all of a
 # table's deletion vectors in one Puffin file. When the first is longer than the rest of that file, DuckDB 1.5.5 with its default

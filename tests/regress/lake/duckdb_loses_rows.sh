@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W1
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # P39: "Outside readers of the Iceberg tables see the same rows" (docs/promises.md), and DuckDB is the first that docs/iceberg.md names.
 # A cut puts the deletion vectors of several data files in one Puffin file. When a large vector is followed by a small one, DuckDB 1.5.5

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W16
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # docs/iceberg.md: a table's rows "are those of `tidemark rows-at`" at its snapshot's tidemark.lsn, and a held-back one is
 # "served as it last was". The catalog takes the name from the newest cut and the rows from an older one. So after the usual

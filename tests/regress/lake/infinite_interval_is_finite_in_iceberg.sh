@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W76
 # State: mended
-# CI: no
 BUGS=$(dirname "$0")/..
 . "$BUGS/lib.sh"; . "$BUGS/lib/compare.sh"
 # Promised: another engine gets PostgreSQL's rows or an error. On 18, an infinite interval is written to Iceberg as a finite one.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W68
 # State: mended
-# CI: no
 # W68. Equal jsonb, range, composite and network values have different texts, and are served under their own names. An error is right.
 . "$(dirname "$0")/../lib.sh"
 up

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W18
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # README: "never another answer"; docs/promises.md: "Outside readers of the Iceberg tables see the same rows". A value that
 # Iceberg's type cannot hold is served as NULL, with its text in another column. docs/iceberg.md says so, but a query that does not

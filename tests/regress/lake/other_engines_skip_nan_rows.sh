@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W19
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # docs/promises.md: "Outside readers of the Iceberg tables see the same rows", and docs/iceberg.md lists no exception for floats.
 # But each file's footer has a minimum and a maximum that pass over NaN. Both engines then skip the row group, and a filter

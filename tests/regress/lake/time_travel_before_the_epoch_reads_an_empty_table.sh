@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W20
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # What is left of W20. DuckDB takes a table to be empty before its first snapshot, and the one that makes time travel fail is dated 1970.
 # So an earlier time reads as no rows, with no error, where every later time before the last cut is refused. An error would be right.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W20
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # README: "PostgreSQL's answer or a clear error, never another answer". docs/limits.md says that the catalog has "no time travel",
 # but that is no refusal: a table's metadata lists only the newest snapshot, so DuckDB takes the table to have been EMPTY at every

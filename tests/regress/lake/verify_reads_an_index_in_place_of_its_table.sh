@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: verify compares the rows. Here the table's pages are gone, and an index has all its columns.
 up --retention 5s --cut-interval 1s --lake-grace 5s

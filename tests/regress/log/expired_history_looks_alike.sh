@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L16
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # "Two histories never mix." As histories_without_a_commit_look_alike, but the safekeepers have trimmed the last commit, the other history has
 # outlived its retention, and the pageserver's disk is empty. Right: the row is 'new', or the status names the other history.

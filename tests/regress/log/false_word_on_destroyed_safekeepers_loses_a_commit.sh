@@ -7,7 +7,7 @@ begin; crash store-1; ask "INSERT INTO t VALUES ('b')" && tm down --now 2>/dev/n
 mv "$DIR/c/nodes" "$DIR/elsewhere"; mkdir "$DIR/c/nodes"; tm node start store-1 2>/dev/null || exit 2
 restore() { "$BIN" --dir "$DIR/none" restore --config "$DIR/c/config/store-1.toml" "$@"; }
 restore --dry-run && exit 2
-restore --destroyed safekeeper-1,safekeeper-2,safekeeper-3 2>"$DIR/said" || exit 0
+restore --destroyed safekeeper-1,safekeeper-2,safekeeper-3 2>"$DIR/said" || { cat "$DIR/said"; exit 2; }
 tm down --now 2>/dev/null; rm -r "$DIR/c/nodes"; mv "$DIR/elsewhere" "$DIR/c/nodes"
 sed -i "s/^epoch = 0/$(grep -oE 'epoch = [0-9]+' "$DIR/said")/" "$DIR"/c/config/*.toml "$DIR/c/cluster.toml"; launch store-1 safekeeper-{1,2,3} "${REST[@]}"
 expect_b 60

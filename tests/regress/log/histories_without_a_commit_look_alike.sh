@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L2
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # "Two histories never mix." All machines go back with their memory, which is imitated by hiding the bucket's later objects from the election.
 # Both histories then write rows of one size, and neither commits before the bucket's manifest. Their fingerprints are the same, so the pageservers

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W30
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # A client whose COMMIT ends with 08007 is told "Reconnect, and check whether it did". PostgreSQL's way to check is
 # pg_xact_status of the id that it read before. But an id can leave in a reply before the log has it, so the next primary gives it

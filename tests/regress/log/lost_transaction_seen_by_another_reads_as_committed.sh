@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W30
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # W30. The id of a transaction that has logged nothing can be read by another session, and the next primary gives it
 # out again. Right: "aborted", or an error.

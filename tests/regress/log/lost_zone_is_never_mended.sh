@@ -36,9 +36,11 @@ def reboot(name):
     imprints = [it for it in map(Path.resolve, Path(f"/proc/{running[name].pid}/fd").iterdir()) if "tidemark-imprint" in it.name]
     kill(name), imprints[0].unlink(), start(name)
 
-def goes_on(what):
+def goes_on(what, seconds=25):
     """The log tells of the wait for the lost nodes, however slow the machine is."""
-    load.goes_on(what, 25)
+    began = now()
+    load.goes_on(what, seconds)
+    print(f"commits went on {what} after {now() - began:.1f} s")
     if "the election waits up to" in "".join(line for line in (DIR / "primary-2.log").open() if "safekeeper-1" in line):
         end(1, f"BAD: the election waited for the lost safekeeper {what}")
 
@@ -55,7 +57,7 @@ sh("nft", "add table ip gone; add chain ip gone in { type filter hook input prio
 kill(*ZONE)
 for name in ZONE:
     shutil.rmtree(DIR / "data" / name)
-goes_on("without the zone")
+goes_on("without the zone", 10)
 time.sleep(2)
 postgres = family(running["primary-2"].pid)
 send([pid for pid in postgres if b"checkpointer" in Path(f"/proc/{pid}/cmdline").read_bytes()], signal.SIGKILL)

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L14
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Cases: CASE=bits, CASE=files
 # The safekeeper's README: "what it has acknowledged, it has, or it knows that it has not". With `progress` gone or damaged it takes the first bad

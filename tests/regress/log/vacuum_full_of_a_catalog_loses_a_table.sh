@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L9
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # An acknowledged commit is never lost. Here a table with its committed rows vanishes, on both endpoints, and no statement fails:
 # a migration has rolled back to a savepoint and is still open while VACUUM FULL (as in "vacuumdb --full") rewrites pg_class.

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Bug: W9
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: the analytic endpoint gives PostgreSQL's answer or an error; `up` refuses a bucket that holds another cluster.
 # Only the making of a cluster checks whose bucket it is. Neither a manifest nor the lake's head names its cluster.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L23
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # promises.md: "The bucket alone brings back the database, and two histories never mix."
 # The store goes on running, and its directory becomes another history's after the uploader has looked at the manifest, and before its log arrives.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L21
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # promises.md: "The bucket alone brings back the database, and two histories never mix."
 # Under load, the store is killed again and again, and comes up for a while on another history's bucket, an older copy or an empty directory.

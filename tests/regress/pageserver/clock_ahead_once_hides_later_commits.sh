@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W17
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # promises.md: "A time reads the last instant before the next commit"; README: "PostgreSQL's answer or a clear error".
 # The primary's clock is an hour ahead for one commit, and is then put right. 100 more commits follow, each stamped

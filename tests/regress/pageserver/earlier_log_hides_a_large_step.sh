@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W17
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # W17. In an earlier version's log the primary's clock goes back by some seconds, and a snapshot lies between the two
 # comings of the time T. `read_at = T` must not leave out the commit that is stamped T in silence. Needs cc.

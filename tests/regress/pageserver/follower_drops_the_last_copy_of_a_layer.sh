@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L5
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # promises.md: "A replica keeps its pages while the image that would replace them is lost." That holds only for a table's Parquet.
 # The bucket loses a new index's layers before the follower has fetched them. The follower logs that it cannot fetch them, adopts

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L20
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # promises.md: "The bucket alone brings back the database, and two histories never mix."
 # The store comes up on the bucket of another history, which is shorter and has the same generation. The idle uploader does not notice,

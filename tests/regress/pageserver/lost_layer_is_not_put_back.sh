@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L4
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # runbook.md: "If a pageserver still has those pages on its disk, it writes them again by itself, so do not empty the
 # pageservers' directories until `tidemark verify` passes." For a layer under pages/ nobody notices the loss, and nobody
@@ -16,7 +15,8 @@ echo "copies on the pageservers' disks: $(find "$DIR"/c/nodes/pageserver-* -name
 [ -n "${CONTROL:-}" ] || { rm "$LOST" && echo "the bucket loses ${LOST#"$BUCKET"/}"; } || exit 2
 for _ in $(seq 40); do q "$OLTP" -c "INSERT INTO t SELECT max(id) + 1 FROM t"; sleep 1; done
 tm checkpoint --compact >/dev/null 2>&1; echo "checkpoint --compact: status $?"
-tm verify >/dev/null 2>&1 && [ -z "$(problems)" ] || { echo "the loss is reported, so the directories are kept: $(problems)"; exit 0; }
+# If the loss is reported, the directories are kept.
+said=$(tm verify 2>&1 >/dev/null) && said=$(problems) && [ -z "$said" ] || { echo "$said"; [[ $said == *"${LOST##*/}"* ]] && exit 0; exit 2; }
 echo "verify passes, and no node reports a problem"
 tm down >/dev/null 2>&1; rm -r "$DIR"/c/nodes/{pageserver,primary,query}-*
 if timeout 30 "$BIN" up --detach --dir "$DIR/c" >/dev/null 2>"$DIR/err"; then

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L19
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # runbook.md: a lost manifest is written again by a pageserver "that has its directory. If none has, put its last version back".
 # The nodes and the manifest are lost. A pageserver is started on a snapshot of its disk whose log has expired, writes its old manifest,

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L2
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # "Only one primary's history exists", and a node with an old disk catches up before it votes or answers. The machines come back
 # from one snapshot, while the bucket (which is elsewhere) holds later commits, as log, layers and a cut. Nobody asks it. The
@@ -19,7 +18,7 @@ saved=$(rows "$OLTP"); echo "acknowledged, and in the bucket: $saved"
 tm down >/dev/null 2>&1; [ -n "${CONTROL:-}" ] && snapshot
 rm -rf "$DIR/c/nodes"; mv "$DIR/snapshot" "$DIR/c/nodes"
 
-if ! timeout 90 "$BIN" up --detach --dir "$DIR/c" >/dev/null 2>"$DIR/up.err"; then echo "it refuses to start: $(tail -n 1 "$DIR/up.err")"; exit 0; fi
+is_refused_with "rolled back" timeout 90 "$BIN" up --detach --dir "$DIR/c" && exit 0
 echo "started on the old disks; status says: $(tm status | tail -n 1)"
 now=$(rows "$OLTP"); echo "row store: $now"
 [ "$now" = "$saved" ] || bad "commits that the bucket holds are lost"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L23
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # promises.md: "The bucket alone brings back the database, and two histories never mix."
 # As bucket_is_exchanged_under_a_deletion.sh, with a store outside the cluster, for which another cluster's stands in.

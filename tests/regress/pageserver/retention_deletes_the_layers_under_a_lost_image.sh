@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L6
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # retention/README.md: nothing is deleted while it is still needed. A table's new image is lost, and no replica has it cached. The change
 # layers that it was made from are still in the bucket and in the manifest, but no read falls back on them. Retention then deletes them,

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Bug: W9
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: a bucket that "already holds a cluster" is refused; "The nodes wait for the next step".
 # deploying.md starts the nodes (step 3) before `deploy found` (step 4) looks at the bucket. If a layout names the --store of a cluster
@@ -21,7 +20,7 @@ data = "$DIR/data"
 "127.0.0.3" = ["safekeeper-2", "pageserver-1"]
 "127.0.0.4" = ["safekeeper-3", "pageserver-2"]
 END
-"$BIN" deploy prepare "$DIR/layout.toml" --dir "$DIR/staging" >/dev/null 2>&1 || { echo "prepare refuses"; exit 0; }
+is_refused_with "already holds a cluster" "$BIN" deploy prepare "$DIR/layout.toml" --dir "$DIR/staging" && exit 0
 nodes=; trap 'kill -9 $nodes 2>/dev/null; tm down --now >/dev/null 2>&1; [ -n "${KEEP:-}" ] && echo "kept $DIR" || rm -rf "$DIR"' EXIT
 for file in "$DIR"/staging/machines/*/*.toml; do name=$(basename "$file" .toml); mkdir "$DIR/data/$name"
     "$BIN" "${name%-*}" --config "$file" >"$DIR/$name.log" 2>&1 & nodes+=" $!"; disown; done

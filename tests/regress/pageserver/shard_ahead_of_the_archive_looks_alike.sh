@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L15
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # "Two histories never mix." As histories_without_a_commit_look_alike, but in the other history only the second shard had published, and no log
 # was archived. So there is nothing to compare but the fingerprint. Right: every row is 'new', or the status names the other history.

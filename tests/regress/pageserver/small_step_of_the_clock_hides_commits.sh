@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W17
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # W17. The primary's clock is 0.9 s ahead for one commit, and is then put right. Three more commits follow, each stamped
 # before the time T. `read_at = T` leaves them out, and says nothing. Needs cc. CONTROL=1: no jump.

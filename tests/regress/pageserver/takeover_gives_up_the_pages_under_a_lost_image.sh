@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L5
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # promises.md: "A replica keeps its pages while the image that would replace them is lost." It does so only while the uploader lives.
 # The bucket loses a new image of a table, and the uploader's machine dies. The follower has every page and serves them. Seconds later it

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Bug: L12
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # L12. `handover --discard-unlogged` waits for the pageservers, and is given up. A safekeeper that stood still passes
 # its request on later, and the leader discards rows that were written since. CONTROL=1: no safekeeper stands still.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W10
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # "A sequence does not repeat a value that a client has seen", and "a handover loses nothing". ALTER TABLE ... SET LOGGED (the usual
 # end of a bulk load) and ALTER SEQUENCE ... START WITH log the sequence's page with a count of values that are "logged ahead" and are

@@ -36,7 +36,7 @@ SQL
     q "$(at $1_copy)" -c "INSERT INTO booking SELECT generate_series(1001, 2000)" || exit 2
 }
 make_and_copy control '\c postgres' || exit 2
-make_and_copy shop '' || { echo "The copy was refused, which loses nothing."; exit 0; }
+is_refused_with "ERROR: .*(template|source) database" make_and_copy shop '' && exit 0
 count() { timeout 40 psql -XqAt "$(at $1)" -c "SELECT count(*) FROM booking" 2>&1; }
 [ "$(count shop_copy)" = 2000 ] || exit 2
 tm handover >/dev/null 2>&1 || exit 2

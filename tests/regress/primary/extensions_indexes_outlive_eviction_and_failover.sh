@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W33
 # State: mended
-# CI: no
 export TIDEMARK_POSTGRES=15 # The installed rum is of that version.
 . "$(dirname "$0")/../lib.sh"
 # promises.md: "An evicted page comes back right", and an extension's index "outlives a primary". A check that PASSES at a6a0212: indexes of `rum` and `bloom`

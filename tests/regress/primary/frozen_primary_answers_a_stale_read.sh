@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W31
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Cases: CASE=direct, CASE=gateway
 # promises.md: "A primary never answers a stale read, with or without the gateway", and "pausing ... a node may cost time, never a right answer".

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L10
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # "ALTER SYSTEM ... outlive[s] a primary"; only settings with which PostgreSQL cannot start are left out. But a primary whose
 # start has once failed, for any reason, drops all stored settings at its next boot, however much later and whatever they are by

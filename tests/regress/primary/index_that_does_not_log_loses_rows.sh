@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W33
 # State: mended
-# CI: no
 export TIDEMARK_POSTGRES=15 # Its C is of that version.
 . "$(dirname "$0")/../lib.sh"
 # promises.md: "An evicted page comes back right", and "A handover ... lose[s] nothing". An index type that does not log its inserts is right on stock PostgreSQL until a

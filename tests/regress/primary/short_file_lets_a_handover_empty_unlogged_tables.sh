@@ -10,6 +10,6 @@ up --postgres "${POSTGRES:-15}" --query-nodes 0
 file=$(q "$OLTP" -c "CREATE UNLOGGED TABLE t AS SELECT generate_series(1, 1000)" -c "SELECT pg_relation_filepath('t')") || exit 2
 tm handover 2>&1 | grep -q 'unlogged tables have rows' || exit 2
 (cd "$(st "[x['dir'] for x in n.values() if x['state'] == 'leading'][0]")"/pgdata-*/base/.. && truncate -s 0 "$file") || exit 2
-before=$(q "$OLTP" -c "SELECT count(*) FROM t") || exit 0
+before=$(q "$OLTP" -c "SELECT count(*) FROM t" 2>&1) || { echo "$before"; [[ $before == *"could not read block"* ]] && exit 0; exit 2; }
 tm handover >/dev/null 2>&1 && bad "the handover did not refuse: $before rows before it, $(q "$OLTP" -c "SELECT count(*) FROM t") after"
 exit $FAILED

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Bug: L12
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # L12. A service manager stops a node with SIGTERM, which is as planned as `node stop`. PostgreSQL keeps
 # unlogged tables over that. Passes if the rows stay, also because the leader does not stop.

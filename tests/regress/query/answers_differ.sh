@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W25 W26 B17
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Cases: STATEMENTS=wrong_answers.sql, STATEMENTS=documented_differences.sql, STATEMENTS=missing_errors.sql, STATEMENTS=needless_failures.sql
 # Promised: "PostgreSQL 15's answer or a clear error, never another answer. That covers column names, result types ... and error codes".

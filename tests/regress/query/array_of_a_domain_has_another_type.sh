@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W26
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: PostgreSQL's answer or a clear error. An array that a query makes of a domain's values is described as an array of the base type.
 . "$(dirname "$0")/../lib/compare.sh"; up

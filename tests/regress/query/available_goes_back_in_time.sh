@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W32
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # INTERFACE.md: `available` is "the newest position that the node has". A statement that names a table which is taking in a large change
 # silently reads all its tables at an older position, so one session sees a committed row, and then sees it gone.

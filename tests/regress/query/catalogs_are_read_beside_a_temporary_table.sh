@@ -83,7 +83,7 @@ SEQUENCES="SELECT relname FROM pg_class WHERE relkind = 'S' ORDER BY 1;"
 MUST_ANSWER=1 same "CREATE TEMP TABLE work (id int PRIMARY KEY); $SEQUENCES"
 each <<SQL
 CREATE TEMP TABLE work (id int GENERATED ALWAYS AS IDENTITY (SEQUENCE NAME own)); $SEQUENCES
-CREATE TEMP TABLE work_id_seq (); CREATE TEMP TABLE work (id serial); DROP TABLE work_id_seq; $SEQUENCES
+CREATE TEMP TABLE work_id_seq (n int); CREATE TEMP TABLE work (id serial); DROP TABLE work_id_seq; $SEQUENCES
 CREATE TEMP TABLE $(printf 'w%.0s' {1..63}) (id serial); $SEQUENCES
 SQL
 exit $FAILED

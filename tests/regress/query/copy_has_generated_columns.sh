@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W23
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: PostgreSQL's answer, for "COPY ... TO STDOUT as text, CSV or binary" (docs/sql.md). PostgreSQL leaves generated columns
 # out of a table's COPY, so that it can be loaded again. The analytic endpoint puts them in, which shifts all later fields.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W5
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: PostgreSQL's answer. count(DISTINCT x) is answered from the planner's statistics, without running the query,
 # wherever x can have only one value: after "x = constant" above a subquery, or for a constant column of a subquery or a view.

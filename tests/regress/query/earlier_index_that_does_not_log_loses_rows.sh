@@ -30,7 +30,7 @@ q "$OLTP" -c "CREATE EXTENSION bloom; CREATE FUNCTION quiet(internal) RETURNS in
     CREATE ACCESS METHOD quiet TYPE INDEX HANDLER quiet; CREATE OPERATOR CLASS quiet DEFAULT FOR TYPE int USING quiet AS OPERATOR 1 =, FUNCTION 1 hashint4(int)" || exit 2
 for it in bloom quiet; do q "$OLTP" -c "CREATE TABLE $it (a) AS VALUES (7), (8); CREATE INDEX ON $it USING $it (a); DELETE FROM $it WHERE a + 0 = 8" -c "VACUUM (INDEX_CLEANUP ON) $it" || exit 2; done
 tm down >/dev/null 2>&1 || exit 2; BIN=$NEW; up
-q "$OLTP" -c "INSERT INTO bloom VALUES (7)" || exit 2; q "$OLTP" -c "INSERT INTO quiet VALUES (7)" || exit 0
+q "$OLTP" -c "INSERT INTO bloom VALUES (7)" || exit 2; is_refused_with "ERROR: .*quiet" q "$OLTP" -c "INSERT INTO quiet VALUES (7)" && exit 0
 found() { ask "$OLTP" "SET enable_seqscan = off" "SELECT count(*) FROM $1 WHERE a = 7"; }
 tm handover >/dev/null 2>&1 && [ "$(found bloom)" = 2 ] || exit 2
 [ "$(found quiet)" != 1 ] || problems | grep quiet || bad "the index finds 1 row of 2, and the status does not name it"

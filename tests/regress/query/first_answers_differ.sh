@@ -1,6 +1,5 @@
 #!/bin/bash
 # State: mended
-# CI: no
 # Each line of wrong_answers.sql must get PostgreSQL's answer on the analytic endpoint, or 0A000.
 # With STATEMENTS=needless_failures.sql, each must get the answer, within 10 s.
 . "$(dirname "$0")/../lib/base.sh"; up; statements=${STATEMENTS:-wrong_answers.sql}

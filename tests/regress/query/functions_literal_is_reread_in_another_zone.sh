@@ -10,5 +10,5 @@ q "$OLTP" -c "CREATE TABLE event WITH (autovacuum_enabled = off) AS SELECT times
 ask() { q "$1" -v VERBOSITY=sqlstate -f - 2>&1 <<<"SET client_min_messages = error; SET TIME ZONE 'UTC'; SELECT this_year(); SET TIME ZONE '$2'; SELECT this_year()" | paste -sd ' '; }
 [ "$(ask "$OLTP" UTC)" = "21 21" ] && [ "$(ask "$OLAP" UTC)" = "21 21" ] || exit 2
 right=$(ask "$OLTP" Asia/Tokyo); got=$(ask "$OLAP" Asia/Tokyo)
-[[ $got == "$right" || $got == *0A000* ]] || bad "PostgreSQL [$right], analysts [$got]"
+[[ $got == "$right" || $got == "21 psql:<stdin>:1: ERROR:  0A000" ]] || bad "PostgreSQL [$right], analysts [$got]"
 exit $FAILED

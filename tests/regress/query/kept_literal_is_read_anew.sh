@@ -9,7 +9,7 @@
 mkdir "$DIR/locale"; cp -r /usr/lib/locale/C.utf8 "$DIR/locale"; localedef -i ja_JP -f UTF-8 "$DIR/locale/ja_JP.utf8" && chmod -R a+rX "$DIR/locale" || exit 2
 LOCPATH=$DIR/locale up --postgres "${VERSION:-15}"
 "$PY" - "$OLTP" "$OLAP" <<'PYTHON'
-import asyncio, sys, time, asyncpg, psycopg
+import asyncio, os, sys, time, asyncpg, psycopg
 OLTP, OLAP = sys.argv[1:]
 admin = psycopg.connect(OLTP, autocommit=True)
 admin.execute("CREATE TABLE one WITH (autovacuum_enabled = off) AS SELECT 'aa' AS words")
@@ -57,9 +57,10 @@ for steps in sessions:
             if got != right and (step[0], got) != ("!", "0A000"): wrong.append(f"{steps[:at + 1]}: PostgreSQL {right}, analysts {got}"); break
 
 # What drivers send goes on working: psycopg prepares from the sixth run on, and asyncpg at once, and again when it is told to.
-# Any vacuum may have 'now' refused (B293).
-admin.execute("ALTER SYSTEM SET autovacuum = off"); admin.execute("SELECT pg_reload_conf()")
-while admin.execute("SELECT count(*) FROM pg_stat_activity WHERE backend_type LIKE 'autovacuum%'").fetchone()[0]: time.sleep(0.1)
+# Any vacuum may have 'now' refused, which is the open B293. drivers_now_is_refused_beside_autovacuum.sh leaves it on.
+if not os.environ.get("AUTOVACUUM"):
+    admin.execute("ALTER SYSTEM SET autovacuum = off"); admin.execute("SELECT pg_reload_conf()")
+    while admin.execute("SELECT count(*) FROM pg_stat_activity WHERE backend_type LIKE 'autovacuum%'").fetchone()[0]: time.sleep(0.1)
 async def with_asyncpg(url: str, sql: str) -> list[object]:
     client, answers = await asyncpg.connect(url), []
     for zone in ["UTC", "UTC", "Asia/Tokyo"]:

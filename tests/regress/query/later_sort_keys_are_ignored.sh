@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W4
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: PostgreSQL's answer or a clear error. After GROUP BY, the first column of the select list is taken to be unique,
 # whatever it is. If the rows are already sorted by it, for a window or a LIMIT, later keys of an ORDER BY or a window are dropped.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W21
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # docs/promises.md: "`latest` includes every commit acknowledged before it began, or fails". A block that reads an old position
 # inside a savepoint, as a driver's nested transaction does, and rolls back to it, gets its setting back but not its position.

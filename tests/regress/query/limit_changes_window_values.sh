@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W7
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: PostgreSQL's answer. Under a LIMIT, the input of a window over a window is cut off too early if both look ahead:
 # the longer look-ahead is allowed for, not the two together. The last rows get other values than they have without the LIMIT.

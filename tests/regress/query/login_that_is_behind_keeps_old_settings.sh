@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W40
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # After a reload `ALTER SYSTEM` applies to new sessions at once, as a role's and a database's stored settings do in PostgreSQL.
 # The first superuser logs in to a query node that is a few seconds behind. Right: a setting that was acknowledged before holds in that session.

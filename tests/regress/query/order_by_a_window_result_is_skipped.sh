@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W6
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: PostgreSQL's answer. The result of a running or moving min, max or count is taken to be sorted already, so an
 # ORDER BY on it is left out. NULLs come at the wrong end, a moving minimum or maximum comes in reverse, and LIMIT keeps the wrong rows.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W81
 # State: mended
-# CI: no
 # W81. Promised: PostgreSQL's answer, or 0A000. An outer column that is a key of ROLLUP becomes NULL, where PostgreSQL keeps it,
 # and IN compares rows that are cast to a composite as whole values, where PostgreSQL goes field by field.
 . "$(dirname "$0")/../lib.sh"

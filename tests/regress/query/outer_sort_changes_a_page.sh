@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W2
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: PostgreSQL's answer, with "ORDER BY, LIMIT and OFFSET, also of a subquery" (docs/sql.md).
 # A sort or a window over a subquery that has OFFSET is moved into that subquery. With LIMIT the page loses OFFSET of its rows,

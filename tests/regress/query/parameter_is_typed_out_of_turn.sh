@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W45
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # W45. PostgreSQL reads a window's definition last, and so meets `$1 IS NULL` before `$1` has a type. A refusal would do.
 . "$(dirname "$0")/../lib/compare.sh"; up

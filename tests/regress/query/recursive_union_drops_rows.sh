@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W8
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: PostgreSQL's answer, for "WITH, also recursive" (docs/sql.md). With UNION and three or more columns, two rows such as
 # (1, 2, NULL) and (1, NULL, 2) have one hash. New rows that follow them in the batch are then taken for duplicates,

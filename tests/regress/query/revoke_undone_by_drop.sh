@@ -1,6 +1,5 @@
 #!/bin/bash
 # State: mended
-# CI: no
 # Privileges at a past position: a revoked grant returns when the table is replaced, and a column
 # that was dropped before the grant can be read.
 . "$(dirname "$0")/../lib/base.sh"; up; role

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W38
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # More of W38. In binary, a record has the oid of each field's type. It was not PostgreSQL's if two records of one
 # column differ only in the domain of an array's elements, or for a literal with a collation. A refusal would do.

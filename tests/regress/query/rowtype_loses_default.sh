@@ -1,6 +1,5 @@
 #!/bin/bash
 # State: mended
-# CI: no
 # An audit trigger stores OLD, of a row that is older than a column added with a default.
 . "$(dirname "$0")/../lib/base.sh"; up
 q "$OLTP" <<'SQL'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W57
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # W57. The analytic endpoint accepts BEGIN ISOLATION LEVEL SERIALIZABLE, and gives an answer that no serial order gives: PostgreSQL's
 # own example of a report on a closed batch. Every transaction here is SERIALIZABLE. Right: the report is refused (a standby says

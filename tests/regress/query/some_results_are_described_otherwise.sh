@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W35
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: PostgreSQL's answer or a clear error. The values are the same, but a result column's modifier is not.
 . "$(dirname "$0")/../lib/compare.sh"; up

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W24
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: a setting "that would change an answer is either honoured or refused" (session/settings.rs, and docs/limits.md on stored settings).
 # A database's timezone_abbreviations and quote_all_identifiers are silently ignored, so that 'EST' or 'IST' is another moment.

@@ -1,6 +1,5 @@
 #!/bin/bash
 # State: mended
-# CI: no
 # A timetz whose offset has three digits comes back from Parquet as another value.
 . "$(dirname "$0")/../lib/base.sh"; up
 q "$OLTP" -c "CREATE TABLE t AS SELECT '12:00+00'::timetz AT TIME ZONE interval '100 hours' AS x"

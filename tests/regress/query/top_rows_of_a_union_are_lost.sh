@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W3
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: PostgreSQL's answer. With ORDER BY ... LIMIT over UNION ALL, ROLLUP or partitions, where a sort key is constant in each
 # branch (a label, GROUPING(), tableoid), the branches share one cut-off that leaves that key out. Whichever runs first

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W38
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # More of W38. In binary, a record has the oid of each field's type. For a domain's value in a row with no named type, or a field
 # of a domain over an array of a domain, that was not PostgreSQL's.

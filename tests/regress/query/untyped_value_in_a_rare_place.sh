@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W45
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # The last of W45. PostgreSQL rejects each of these. A refusal would do.
 . "$(dirname "$0")/../lib/compare.sh"; up

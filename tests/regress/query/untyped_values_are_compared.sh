@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W45
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # W45. PostgreSQL fails these for want of a type, and the analytic endpoint answered. A refusal would do.
 . "$(dirname "$0")/../lib/compare.sh"; up

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W80
 # State: mended
-# CI: no
 # W80. Promised: PostgreSQL's answer, or 0A000. A view's stored query is written back as SQL that means something else.
 # Each query is right (or refused) when it is asked directly, and wrong through a view.
 . "$(dirname "$0")/../lib.sh"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W79
 # State: mended
-# CI: no
 # W79. Promised: PostgreSQL's answer. A view over unnest() of composites finds their fields by position, as they were numbered
 # when it was made. After ALTER TYPE (or ALTER TABLE, for a table's row type) it reads a neighbouring field.
 . "$(dirname "$0")/../lib.sh"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L43
 # State: mended
-# CI: no
 # L43. backup deletes what is not its own below lake/, log/, pages/ or epochs/ of its destination. CONTROL=1 uses other names.
 . "$(dirname "$0")/../lib.sh"
 INNER=$DIR/backups/lake LOG=$DIR/backups/log; [ -z "${CONTROL:-}" ] || INNER=$INNER-2 LOG=$LOG-2

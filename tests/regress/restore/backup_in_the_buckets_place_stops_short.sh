@@ -13,7 +13,7 @@ recipe() { tm down --now 2>/dev/null && rm -r "$DIR"/c/{bucket,nodes} && cp "$DI
 recipe && [ "$(q "$OLTP" -c "SELECT count(*) FROM t")" = 100 ] || exit 2
 runs=("$DIR"/backup/log/*); rm "${runs[-1]}"
 tm restore --from "$DIR/backup" --into "$DIR/unused" --dry-run >/dev/null 2>&1 && exit 2
-recipe || exit 0
+recipe || { cat "$DIR/said"; grep -q -e --accept-losses "$DIR/said" && exit 0; exit 2; }
 got=$(q "$OLTP" -c "SELECT count(*) FROM t") || exit 2
 [ "$got" = 100 ] || bad "the backup reaches $at, and the cluster has $got of its 100 rows: $(cat "$DIR/said")"
 exit $FAILED

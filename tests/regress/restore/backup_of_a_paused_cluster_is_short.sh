@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W85
 # State: mended
-# CI: no
 # W85. While the nodes but the store are paused, backup takes the cluster for stopped, and succeeds without acknowledged commits. Passes with SIGNAL=CONT.
 . "$(dirname "$0")/../lib.sh"
 up
@@ -9,8 +8,7 @@ pids=$(st "' '.join(str(p) for x in n.values() if x['role'] != 'store' for p in 
 q "$OLTP" -c "CREATE TABLE t (i int)"; tm checkpoint >/dev/null 2>&1
 q "$OLTP" -c "INSERT INTO t VALUES (1)"
 kill -"${SIGNAL:-STOP}" $pids; (sleep 15; kill -CONT $pids) &
-tm backup "$DIR/backup"; code=$?; wait
-[ $code = 0 ] || exit 0
+is_refused_with "the cluster does not answer" tm backup "$DIR/backup" && exit 0; wait
 tm down --now; rm -r "$DIR/c"; tm restore --from "$DIR/backup" --port "${PORT:-7400}" >/dev/null 2>&1; up
 [ "$(q "$OLTP" -c "SELECT count(*) FROM t")" = 1 ] || bad "backup succeeded, and lacks a commit from before it began"
 exit $FAILED

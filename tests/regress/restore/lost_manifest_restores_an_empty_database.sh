@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L3
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # promises.md: "A lost or damaged object is written again from a replica, or is an error that names it."
 # With pages/0/manifest gone, the bucket is taken for a new cluster's. `restore` reports success at the first position,

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L3
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # promises.md: "A lost or damaged object is written again from a replica, or is an error that names it."
 # An old backup of pages/ is copied over the bucket, after the log that followed it has expired. The later layers and log are still

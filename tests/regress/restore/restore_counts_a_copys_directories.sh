@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L46
 # State: mended
-# CI: no
 # L46. As restore_takes_a_copy_for_the_cluster, but the copy in ./.tidemark is from two restores ago. The restore goes on without --destroyed, and L31 is back. CONTROL=1: no copy is there.
 . "$(dirname "$0")/../lib.sh"
 mkdir "$DIR/admin"; here() { (cd "$DIR/admin" && "$BIN" "$@"); }

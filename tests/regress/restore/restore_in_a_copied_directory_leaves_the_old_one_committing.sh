@@ -14,7 +14,7 @@ mapfile -t PIDS < <(st "'\n'.join(str(it) for x in n.values() for it in x['pids'
 perl -pi -e 's/(address = .127\.0\.0\.1:)(\d+)/$1 . ($2 + 100)/e' "$DIR/new/cluster.toml"
 mv "$DIR/new/nodes" "$DIR"; new restore --dry-run 2>&1 | grep -q -e --destroyed || exit 2
 rm -rf "$DIR/new/nodes"; mv "$DIR/nodes" "$DIR/new"
-new restore || exit 0
+is_refused_with --destroyed new restore && exit 0
 bad "a restore in a copy needs no --destroyed, though all three safekeepers have their disks elsewhere"
 # The old machine comes back, and does not reach the store.
 kill -STOP "$S3_PID"; kill -CONT "${PIDS[@]}"; sleep 8

@@ -12,6 +12,6 @@ rm -r "$DIR"/c/bucket/pages/1/*/changes-* "$DIR/c/nodes" || exit 2
 tm restore 2>&1 | grep -q accept-losses || exit 2
 tm node start pageserver-2 2>/dev/null || exit 2
 for _ in {1..100}; do [ -d "$DIR/c/nodes/pageserver-2/layers" ] && break; sleep 0.1; done
-tm restore >/dev/null || exit 0
+is_refused_with --accept-losses tm restore && exit 0
 bad "restore ended the epoch without --accept-losses"
 exit $FAILED

@@ -11,7 +11,7 @@ tm checkpoint >/dev/null 2>&1 && tm down --now 2>/dev/null || exit 2
 rm "$DIR"/c/bucket/pages/1/*/changes-* && mv "$DIR/c/nodes" "$DIR/old" && mkdir -m 755 "$DIR/c/nodes" || exit 2
 tm restore 2>&1 | grep -q accept-losses || exit 2
 mv "$DIR/old/pageserver-1" "$DIR/c/nodes"
-tm restore >/dev/null || exit 0
+is_refused_with --accept-losses tm restore && exit 0
 bad "restore ended the epoch without --accept-losses"
 timeout 20 "$BIN" --dir "$DIR/c" up --detach >/dev/null && for n in {1..8}; do timeout 3 psql -XAt "$OLTP" -c "SELECT count(*) FROM t$n WHERE a = 1"; done
 exit $FAILED

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: L46
 # State: mended
-# CI: no
 # L46. `restore --config` takes a cluster that was made from a backup, in ./.tidemark, for the one that it restores. CONTROL=1: an unrelated cluster is there.
 . "$(dirname "$0")/../lib.sh"
 mkdir "$DIR/admin"; here() { (cd "$DIR/admin" && "$BIN" "$@"); }

@@ -1,16 +1,15 @@
 #!/bin/bash
 # Bug: L70
 # State: mended
-# Needs: release a6a0212
 # L33 rest. `restore --to` a time has all that took effect before it. In an older release's log it omits an ALTER SYSTEM that no commit
 # follows. That record has no stamp, so it may also refuse, and give the positions with the setting and without.
-# Control: a commit follows. OLD must name a build of a6a0212.
-. "$(dirname "$0")/../lib.sh"
-NEW=$BIN; BIN=$(realpath "${OLD:?OLD must name the older tidemark}") || exit 2
-also_stop() { "$NEW" down --now --dir "$DIR/copy"; }
+# Control: a commit follows.
+. "$(dirname "$0")/../lib.sh"; . "$HERE/lib/stored.sh"
+also_stop() { "$BIN" down --now --dir "$DIR/copy"; }
 now() { sleep 1; date -u +%FT%T.%3NZ; sleep 1; q "$OLTP" -c "INSERT INTO t VALUES (1)"; }
-up; usual=$(q "$OLTP" -c "SHOW work_mem"); q "$OLTP" -c "CREATE TABLE t (n int)" -c "ALTER SYSTEM SET work_mem = '77MB'" || exit 2
-first=$(now); second=$(now); tm down 2>/dev/null; BIN=$NEW; up; tm checkpoint >/dev/null 2>&1
+by_a6a0212() { { q "$OLTP" -c "SHOW work_mem" -c "CREATE TABLE t (n int)" -c "ALTER SYSTEM SET work_mem = '77MB'" && now && now; } >"$DIR/c/noted/values"; }
+stored by_a6a0212; { read -r usual; read -r first; read -r second; } <"$DIR/c/noted/values" || exit 2
+up; tm checkpoint >/dev/null 2>&1
 at() { tm restore --to "$1" --into "$DIR/copy" --port $((${PORT:-7400} + 100)) >&2 && q "$("$BIN" up --detach --dir "$DIR/copy" 2>/dev/null)" -c "SHOW work_mem"; also_stop 2>/dev/null; rm -rf "$DIR/copy"; }
 [ "$(at "$second")" = 77MB ] || exit 2
 got=$(at "$first" 2>"$DIR/said")

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Bug: L1
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: `restore --config` takes "any node's configuration", "refuses if most of them are up", and first saves what a
 # safekeeper that is left knows; after `safekeepers replace`, "no other node needs a restart or a new file". But it asks only

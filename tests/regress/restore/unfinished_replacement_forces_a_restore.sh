@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Bug: L1
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: a commit "is never lost while a majority survives"; interrupting any command is safe; `up` resumes the cluster.
 # `safekeepers replace` enters the newcomer in cluster.toml first, and `up` and `restore` count majorities by that file. If all

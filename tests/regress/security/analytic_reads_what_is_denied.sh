@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S6
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"; up; role
 # "Logins and privileges are PostgreSQL's, as they are now"; at an old position "a view lends its owner's privileges only where today's
 # view means the same tables and columns", and a dropped partition is read only by "its owner then and superusers" (docs/security.md).

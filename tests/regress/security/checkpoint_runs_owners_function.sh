@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S1
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"; up; role
 # "Logins and privileges are PostgreSQL's". `checkpoint --compact` logs in to the database postgres as the superuser, and calls
 # pg_current_xact_id() with no schema and no search_path of its own. That database's owner, who is no superuser, sets its search

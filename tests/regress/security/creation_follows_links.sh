@@ -11,8 +11,8 @@ as_postgres() { setpriv --reuid postgres --regid postgres --clear-groups "$@"; }
 as_postgres cat "$DIR/secret" 2>/dev/null && exit 2
 as_postgres timeout 60 bash -c 'until [ -e "$1"/tmp/tidemark-genesis-*/data/PG_VERSION ]; do sleep 0.01; done
                                 ln -s "$1/secret" "$1"/tmp/tidemark-genesis-*/data/' - "$DIR" & planting=$!
-tm up --detach --port "${PORT:-7400}" --query-nodes 0 >/dev/null; started=$?
+tm up --detach --port "${PORT:-7400}" --query-nodes 0 >/dev/null 2>"$DIR/err"; started=$?
 wait $planting || exit 2
-[ $started = 0 ] || exit 0
+[ $started = 0 ] || { cat "$DIR/err"; grep -q "cannot read secret" "$DIR/err" && exit 0; exit 2; }
 found=$(grep -rlaF -- "$secret" "$DIR/c") && bad "root's file was copied to ${found//$DIR\/}"
 exit $FAILED

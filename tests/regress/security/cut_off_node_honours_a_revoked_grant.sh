@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S10
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # promises.md: "Logins and privileges are PostgreSQL's, as they are now". A query node is cut off, and a grant is revoked. After REVOKE
 # has returned, a session at `available` goes on reading the table, for a minute. Right: any error, from the moment that REVOKE returns

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S9
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # promises.md: "Logins and privileges are PostgreSQL's, as they are now". While a query node is cut off, the superuser's password is changed
 # and the role made NOLOGIN. The old password still logs in there, and reads every table; `query.roles_age_max` does not end that.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S6
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"; up; role
 # S6. "Logins and privileges are PostgreSQL's, as they are now" (docs/security.md).
 # PostgreSQL groups integers by int4eq, and denies the query to a role that may not call that. The control calls it by its operator.

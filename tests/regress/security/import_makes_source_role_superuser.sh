@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S2
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"; up
 # `import` copies the roles as they are. It drops every LINE of pg_dumpall's script that begins like ALTER ROLE "postgres", also one
 # inside a string. A role of the source with no grant at all stores two settings for itself: the first loses its closing quote, so the

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S8
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"; up
 # docs/security.md: "No secret is written to a log, a process's arguments or its environment", but for the URL that `import` is given.
 # `import` puts the cluster's own superuser password, which it was not given, in PGPASSWORD of each psql and pg_restore that it starts.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S13
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"; up
 # `import` looks at the source's indexes once, and plans a query on each table later. An ordinary role makes one in between, whose
 # function the planner calls as the superuser. The import is held at its first table for as long as the cluster has the role `brake`.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S19
 # State: mended
-# CI: no
 # S19. While a query node is being moved, its old and new processes share one lease. CONTROL=1 starts no new one.
 . "$(dirname "$0")/../lib.sh"
 up --replicas 1 --primaries 1; role

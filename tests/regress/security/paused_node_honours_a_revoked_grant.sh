@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S11
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # P61, and security.md: "No node honours a right once the statement that withdrew it has returned". A query node's machine is paused with its
 # monotonic clocks while REVOKE waits for its lease to end. It goes on in an outage, and finds that lease still good. CONTROL=1 lets the clocks run.

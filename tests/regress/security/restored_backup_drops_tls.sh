@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S18
 # State: mended
-# CI: no
 # S18. A cluster from `restore --from` no longer insists on TLS. CONTROL=1 makes the copy with `restore --to`.
 . "$(dirname "$0")/../lib.sh"
 up --replicas 1 --primaries 1 --tls-on-loopback

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S7
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"; up --tls-on-loopback
 # "Logins and privileges are PostgreSQL's, as they are now", and --tls-on-loopback is for "a machine with users whom you do not trust".
 # `rows-at` (and `verify --at`) opens a port on loopback that docs/security.md does not list. It has no TLS, and lets in every role with

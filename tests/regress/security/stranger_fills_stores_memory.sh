@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S5
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"; up
 # "Strangers are refused; noise and floods harm no other client", and "Bytes from outside cause no panic and no unbounded allocation".
 # The local store keeps the whole body of an unsigned POST with a form in memory before it refuses it: up to 5 GB for each of the

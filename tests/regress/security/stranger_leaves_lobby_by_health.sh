@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S4
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # docs/security.md: "A connection waits in a bounded lobby until it has proved who it is", and floods harm no established client.
 # But GET /health needs no token, and any request that succeeds with an Authorization header is taken to have proved itself.

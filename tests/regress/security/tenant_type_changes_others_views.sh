@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: W15
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"; up; role
 # "The analytic endpoint gives PostgreSQL's answer or a clear error, never another answer", and a view shows only what its owner meant.
 # A role with a schema of its own names a domain "citext" and defines operators on it. They are taken for the extension's, and are

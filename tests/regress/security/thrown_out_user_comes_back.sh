@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S3
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"; up --own-backends 0 --pool-size 4
 # docs/security.md, "Throwing a user out": change the password, then terminate the role's backends, and its pooled sessions end at their
 # next statement. They do not if one more session has stopped reading in the middle of a long result: the gateway never sees that its

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Bug: S1
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # Promised: "Logins and privileges are PostgreSQL's". `tidemark usage` logs in to every database as the superuser, and calls
 # pg_relation_size(oid) with no schema and no search_path of its own. A function of that name in public fits better than PostgreSQL's,

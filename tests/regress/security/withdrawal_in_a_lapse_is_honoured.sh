@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: S12
 # State: mended
-# CI: no
 . "$(dirname "$0")/../lib.sh"
 # security.md: "No node honours a right once the statement that withdrew it has returned". REVOKE is made beside a query node that has no lease, and
 # has not reached the safekeepers when the primary freezes. The node takes its own lease, and the primary then goes on in the same term.

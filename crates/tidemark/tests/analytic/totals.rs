@@ -125,9 +125,14 @@ async fn a_repeated_aggregate_reads_only_what_has_changed() {
     assert!(totalled(0).await > 69_000.0);
     assert_eq!(totalled(0).await, 0.0);
     assert_eq!(totalled(10).await, 30.0);
-    answer(&oracle, "UPDATE t SET amount = 1 WHERE id % 1000 = 0").await;
-    // The node may have come to these 70 rows first, in either span.
-    assert!([0.0, 30.0, 140.0, 170.0].contains(&totalled(10).await));
+    testkit::wait_until("a statement to total just the 70 ended and 70 born rows", async || {
+        answer(&oracle, "UPDATE t SET amount = 1 WHERE id % 1000 = 0").await;
+        let rows = totalled(10).await;
+        // The node may have come to these rows first, in either span.
+        assert!([0.0, 30.0, 140.0, 170.0].contains(&rows), "{rows}");
+        rows == 140.0
+    })
+    .await;
     assert_eq!(counted(&reader, &since(10), "totals_moved").await, 1.0);
     assert_eq!(sorted(&reader, &since(5)).await, sorted(&oracle, &since(5)).await);
 

@@ -39,7 +39,6 @@ async fn long_readers_writers_and_builds_pin_nothing_that_others_write() {
     let subtransactions = "BEGIN; DO $$ BEGIN FOR i IN 1..100 LOOP
         BEGIN UPDATE c SET n = -n WHERE n = i; EXCEPTION WHEN others THEN END; END LOOP; END $$";
     writer.batch_execute(subtransactions).await.unwrap();
-    // They stay paused through all the steps below, so their patience begins only when those are done.
     let builds = ["ON a USING gin", "CONCURRENTLY ON b USING gin"].map(async |how| {
         let builder = cluster.connect().await;
         builder.batch_execute("SET maintenance_work_mem = '1MB'").await.unwrap();
@@ -65,12 +64,15 @@ async fn long_readers_writers_and_builds_pin_nothing_that_others_write() {
             client.batch_execute("COMMIT").await.unwrap();
         }
     };
-    tokio::select! {
-        _ = &mut builds => panic!("the builds did not pause"),
-        () = others => {}
-    }
-    admin.batch_execute("SELECT pg_advisory_unlock(1)").await.unwrap();
-    patiently("both builds to end", builds).await;
+    let all = async {
+        tokio::select! {
+            _ = &mut builds => panic!("the builds did not pause"),
+            () = others => {}
+        }
+        admin.batch_execute("SELECT pg_advisory_unlock(1)").await.unwrap();
+        builds.await;
+    };
+    patiently("all steps and both builds to end", all).await;
     for table in ["a", "b"] {
         let all = "ARRAY(SELECT generate_series(1, 30000, 100))";
         let search = format!(
