@@ -6,13 +6,18 @@
  */
 #include "replica.h"
 
+#include <sys/socket.h>
+
 #include "access/heapam_xlog.h"
 #include "access/nbtxlog.h"
 #include "access/xlogrecovery.h"
 #include "access/xlogutils.h"
+#include "libpq/libpq-be.h"
 #include "storage/bufmgr.h"
+#include "storage/ipc.h"
 #include "storage/proc.h"
 #include "storage/procarray.h"
+#include "storage/procsignal.h"
 #include "storage/standby.h"
 #include "utils/guc.h"
 #include "utils/timestamp.h"
@@ -27,8 +32,13 @@
 
 static int snapshot_time_ms;
 
-/* The newest xmin of the snapshots that have had their time. */
-static _Atomic TransactionId *overdue_xmin;
+static struct {
+    /* The newest xmin of the snapshots that have had their time. */
+    _Atomic TransactionId overdue_xmin;
+    PGPROC *_Atomic replayer;
+    /* The replay has waited out its delay for all backends to close their files, as it does to make or drop a database. */
+    _Atomic bool is_barrier_overdue;
+} *shared;
 
 static TimestampTz level_at;
 
@@ -86,45 +96,86 @@ static void cancel_up_to(TransactionId xmin, Oid database)
 
 void conflicts_prepare(XLogReaderState *reader)
 {
-    const TransactionId overdue = *overdue_xmin;
+    const TransactionId overdue = shared->overdue_xmin;
     TransactionId horizon;
 
+    if (shared->replayer == NULL)
+        shared->replayer = MyProc;
     if (TransactionIdIsValid(overdue) && TransactionIdIsNormal(horizon = horizon_of(reader)))
         cancel_up_to(TransactionIdOlder(horizon, overdue), file_of_block(XLogRecGetBlock(reader, 0)).dbNode);
     count_delay_from_now();
 }
 
+/* Whether a B-tree's record may take entries off the leaf that is its first block, and not wait for that leaf's pins. */
+static bool may_take_entries_unseen(XLogReaderState *reader)
+{
+    switch (XLogRecGetInfo(reader) & XLR_RMGR_INFO_MASK) {
+    case XLOG_BTREE_INSERT_LEAF:
+    case XLOG_BTREE_INSERT_UPPER:
+    case XLOG_BTREE_INSERT_META:
+    case XLOG_BTREE_INSERT_POST:
+    case XLOG_BTREE_DEDUP:
+    case XLOG_BTREE_NEWROOT:
+    case XLOG_BTREE_META_CLEANUP:
+    /* Its own redo waits. */
+    case XLOG_BTREE_VACUUM:
+    /* The leaf is empty by then. */
+    case XLOG_BTREE_MARK_PAGE_HALFDEAD:
+    case XLOG_BTREE_UNLINK_PAGE:
+    case XLOG_BTREE_UNLINK_PAGE_META:
+    case XLOG_BTREE_REUSE_PAGE:
+        return false;
+    case XLOG_BTREE_SPLIT_L:
+    case XLOG_BTREE_SPLIT_R:
+        return ((xl_btree_split *) XLogRecGetData(reader))->level == 0;
+    default:
+        return true;
+    }
+}
+
 /*
  * An index-only scan keeps its leaf pinned, so that no vacuum removes the rows of the entries that it has copied.
- * The primary's vacuum waits for every leaf. Redo waits only for those that change, and a split moves entries to another.
+ * The primary's vacuum waits for every leaf. Its redo waits only for those that it changes, which the entries may have left before.
  */
 void conflicts_finish(XLogReaderState *reader)
 {
-    const uint8 kind = XLogRecGetInfo(reader) & XLR_RMGR_INFO_MASK;
-    const DecodedBkpBlock *left = XLogRecGetBlock(reader, 0);
+    const DecodedBkpBlock *block = XLogRecGetBlock(reader, 0);
     Buffer leaf;
 
-    if (XLogRecGetRmid(reader) != RM_BTREE_ID || (kind != XLOG_BTREE_SPLIT_L && kind != XLOG_BTREE_SPLIT_R) ||
-        ((xl_btree_split *) XLogRecGetData(reader))->level != 0 || BufferIsLocal(left->prefetch_buffer))
+    if (XLogRecGetRmid(reader) != RM_BTREE_ID || !may_take_entries_unseen(reader) || BufferIsLocal(block->prefetch_buffer))
         return;
-    leaf = XLogReadBufferExtended(file_of_block(left), MAIN_FORKNUM, left->blkno, RBM_NORMAL, left->prefetch_buffer);
+    leaf = XLogReadBufferExtended(file_of_block(block), MAIN_FORKNUM, block->blkno, RBM_NORMAL, block->prefetch_buffer);
     LockBufferForCleanup(leaf);
     UnlockReleaseBuffer(leaf);
+}
+
+bool conflicts_barrier_awaits_me(void)
+{
+    return channel->replica && ProcSignalBarrierPending && shared->is_barrier_overdue;
 }
 
 /* Whether the replay has asked this backend to make way. */
 bool conflicts_blame_me(void)
 {
-    return channel->replica && InterruptPending && MyProc != NULL && (MyProc->recoveryConflictPending || HoldingBufferPinThatDelaysRecovery());
+    return channel->replica && InterruptPending && MyProc != NULL &&
+           (MyProc->recoveryConflictPending || HoldingBufferPinThatDelaysRecovery() || conflicts_barrier_awaits_me());
 }
 
-/* A backend whose client does not read heeds no cancel, and would stop the replay for ever. */
+/* A backend that waits for its client, other than between requests, heeds nothing but its own end. It would stop the replay for ever. */
 void conflicts_note_sleep(uint32 event)
 {
-    if (event == WAIT_EVENT_CLIENT_WRITE && conflicts_blame_me()) {
-        ProcDiePending = true;
-        SetLatch(MyLatch);
-    }
+    if (!channel->replica || wait_class_of(event) != PG_WAIT_CLIENT || MyProcPort == NULL)
+        return;
+    if (ProcSignalBarrierPending && CritSectionCount == 0 && !proc_exit_inprogress)
+        ProcessProcSignalBarrier();
+    /* If its latch is set, it has yet to look at the signal. */
+    if (!conflicts_blame_me() || ((volatile Latch *) MyLatch)->is_set)
+        return;
+    ProcDiePending = true;
+    SetLatch(MyLatch);
+    /* While it reports an error, it does not heed even that. */
+    if (InterruptHoldoffCount > 0)
+        shutdown(MyProcPort->sock, SHUT_RDWR);
 }
 
 static TransactionId xmin_of_new_snapshot(void)
@@ -138,21 +189,49 @@ static TransactionId xmin_of_new_snapshot(void)
     return snapshot.xmin;
 }
 
-/* A backend within one long call heeds no cancel, and cannot be ended alone. A boot is over sooner than the others' waits. */
-static void end_if_unheeded(bool is_anyone_cancelled, uint64 now_ms)
+/* What the backends are doing, as of one look. */
+typedef struct {
+    bool is_anyone_cancelled, is_anyone_reading;
+} Backends;
+
+/* A boot would wait for the same pages. The supervisor bounds that wait, once the pageservers have caught up. */
+static bool is_for_a_page(uint32 event, Backends backends)
+{
+    return wait_class_of(event) == PG_WAIT_IO || is_for_anothers_read(event) || (wait_class_of(event) == PG_WAIT_LWLOCK && backends.is_anyone_reading);
+}
+
+/* The waits that max_standby_streaming_delay allows. */
+static bool is_for_a_query(uint32 event)
+{
+    return wait_class_of(event) == PG_WAIT_LOCK || event == WAIT_EVENT_BUFFER_PIN || event == WAIT_EVENT_RECOVERY_CONFLICT_SNAPSHOT;
+}
+
+/*
+ * A record may work, wait for a page, and wait out the delay. Whatever else holds it up is a backend that heeds no signal, as within
+ * one long call, and that cannot be ended alone. A boot is over sooner than the others' waits.
+ */
+static void bound_wait(Backends backends, uint64 now_ms)
 {
     static XLogRecPtr stuck_at;
-    static uint64 since_ms;
-    /* PostgreSQL cancels the holder of a pin too once the delay has passed, but marks no backend for it. */
-    const bool awaits_pin = max_standby_streaming_delay >= 0 && GetStartupBufferPinWaitBufId() >= 0;
-    const uint64 limit_ms = UNHEEDED_MS_MAX + (is_anyone_cancelled ? 0 : (uint64) max_standby_streaming_delay);
+    static uint64 stuck_since_ms, excused_at_ms;
+    PGPROC *const replayer = shared->replayer;
+    /* A wait for a pin is many sleeps. */
+    const uint32 event = replayer == NULL ? 0 : GetStartupBufferPinWaitBufId() >= 0 ? WAIT_EVENT_BUFFER_PIN : ((volatile PGPROC *) replayer)->wait_event_info;
+    bool is_within_delay;
 
-    if (!(is_anyone_cancelled || awaits_pin) || channel->replayed != stuck_at || replay_under_way() <= stuck_at) {
+    if (channel->replayed != stuck_at || replay_under_way() <= stuck_at) {
         stuck_at = channel->replayed;
-        since_ms = now_ms;
-    } else if (now_ms - since_ms > limit_ms) {
-        end_incarnation("a query is in the way of the replay, and heeds no cancel");
+        stuck_since_ms = excused_at_ms = now_ms;
     }
+    is_within_delay = max_standby_streaming_delay < 0 || now_ms - stuck_since_ms <= (uint64) max_standby_streaming_delay;
+    shared->is_barrier_overdue = event == WAIT_EVENT_PROC_SIGNAL_BARRIER && (!is_within_delay || now_ms - stuck_since_ms > UNHEEDED_MS_MAX / 4);
+    /* PostgreSQL cancels the holders of a pin only once. Woken, it cancels those that have come since. */
+    if (event == WAIT_EVENT_BUFFER_PIN && !is_within_delay)
+        SetLatch(&replayer->procLatch);
+    if (is_for_a_page(event, backends) || (!backends.is_anyone_cancelled && (event == 0 || (is_for_a_query(event) && is_within_delay))))
+        excused_at_ms = now_ms;
+    if (now_ms - excused_at_ms > UNHEEDED_MS_MAX)
+        end_incarnation("a query is in the way of the replay, and heeds no cancel");
 }
 
 /* For the unpinner. A snapshot that is taken during this look is no older than the unpinner's own. */
@@ -166,7 +245,7 @@ void conflicts_watch(void)
     const uint64 now_ms = now_ns(CLOCK_MONOTONIC) / 1000000;
     const XLogRecPtr position = channel->replayed;
     TransactionId needed = xmin_of_new_snapshot(), overdue = InvalidTransactionId;
-    bool is_anyone_cancelled = false;
+    Backends backends = {0};
 
     seen = seen ?: palloc0(MaxBackends * sizeof(*seen));
     for (int number = 0; number < MaxBackends; number++) {
@@ -174,7 +253,8 @@ void conflicts_watch(void)
         const TransactionId xmin = process->xmin;
         int64 age_ms;
 
-        is_anyone_cancelled |= process->recoveryConflictPending && local_transaction_of(process) != InvalidLocalTransactionId;
+        backends.is_anyone_cancelled |= process->recoveryConflictPending && local_transaction_of(process) != InvalidLocalTransactionId;
+        backends.is_anyone_reading |= process->wait_event_info == WAIT_EVENT_DATA_FILE_READ;
         if (seen[number].xmin != xmin || seen[number].transaction != local_transaction_of(process))
             seen[number] = (__typeof__(*seen)) {xmin, local_transaction_of(process), now_ms};
         if (!TransactionIdIsValid(xmin))
@@ -184,8 +264,8 @@ void conflicts_watch(void)
         else if (max_standby_streaming_delay >= 0 && age_ms >= max_standby_streaming_delay && TransactionIdFollows(xmin, overdue))
             overdue = xmin;
     }
-    end_if_unheeded(is_anyone_cancelled, now_ms);
-    *overdue_xmin = overdue;
+    bound_wait(backends, now_ms);
+    shared->overdue_xmin = overdue;
     channel->replicas_xmin = needed;
     channel->replicas_xmin_at = position;
 }
@@ -196,5 +276,5 @@ void conflicts_init(void)
     DefineCustomIntVariable("tidemark.replica_snapshot_time", "For how long the primary keeps dead rows for a query on a read replica.", NULL,
                             &snapshot_time_ms, 1000, 0, INT_MAX, PGC_SIGHUP, GUC_UNIT_MS, NULL, NULL, NULL);
     if (channel->replica)
-        overdue_xmin = map_zeros(sizeof(*overdue_xmin));
+        shared = map_zeros(sizeof(*shared));
 }

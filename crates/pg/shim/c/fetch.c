@@ -90,7 +90,10 @@ static void heed_cancel(void)
 
     if (!QueryCancelPending && !ProcDiePending && !TransactionTimeoutPending && !conflicts_blame_me())
         return;
-    if (QueryCancelHoldoffCount > 0 || InterruptHoldoffCount > own_holds)
+    /* Any read may fail. So one that holds a replica's replay up does, if it cannot take the interrupt here. */
+    if (CritSectionCount == postponed.is_needed && (conflicts_barrier_awaits_me() || (holds > own_holds && conflicts_blame_me())))
+        give_up(ERROR, ERRCODE_T_R_SERIALIZATION_FAILURE, "canceling statement due to conflict with recovery");
+    if (QueryCancelHoldoffCount > 0 || holds > own_holds)
         return;
     /* An interrupt that ends the statement raises its own error first. Beside a conflict, any other brings it here too. */
     if (postponed.is_needed)

@@ -151,6 +151,7 @@ static void redo(XLogReaderState *reader)
     reader->record->header.xl_info &= ~XLR_CHECK_CONSISTENCY;
     atomic_store_explicit(&shared->under_way, reader->EndRecPtr, memory_order_release);
     conflicts_prepare(reader);
+    indexonly_note_record(reader);
     skips_choose(reader);
     is_copying = manager == RM_DBASE_ID;
     records_redo(reader, stock_redo[manager]);
@@ -164,6 +165,7 @@ void replay_init(void)
 {
     conflicts_init();
     feedback_init();
+    indexonly_init();
     if (!channel->replica)
         return;
     shared = map_zeros(sizeof(*shared));

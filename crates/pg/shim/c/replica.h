@@ -35,9 +35,14 @@ void conflicts_init(void);
 void conflicts_note_level(void);
 void conflicts_prepare(XLogReaderState *reader);
 void conflicts_finish(XLogReaderState *reader);
+bool conflicts_barrier_awaits_me(void);
 bool conflicts_blame_me(void);
 void conflicts_note_sleep(uint32 event);
 void conflicts_watch(void);
+
+/* indexonly.c */
+void indexonly_init(void);
+void indexonly_note_record(XLogReaderState *reader);
 
 /* feedback.c */
 void feedback_init(void);

@@ -73,6 +73,11 @@ static inline int fail(int error)
     return -1;
 }
 
+static inline uint32 wait_class_of(uint32 event)
+{
+    return event & 0xFF000000;
+}
+
 #define NS_PER_SECOND UINT64CONST(1000000000)
 
 static inline uint64 now_ns(clockid_t clock)

@@ -79,6 +79,7 @@
 #else
 
 #define TransactionTimeoutPending false
+#define WAIT_EVENT_BUFFER_PIN PG_WAIT_BUFFER_PIN
 #define RELFILE_MAP_HEADER "utils/relfilenodemap.h"
 #define file_of_block(block) ((block)->rnode)
 #define name_buffer(tag, file, fork, block) INIT_BUFFERTAG(*(tag), file, fork, block)

@@ -57,7 +57,7 @@ int sem_wait(sem_t *semaphore)
 /* How long the wait that is beginning may last before the backend counts as parked. Negative for ever. */
 static int patience_ms(uint32 event)
 {
-    switch (event & 0xFF000000) {
+    switch (wait_class_of(event)) {
     case PG_WAIT_CLIENT:
         /* Between requests, the gateway knows of that by itself. */
         return event == WAIT_EVENT_CLIENT_READ && exchange_is_mid_request() ? PARKED_AFTER_MS : -1;
@@ -89,7 +89,7 @@ static int count_waiters(void)
 /* Where others wait for the same lock or page, the next request may well join them, and each that does slows all. */
 static bool is_in_a_queue(uint32 event)
 {
-    if ((event & 0xFF000000) != PG_WAIT_LOCK)
+    if (wait_class_of(event) != PG_WAIT_LOCK)
         return is_for_anothers_read(event);
     return event == (PG_WAIT_LOCK | LOCKTAG_TUPLE) || lock_sleeps > 1 || count_waiters() != 1;
 }
@@ -121,7 +121,7 @@ int epoll_wait(int set, struct epoll_event *events, int room, int timeout_ms)
     has_waited_for_a_row |= is_for_a_row;
     withdrawals_note_sleep(event);
     conflicts_note_sleep(event);
-    note_sleeps((event & 0xFF000000) == PG_WAIT_LOCK);
+    note_sleeps(wait_class_of(event) == PG_WAIT_LOCK);
     if (patience >= 0 && timeout_ms != 0)
         (is_in_a_queue(event) ? placement_note_sleep : frames_lend_turn)();
     while (patience >= 0 && (timeout_ms < 0 || timeout_ms > patience)) {
