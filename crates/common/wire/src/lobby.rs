@@ -2,22 +2,28 @@
 //!
 //! The lobby is bounded, and when it is full the one that has waited longest is thrown out. So
 //! strangers who connect and say nothing can neither use up descriptors nor keep others out.
+//! A crowd of honest clients queues in it, before the work of their logins begins.
 
-use std::collections::BTreeMap;
+mod places;
+
 use std::fmt::Display;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use prometheus::{IntCounter, IntGauge, IntGaugeVec, register_int_counter, register_int_gauge_vec};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
+
+use self::places::{Places, Signals};
 
 const VISITORS_MAX: usize = 1024;
 const STAY_MIN: Duration = Duration::from_secs(1);
+/// How long a queue waits for somebody to be admitted, where that takes a handshake and where it takes a login by password.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(1);
+const LOGIN_PATIENCE: Duration = Duration::from_secs(3);
+const LOOK_FOR_TURN_EVERY: Duration = Duration::from_millis(200);
 const RETRY_EVERY: Duration = Duration::from_millis(10);
 /// So that a flood cannot fill the disk with the log of it.
 const REFUSALS_LOGGED_PER_MINUTE: u32 = 60;
@@ -33,12 +39,8 @@ static REFUSED: LazyLock<IntCounter> = LazyLock::new(|| {
 });
 
 pub struct Lobby {
-    visitors_max: usize,
-    /// Nobody is thrown out sooner, so that a crowd of honest clients is only made to queue.
-    stay_min: Duration,
-    arrivals: AtomicU64,
     waiting: IntGauge,
-    visitors: Mutex<BTreeMap<u64, (Instant, Arc<Notify>)>>,
+    places: Mutex<Places>,
 }
 
 /// A place in a lobby, until it is admitted or its last clone is dropped.
@@ -49,19 +51,18 @@ struct Place {
     lobby: Arc<Lobby>,
     number: u64,
     address: SocketAddr,
-    thrown_out: Arc<Notify>,
+    signals: Arc<Signals>,
 }
 
 impl Lobby {
+    /// Nobody is thrown out before `stay_min`. All may begin at once, so the caller must queue whatever is costly.
     pub fn new(name: &str, visitors_max: usize, stay_min: Duration) -> Arc<Lobby> {
+        Lobby::of(name, Places::new(visitors_max, stay_min, None))
+    }
+
+    fn of(name: &str, places: Places) -> Arc<Lobby> {
         LazyLock::force(&REFUSED);
-        Arc::new(Lobby {
-            visitors_max,
-            stay_min,
-            arrivals: AtomicU64::new(0),
-            waiting: WAITING.with_label_values(&[name]),
-            visitors: Mutex::default(),
-        })
+        Arc::new(Lobby { waiting: WAITING.with_label_values(&[name]), places: Mutex::new(places) })
     }
 
     pub async fn accept(self: &Arc<Self>, listener: &TcpListener) -> (TcpStream, Visitor) {
@@ -77,32 +78,22 @@ impl Lobby {
     }
 
     pub async fn enter(self: &Arc<Self>, address: SocketAddr) -> Visitor {
-        let thrown_out = Arc::new(Notify::new());
+        let signals = Arc::default();
         loop {
-            if let Some(number) = self.try_enter(&thrown_out) {
-                return Visitor(Arc::new(Place {
-                    lobby: self.clone(),
-                    number,
-                    address,
-                    thrown_out,
-                }));
+            if let Some(entry) = self.change(|places, now| places.enter(&signals, now)) {
+                REFUSED.inc_by(entry.has_thrown_out.into());
+                let (lobby, number) = (self.clone(), entry.number);
+                return Visitor(Arc::new(Place { lobby, number, address, signals }));
             }
             sleep(RETRY_EVERY).await;
         }
     }
 
-    fn try_enter(&self, thrown_out: &Arc<Notify>) -> Option<u64> {
-        let mut visitors = self.visitors.lock();
-        if visitors.len() >= self.visitors_max {
-            let oldest =
-                visitors.first_entry().filter(|it| it.get().0.elapsed() >= self.stay_min)?;
-            oldest.remove().1.notify_one();
-            REFUSED.inc();
-        }
-        let number = self.arrivals.fetch_add(1, Ordering::Relaxed);
-        visitors.insert(number, (Instant::now(), thrown_out.clone()));
-        self.waiting.set(visitors.len() as i64);
-        Some(number)
+    fn change<T>(&self, change: impl FnOnce(&mut Places, Instant) -> T) -> T {
+        let mut places = self.places.lock();
+        let outcome = change(&mut places, Instant::now());
+        self.waiting.set(places.count() as i64);
+        outcome
     }
 }
 
@@ -117,7 +108,7 @@ impl Visitor {
 
     /// From now on it is not thrown out, and makes room for another.
     pub fn admit(&self) {
-        self.0.leave();
+        self.0.leave(true);
     }
 
     pub fn refuse(&self, why: impl Display) {
@@ -130,35 +121,59 @@ impl Visitor {
         tokio::select! {
             biased;
             outcome = work => Some(outcome),
-            () = self.0.thrown_out.notified() => None,
+            () = self.0.signals.thrown_out.notified() => None,
+        }
+    }
+
+    async fn until_its_turn(&self) {
+        while timeout(LOOK_FOR_TURN_EVERY, self.0.signals.has_turn.notified()).await.is_err() {
+            self.0.lobby.change(Places::give_turns);
         }
     }
 }
 
 impl Place {
-    fn leave(&self) {
-        let mut visitors = self.lobby.visitors.lock();
-        visitors.remove(&self.number);
-        self.lobby.waiting.set(visitors.len() as i64);
+    fn leave(&self, is_admitted: bool) {
+        self.lobby.change(|places, now| places.leave(self.number, is_admitted, now));
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.leave();
+        self.leave(false);
     }
 }
 
-/// Runs `handle` in a task of its own for each connection. Never returns.
+/// Runs `handle` in a task of its own for each connection, once it has its turn. Never returns.
 pub async fn serve<F>(listener: TcpListener, handle: impl Fn(TcpStream, Visitor) -> F)
 where
     F: Future<Output = ()> + Send + 'static,
 {
+    serve_with(HANDSHAKE_PATIENCE, listener, handle).await
+}
+
+/// As [`serve`], for PostgreSQL's clients, whose logins take longer.
+pub async fn serve_logins<F>(listener: TcpListener, handle: impl Fn(TcpStream, Visitor) -> F)
+where
+    F: Future<Output = ()> + Send + 'static,
+{
+    serve_with(LOGIN_PATIENCE, listener, handle).await
+}
+
+async fn serve_with<F: Future<Output = ()> + Send + 'static>(
+    patience: Duration,
+    listener: TcpListener,
+    handle: impl Fn(TcpStream, Visitor) -> F,
+) {
     let port = listener.local_addr().expect("it is bound").port();
-    let lobby = Lobby::new(&port.to_string(), VISITORS_MAX, STAY_MIN);
+    let lobby = Lobby::of(&port.to_string(), Places::new(VISITORS_MAX, STAY_MIN, Some(patience)));
     loop {
         let (stream, visitor) = lobby.accept(&listener).await;
-        tokio::spawn(visitor.clone().unless_thrown_out(handle(stream, visitor)));
+        let work = Box::pin(handle(stream, visitor.clone()));
+        tokio::spawn(async move {
+            visitor.until_its_turn().await;
+            visitor.unless_thrown_out(work).await
+        });
     }
 }
 

@@ -95,7 +95,8 @@ impl Server {
 
     pub async fn serve(self: Arc<Self>, listener: std::net::TcpListener) -> anyhow::Result<()> {
         let listener = TcpListener::from_std(listener)?;
-        lobby::serve(listener, |socket, visitor| self.clone().connect(socket, visitor)).await;
+        lobby::serve_logins(listener, |socket, visitor| self.clone().connect(socket, visitor))
+            .await;
         Ok(())
     }
 

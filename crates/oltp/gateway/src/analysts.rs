@@ -104,7 +104,7 @@ pub async fn serve(
         sessions: Mutex::default(),
     });
     let serving =
-        lobby::serve(listener, |socket, visitor| analysts.clone().attend(socket, visitor));
+        lobby::serve_logins(listener, |socket, visitor| analysts.clone().attend(socket, visitor));
     let watching = roster::watch(&cluster, role, |roll| drop(analysts.roll.send_replace(roll)));
     match tokio::join!(HAS_HEIR.run_until_cancelled(serving), watching).1 {}
 }

@@ -3,7 +3,8 @@
  *
  * Each is a process, and takes one of max_connections once it has named a role. While the lobby is
  * full the postmaster accepts no more, and the one that has waited longest is thrown out, as at every
- * other port.
+ * other port. As there, only a few log in at a time unless nobody is admitted: wire/src/lobby/places.rs has the argument.
+ * The others queue in the kernel.
  */
 #include "shim.h"
 
@@ -22,6 +23,15 @@
 #define STAY_MS_MIN 2000
 #define LOOK_EVERY_US 5000
 
+#define TURNS_MIN 64
+#define TURNS_FACTOR 8
+#define PATIENCE_US (STAY_MS_MIN * 1000)
+#define QUICK_US (PATIENCE_US / 3)
+
+/* One place in so many keeps its visitor for longer. */
+#define SPARED_EVERY 64
+#define SPARED_MS 30000
+
 typedef struct {
     /* Cleared by the visitor when it is admitted, or by the postmaster. */
     _Atomic bool is_taken;
@@ -32,6 +42,13 @@ typedef struct {
 static Place *places;
 static int place_count;
 
+static struct {
+    _Atomic int count_max;
+    /* The turns that began before this keep nobody waiting. */
+    _Atomic uint64 counted_from;
+    _Atomic uint64 progress_at;
+} *turns;
+
 /* Of the connection that this process serves. */
 static Place *own_place;
 static TimestampTz own_since;
@@ -41,13 +58,35 @@ void lobby_init(void)
 {
     place_count = Max(1, Min(PLACES_MAX, MaxConnections / 2));
     places = map_zeros(place_count * sizeof(Place));
+    turns = map_zeros(sizeof(*turns));
+    turns->count_max = TURNS_MIN;
+}
+
+static bool is_spared(const Place *place)
+{
+    return (place - places + 1) % SPARED_EVERY == 0;
+}
+
+static void note_admission(void)
+{
+    const TimestampTz now = GetCurrentTimestamp(), took = now - own_since;
+
+    raise_to(&turns->progress_at, now);
+    if (took <= QUICK_US) {
+        raise_to(&turns->counted_from, now - QUICK_US);
+    } else if (took > PATIENCE_US && is_spared(own_place) && turns->count_max > TURNS_MIN) {
+        turns->count_max = TURNS_MIN;
+        raise_to(&turns->progress_at, now + Min(took, SPARED_MS * 1000));
+    }
 }
 
 void lobby_admit(void)
 {
     /* If it has just been thrown out, the place may be another's. */
-    if (own_place != NULL && own_place->since == own_since)
+    if (own_place != NULL && own_place->since == own_since) {
+        note_admission();
         own_place->is_taken = false;
+    }
     own_place = NULL;
 }
 
@@ -68,18 +107,45 @@ pid_t waitpid(pid_t which, int *status, int options)
     return ended;
 }
 
+static bool has_free_turn(int taken, int counted, TimestampTz now)
+{
+    static TimestampTz queue_began_at, queue_seen_at;
+
+    if (taken < TURNS_MIN)
+        turns->count_max = TURNS_MIN;
+    if (counted < turns->count_max)
+        return true;
+    if (now - queue_seen_at > PATIENCE_US)
+        queue_began_at = now;
+    queue_seen_at = now;
+    if (now < Max(queue_began_at, (TimestampTz) turns->progress_at) + PATIENCE_US)
+        return false;
+    raise_to(&turns->counted_from, now);
+    raise_to(&turns->progress_at, now);
+    turns->count_max = Min(turns->count_max * TURNS_FACTOR, PLACES_MAX + 1);
+    return true;
+}
+
 static Place *make_room(void)
 {
-    Place *oldest = places;
+    const TimestampTz now = GetCurrentTimestamp(), counted_from = turns->counted_from;
+    Place *vacant = NULL, *oldest = NULL;
+    int taken = 0, counted = 0;
 
-    for (int i = 0; i < place_count; i++) {
-        if (!places[i].is_taken)
-            return &places[i];
-        if (places[i].since < oldest->since)
-            oldest = &places[i];
+    for (Place *place = places; place < places + place_count; place++) {
+        if (!place->is_taken) {
+            vacant = vacant ?: place;
+            continue;
+        }
+        taken++;
+        counted += place->since >= counted_from;
+        if (TimestampDifferenceExceeds(place->since, now, is_spared(place) ? SPARED_MS : STAY_MS_MIN) && (oldest == NULL || place->since < oldest->since))
+            oldest = place;
     }
-    if (!TimestampDifferenceExceeds(oldest->since, GetCurrentTimestamp(), STAY_MS_MIN))
+    if (!has_free_turn(taken, counted, now))
         return NULL;
+    if (vacant != NULL || oldest == NULL)
+        return vacant;
     if (atomic_exchange(&oldest->is_taken, false))
         kill(oldest->visitor, SIGTERM);
     return oldest;
