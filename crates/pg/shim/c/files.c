@@ -289,6 +289,8 @@ static ssize_t write_pages(int fd, const char *pages, size_t length, off_t offse
     /* An extension can be refused with no harm, where a changed page has to go somewhere. */
     if (end > size && !channel->replica && !disk_admits_pages(length))
         return fail(ENOSPC);
+    if (end > size)
+        room_check_extension();
     if (size == 0 && first_page.block == 0 && !note_new_file(first_page))
         return fail(ENOMEM);
     for (size_t done = 0; done < length; done += BLCKSZ) {

@@ -241,6 +241,7 @@ static Datum emit_bounded_message(PG_FUNCTION_ARGS)
 {
     const int mb_max = superuser() ? MESSAGE_MB_MAX : USERS_MESSAGE_MB_MAX;
 
+    room_require();
     if (toast_raw_datum_size(PG_GETARG_DATUM(1)) + toast_raw_datum_size(PG_GETARG_DATUM(2)) > (Size) mb_max << 20)
         ereport(ERROR, errcode(ERRCODE_PROGRAM_LIMIT_EXCEEDED),
                 errmsg("a logical message and its prefix can have at most %d MB", mb_max));
@@ -390,6 +391,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
                        ParamListInfo parameters, QueryEnvironment *environment, DestReceiver *destination,
                        QueryCompletion *completion)
 {
+    Node *const statement = plan->utilityStmt;
     bool alters_system = IsA(plan->utilityStmt, AlterSystemStmt);
     bool resets_sequences = discards_sequences(plan->utilityStmt);
 
@@ -398,7 +400,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     refuse_if_unsafe(plan->utilityStmt);
     if (!may_run_on_a_fork(plan->utilityStmt))
         refuse_on_a_fork();
-    pacing_admit_utility(plan->utilityStmt, !may_run_on_a_fork(plan->utilityStmt));
+    room_admit_utility(statement, !may_run_on_a_fork(statement), context == PROCESS_UTILITY_TOPLEVEL);
     rewrites_note_utility(plan->utilityStmt);
     withdrawals_note_utility(plan->utilityStmt);
     overwrites_note_utility(plan->utilityStmt);
@@ -420,6 +422,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
         endings_announce_to_all();
     (commits_prepared(plan->utilityStmt) ? commit_prepared : next_utility_hook)(plan, text, read_only_tree, context, parameters,
                                                                                 environment, destination, completion);
+    room_note_utility_end(statement);
     session_note_utility_end(plan->utilityStmt);
     offload_note_utility_end(text, context == PROCESS_UTILITY_SUBCOMMAND);
     overwrites_note_utility_end(plan->utilityStmt, context == PROCESS_UTILITY_SUBCOMMAND);

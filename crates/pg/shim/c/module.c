@@ -95,6 +95,7 @@ void _PG_init(void)
     definitions_init();
     courtesy_init();
     pacing_init();
+    room_init();
     withdrawals_init();
     overwrites_init();
     offload_init();

@@ -1,15 +1,12 @@
 /*
- * Slows a transaction that writes WAL faster than the pageservers take it in, and no other. Slows and then
- * refuses all writers as the safekeepers' disks fill.
+ * Slows a transaction that writes WAL faster than the pageservers take it in, and no other.
  *
  * Every fresh query waits until a pageserver has applied all WAL before it, whoever wrote that. So
  * while they lag, the unpinner interrupts the transactions that have been running for a while, and
  * those that have written much wait for the lag to pass. They also wait while the pageservers' layers
  * pile up before the bucket, since a full disk would stop ingest for everyone.
  *
- * Every reply waits for the WAL that is written, so reads go on only while the safekeepers can take all of it.
- * When they are down to their reserve, a statement that would write is refused before it has, one that is
- * under way is interrupted, and whatever has written in some other way cannot commit.
+ * They wait too as the safekeepers' disks fill. room.c stops them once those are full.
  *
  * Bulk writers must wait where they hold no lightweight lock, which is where PostgreSQL processes interrupts.
  * It has no hook there. But when it is told of a parallel worker's message it resets a memory context
@@ -19,13 +16,9 @@
 
 #include "access/parallel.h"
 #include "access/xact.h"
-#include "executor/executor.h"
 #include "executor/instrument.h"
-#include "storage/ipc.h"
 #include "storage/proc.h"
 #include "storage/procsignal.h"
-#include "tcop/pquery.h"
-#include "tcop/utility.h"
 #include "utils/memutils.h"
 #include "utils/wait_event.h"
 
@@ -37,11 +30,9 @@
 #define POLL_MS 2
 
 #define HOST_NAME CppAsString2(HandleParallelMessages)
-#define WAIT_CLASS_MASK 0xFF000000
 
 static MemoryContext host;
 static uint64 wal_bytes_at_mark;
-static ExecutorStart_hook_type next_start_hook;
 
 static bool is_lagging(void)
 {
@@ -50,70 +41,13 @@ static bool is_lagging(void)
     return channel->backlog || channel->room_wait_us || channel->no_room || (limit != 0 && channel->written > limit);
 }
 
-static bool has_written(void)
-{
-    return TransactionIdIsValid(GetTopTransactionIdIfAny());
-}
-
-static void refuse_without_room(void)
-{
-    if (channel->no_room)
-        ereport(ERROR, errcode(ERRCODE_DISK_FULL), errmsg("cannot write, because the safekeepers' disks are full"),
-                errdetail("They keep WAL until the object store has it."),
-                errhint("Reads go on, and writes resume as soon as there is room. \"tidemark status\" says why there is none."));
-}
-
-/* A transaction that has not written yet holds no row's lock while it waits. */
-static void admit_writer(void)
-{
-    uint64 wait_us = channel->room_wait_us;
-
-    refuse_without_room();
-    if (wait_us == 0 || has_written())
-        return;
-    pgstat_report_wait_start(PG_WAIT_EXTENSION);
-    pg_usleep(wait_us);
-    pgstat_report_wait_end();
-}
-
-static void on_executor_start(QueryDesc *query, int flags)
-{
-    if ((channel->room_wait_us || channel->no_room) && !(flags & EXEC_FLAG_EXPLAIN_ONLY) && !CommandIsReadOnly(query->plannedstmt))
-        admit_writer();
-    (next_start_hook ? next_start_hook : standard_ExecutorStart)(query, flags);
-}
-
-/* Ending a prepared transaction takes one record, and frees its locks. */
-void pacing_admit_utility(Node *statement, bool acts_by_itself)
-{
-    if (IsA(statement, CopyStmt) ? ((CopyStmt *) statement)->is_from
-                                 : IsA(statement, VacuumStmt) || IsA(statement, NotifyStmt) ||
-                                       (acts_by_itself && !IsA(statement, TransactionStmt)))
-        admit_writer();
-}
-
-/* It would only begin again after an error, and log more each time. It gives way to whoever wants its lock. */
-static bool must_sit_out(void)
-{
-    return channel->no_room && MyBackendType == B_AUTOVAC_WORKER && !has_written();
-}
-
-/* A vacuum or a concurrent index build writes with no transaction id. A read logs only what it prunes. */
-static bool is_writing(Portal portal)
-{
-    return has_written() || (portal->strategy == PORTAL_MULTI_QUERY && portal->commandTag != CMDTAG_COPY);
-}
-
 static void wait_if_bulk(void)
 {
     if (pgWalUsage.wal_bytes - wal_bytes_at_mark < BULK_BYTES)
         return;
-    /* An error in the middle of a client's message, or between two statements, would be taken for another's. */
-    if (ActivePortal != NULL && QueryCancelHoldoffCount == 0 && IsTransactionState() && is_writing(ActivePortal))
-        refuse_without_room();
     wal_bytes_at_mark = pgWalUsage.wal_bytes;
     pgstat_report_wait_start(PG_WAIT_EXTENSION);
-    for (int64 ms = 0; (ms < WAIT_MS_MAX || must_sit_out()) && is_lagging() && !QueryCancelPending && !ProcDiePending; ms += POLL_MS) {
+    for (int64 ms = 0; ms < WAIT_MS_MAX && is_lagging() && !QueryCancelPending && !ProcDiePending; ms += POLL_MS) {
         pg_usleep(POLL_MS * 1000);
         channel->paced_ms += POLL_MS;
     }
@@ -137,6 +71,7 @@ static void on_host_reset(void *unused pg_attribute_unused())
     /* 15 processes interrupts under this lock, and every other writer of the relation would wait too. */
     if (has_lock_that(is_for_extending))
         return;
+    room_check_interrupted();
     wait_if_bulk();
     pgstat_report_wait_start(PG_WAIT_EXTENSION);
     courtesy_give_way();
@@ -182,9 +117,6 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
     if (event == XACT_EVENT_PRE_COMMIT && MyBackendType == B_BACKEND && !channel->no_room)
         wait_if_bulk();
     wal_bytes_at_mark = pgWalUsage.wal_bytes;
-    /* A session that ends drops its temporary tables. */
-    if ((event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) && channel->no_room && has_written() && !proc_exit_inprogress)
-        refuse_without_room();
     if (!is_installed && event == XACT_EVENT_PRE_COMMIT) {
         is_installed = true;
         install();
@@ -203,11 +135,11 @@ void pacing_watch(void)
     for (int i = 0; i < MaxBackends; i++) {
         volatile PGPROC *process = &ProcGlobal->allProcs[i];
         LocalTransactionId running = local_transaction_of(process);
-        uint32 waits_for = process->wait_event_info & WAIT_CLASS_MASK;
+        uint32 event = process->wait_event_info, waits_for = wait_class_of(event);
         int pid = process->pid;
 
         if (pid != 0 && running != InvalidLocalTransactionId && running == last_seen[i] &&
-            (waits_for == 0 || waits_for == PG_WAIT_IO || waits_for == PG_WAIT_LWLOCK))
+            (waits_for == 0 || waits_for == PG_WAIT_IO || waits_for == PG_WAIT_LWLOCK || (channel->no_room && event == WAIT_EVENT_VACUUM_DELAY)))
             SendProcSignal(pid, PROCSIG_PARALLEL_MESSAGE, signal_slot_of(process));
         last_seen[i] = running;
     }
@@ -216,6 +148,4 @@ void pacing_watch(void)
 void pacing_init(void)
 {
     RegisterXactCallback(on_transaction_event, NULL);
-    next_start_hook = ExecutorStart_hook;
-    ExecutorStart_hook = on_executor_start;
 }

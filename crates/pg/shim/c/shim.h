@@ -292,8 +292,14 @@ void courtesy_give_way(void);
 void pacing_note_extension(void);
 void pacing_init(void);
 void pacing_watch(void);
-struct Node;
-void pacing_admit_utility(struct Node *statement, bool acts_by_itself);
+
+/* room.c */
+void room_init(void);
+void room_admit_utility(struct Node *statement, bool acts_by_itself, bool is_top_level);
+void room_note_utility_end(struct Node *statement);
+void room_check_interrupted(void);
+void room_check_extension(void);
+void room_require(void);
 
 /* rations.c */
 struct LOCKTAG;
