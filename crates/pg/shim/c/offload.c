@@ -14,6 +14,7 @@
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_type.h"
 #include "executor/executor.h"
+#include "miscadmin.h"
 #include "nodes/extensible.h"
 #include "nodes/makefuncs.h"
 #include "nodes/nodeFuncs.h"
@@ -21,11 +22,13 @@
 #include "optimizer/planner.h"
 #include "parser/parsetree.h"
 #include "rewrite/rewriteManip.h"
+#include "storage/lock.h"
 #include "utils/evtcache.h"
 #include "utils/guc.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
+#include "utils/syscache.h"
 #include "utils/tuplestore.h"
 
 #define NODE_NAME "Offload"
@@ -46,6 +49,9 @@ static const char *storing;
 /* Whether nothing had been written before it. It writes to the catalogs before its query starts. */
 static bool began_clean;
 
+/* How often this backend has heard that some enum's label may have changed. */
+static uint64 label_changes;
+
 static void say_why_not(const char *why)
 {
     if (why[0] != '\0')
@@ -57,11 +63,37 @@ static bool is_clean(void)
     return !TransactionIdIsValid(GetTopTransactionIdIfAny());
 }
 
+static void on_label_change(Datum unused pg_attribute_unused(), int cache pg_attribute_unused(), uint32 hash pg_attribute_unused())
+{
+    label_changes++;
+}
+
+/* An enum's values come back as labels. Whoever changes one holds the type's lock until all backends have been told. */
+static bool may_have_other_labels(TupleDesc columns, uint64 changes_before)
+{
+    for (int at = 0; at < columns->natts; at++) {
+        const Oid type = getBaseType(TupleDescAttr(columns, at)->atttypid);
+        LOCKTAG tag;
+
+        if (!type_is_enum(type))
+            continue;
+        SET_LOCKTAG_OBJECT(tag, MyDatabaseId, TypeRelationId, type, 0);
+        if (LockAcquire(&tag, RowShareLock, false, true) == LOCKACQUIRE_NOT_AVAIL)
+            return true;
+        LockRelease(&tag, RowShareLock, false);
+        AcceptInvalidationMessages();
+        if (label_changes != changes_before)
+            return true;
+    }
+    return false;
+}
+
 static const char *fetch_rows(Offload *it, EState *state)
 {
     List *kept = ((CustomScan *) it->scan.ss.ps.plan)->custom_private;
     Query *query = linitial(kept);
     const char *sql, *refusal;
+    const uint64 changes_before = label_changes;
 
     if (IsolationUsesXactSnapshot())
         return "the transaction is not READ COMMITTED";
@@ -69,6 +101,8 @@ static const char *fetch_rows(Offload *it, EState *state)
         return "the transaction has written";
     sql = portable_text(query, state);
     refusal = errand_run(sql, it->row->tts_tupleDescriptor, count_nonjunk_tlist_entries(query->targetList), it->rows);
+    if (refusal == NULL && may_have_other_labels(it->row->tts_tupleDescriptor, changes_before))
+        return "an enum's labels may have changed meanwhile";
     /* No lock keeps a schema or a type from being renamed. */
     AcceptInvalidationMessages();
     return refusal != NULL || strcmp(sql, portable_text(query, state)) == 0 ? refusal : "a name has changed meanwhile";
@@ -290,6 +324,7 @@ void offload_init(void)
 {
     DefineCustomBoolVariable("tidemark.offload", "Has a query node compute what a statement stores.", NULL, &is_wanted, false, PGC_USERSET, 0,
                              NULL, NULL, NULL);
+    CacheRegisterSyscacheCallback(ENUMOID, on_label_change, 0);
     RegisterCustomScanMethods(&PLAN_METHODS);
     RegisterXactCallback(on_transaction_event, NULL);
     RegisterSubXactCallback(on_subtransaction_event, NULL);
