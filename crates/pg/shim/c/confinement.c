@@ -220,6 +220,13 @@ static bool has_verifier(Bitmapset *columns)
            bms_is_member(InvalidAttrNumber - FirstLowInvalidHeapAttributeNumber, columns);
 }
 
+/* The log has no command ids, so every row would have 0. */
+static bool has_command_id(Bitmapset *columns)
+{
+    return bms_is_member(MinCommandIdAttributeNumber - FirstLowInvalidHeapAttributeNumber, columns) ||
+           bms_is_member(MaxCommandIdAttributeNumber - FirstLowInvalidHeapAttributeNumber, columns);
+}
+
 static bool on_relations(PERMISSIONS_PARAMETERS)
 {
     ListCell *cell;
@@ -231,6 +238,8 @@ static bool on_relations(PERMISSIONS_PARAMETERS)
         if (!names_relation(entry))
             continue;
         check_relation(entry->relid);
+        if (has_command_id(permissions_field(entry, selectedCols)))
+            refuse("the column", "cmin or cmax");
         if (entry->relid >= FirstNormalObjectId)
             /* The log runs ahead of a sequence. */
             is_refused = !is_open || entry->relkind == RELKIND_SEQUENCE || entry->relkind == RELKIND_FOREIGN_TABLE;

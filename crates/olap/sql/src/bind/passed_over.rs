@@ -27,7 +27,9 @@ impl Binder<'_> {
             };
             pairs(function).into_iter().filter(is_exact).count()
         };
-        if chosen.iter().any(|it| matches(it) == types.len()) {
+        // PostgreSQL's functions of ranges are polymorphic, so a rival wins that a user's cast lets in.
+        let exact = Vec::from_iter(chosen.iter().filter(|it| matches(it) == types.len()));
+        if exact.iter().any(|it| !takes_range(it)) {
             return false;
         }
         // Of the functions that fit, PostgreSQL first keeps those with the most exact matches.
@@ -43,7 +45,9 @@ impl Binder<'_> {
                 takes_users_cast |= is_cast && !cast::is_implicit(ty, to);
                 may_match += usize::from(cast::same_type(ty, to) || ty.has_part(&is_row));
             }
-            !accepts(rival, types) && (!takes_users_cast || Some(may_match) >= to_beat)
+            let may_win =
+                if takes_users_cast { Some(may_match) >= to_beat } else { exact.is_empty() };
+            !accepts(rival, types) && may_win
         };
         rivals.iter().any(|(rival, _)| takes_so_many(rival, types.len()) && may_be_chosen(rival))
     }
