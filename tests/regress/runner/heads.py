@@ -9,12 +9,12 @@ from pathlib import Path
 
 FOLDER = Path(__file__).resolve().parent.parent
 REPOSITORY = FOLDER.parent.parent
-KNOWN_ISSUES = "docs/known-issues.md"
+KNOWN_ISSUES = ("README.md", "docs/known-issues.md")
 FIELDS = {
     "Bug": r"\w+( \w+)*",
     "State": r"open|mended",
     "CI": r"yes|no\b.*",
-    "Needs": r"Spark|release [0-9a-f]{7,}",
+    "Needs": r"Spark|PostgreSQL 17|release [0-9a-f]{7,}",
     "Cases": r".+",
     "Race": r".+",
 }
@@ -27,6 +27,7 @@ class Script:
     is_open: bool
     in_ci: bool
     needs_spark: bool
+    needs_17: bool
     release: str | None
     cases: list[str]
     is_race: bool
@@ -59,7 +60,8 @@ def read(path: Path) -> Script:
         is_open=head["State"] == ["open"],
         in_ci=head["CI"] in ([], ["yes"]),
         needs_spark="Spark" in head["Needs"],
-        release=next((it.split()[1] for it in head["Needs"] if it != "Spark"), None),
+        needs_17="PostgreSQL 17" in head["Needs"],
+        release=next((it.split()[1] for it in head["Needs"] if it.startswith("release")), None),
         cases=[case.strip() for case in "".join(head["Cases"]).split(",")],
         is_race=bool(head["Race"]),
     )
@@ -85,7 +87,7 @@ def missing_includes(path: Path) -> Iterator[str]:
 
 
 def mistakes(scripts: list[Script]) -> Iterator[str]:
-    known = set(re.findall(r"\w+", (REPOSITORY / KNOWN_ISSUES).read_text()))
+    known = {word for page in KNOWN_ISSUES for word in re.findall(r"\w+", (REPOSITORY / page).read_text())}
     for script in scripts:
         if not os.access(script.path, os.X_OK):
             yield f"{script.name} is not executable. A file that scripts source belongs in lib/."
@@ -98,4 +100,4 @@ def mistakes(scripts: list[Script]) -> Iterator[str]:
             yield f"{script.name} is of a loss, a wrong answer or a hole, and may not say `# CI: no`."
         for bug in script.bugs:
             if script.is_open and bug not in known:
-                yield f"{script.name}: {bug} is open, but not in {KNOWN_ISSUES}."
+                yield f"{script.name}: {bug} is open, but not among the known issues of {KNOWN_ISSUES[0]}."

@@ -98,6 +98,8 @@ def lack(script: Script) -> str | None:
         return f"an earlier release, as $RELEASES/{script.release}/tidemark"
     if script.needs_spark and not os.environ.get("SPARK"):
         return "Spark, and SPARK=1"
+    if script.needs_17 and not os.environ.get("SOURCE_BIN"):
+        return "the programs of PostgreSQL 17, as SOURCE_BIN"
     return None
 
 
