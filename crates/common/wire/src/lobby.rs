@@ -111,6 +111,11 @@ impl Visitor {
         self.0.leave(true);
     }
 
+    /// For one that is about to be kept waiting on purpose. It stays in the lobby, and its turn goes to the next.
+    pub fn step_aside(&self) {
+        self.0.lobby.change(|places, now| places.step_aside(self.0.number, now));
+    }
+
     pub fn refuse(&self, why: impl Display) {
         REFUSED.inc();
         complain(format_args!("refused a connection from {}: {why}", self.address()));

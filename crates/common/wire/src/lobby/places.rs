@@ -29,6 +29,7 @@ struct Place {
     /// When its turn began, or else when it entered.
     since: Instant,
     is_spared: bool,
+    has_stepped_aside: bool,
     signals: Arc<Signals>,
 }
 
@@ -81,7 +82,10 @@ impl Places {
         }
         let number = self.arrivals;
         self.arrivals += 1;
-        self.taken.insert(number, Place { since: now, is_spared, signals: signals.clone() });
+        self.taken.insert(
+            number,
+            Place { since: now, is_spared, has_stepped_aside: false, signals: signals.clone() },
+        );
         self.give_turns(now);
         Some(Entry { number, has_thrown_out: is_full })
     }
@@ -92,9 +96,15 @@ impl Places {
         (self.head_of_queue().is_none() && now - oldest.since >= self.stay_min).then_some(*number)
     }
 
+    pub fn step_aside(&mut self, number: u64, now: Instant) {
+        self.taken.entry(number).and_modify(|place| place.has_stepped_aside = true);
+        self.give_turns(now);
+    }
+
     pub fn leave(&mut self, number: u64, is_admitted: bool, now: Instant) {
         let Some(place) = self.taken.remove(&number) else { return };
-        let Some(patience) = self.patience.filter(|_| number < self.first_queued) else { return };
+        let had_turn = number < self.first_queued && !place.has_stepped_aside;
+        let Some(patience) = self.patience.filter(|_| had_turn) else { return };
         let (took, quick) = (now - place.since, patience / QUICK_PART);
         // A quick login shows that there is time for more. A stranger who leaves just in time must not keep the turns few.
         if is_admitted == (took <= quick)
@@ -151,7 +161,9 @@ impl Places {
     }
 
     fn counted(&self) -> impl Iterator<Item = (&u64, &Place)> {
-        self.taken.range(self.first_counted..self.first_queued)
+        self.taken
+            .range(self.first_counted..self.first_queued)
+            .filter(|(_, it)| !it.has_stepped_aside)
     }
 
     fn head_of_queue(&self) -> Option<(u64, Instant)> {
@@ -255,6 +267,16 @@ mod tests {
         assert!(world.thrown_out > PLACES);
         world.run(60, 100.0);
         assert_eq!(world.admitted, 3000);
+    }
+
+    #[test]
+    fn whoever_steps_aside_gives_its_turn_to_the_next() {
+        let mut world = World::of(&[(Client::Silent, TURNS_MIN), (Client::Honest, 1)]);
+        world.run(1, 1000.0);
+        assert_eq!(world.admitted, 0);
+        world.places.step_aside(0, world.now);
+        world.run(1, 1000.0);
+        assert_eq!((world.admitted, world.places.count()), (1, TURNS_MIN));
     }
 
     #[test]
