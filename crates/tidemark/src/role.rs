@@ -47,12 +47,18 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
     }
     // Each caller's frame would hold copies of so large a future, and together they overflow the stack.
     let serving = Box::pin(serve(role, config.clone(), options.take_over));
-    if role == Role::Store {
-        return serving.await;
-    }
+    let guarded = async {
+        if role == Role::Store {
+            return serving.await;
+        }
+        tokio::select! {
+            outcome = crate::preflight::guard(&config, serving) => outcome,
+            superseded = epoch::until_superseded(&config.cluster, role) => Err(superseded),
+        }
+    };
     tokio::select! {
-        outcome = crate::preflight::guard(&config, serving) => outcome,
-        superseded = epoch::until_superseded(&config.cluster, role) => Err(superseded),
+        outcome = guarded => outcome,
+        replaced = node::pinned::until_replaced(config.dir.clone()) => Err(replaced),
     }
 }
 

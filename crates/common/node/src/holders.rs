@@ -5,7 +5,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -38,7 +38,7 @@ pub struct Holders {
 }
 
 struct Known {
-    path: PathBuf,
+    dir: Box<dyn AsRef<Path> + Send + Sync>,
     list: Mutex<Vec<Holder>>,
     /// When the last change was on its way at the latest. Locked while the file is written.
     changed_at: Mutex<Instant>,
@@ -59,9 +59,8 @@ impl Known {
             let mut list = self.list.lock().clone();
             change(&mut list);
             if list != *self.list.lock() {
-                save(&self.path, &list).inspect_err(|error| {
-                    tracing::warn!("cannot write {}: {error}", self.path.display())
-                })?;
+                save(&(*self.dir).as_ref().join(FILE_NAME), &list)
+                    .inspect_err(|error| tracing::warn!("cannot write {FILE_NAME}: {error}"))?;
             }
             (*self.list.lock(), *changed_at) = (list, asked_at.unwrap_or_else(Instant::now));
             Ok(())
@@ -72,10 +71,17 @@ impl Known {
 
 impl Holders {
     pub fn follow(config: &NodeConfig) -> Holders {
-        let path = config.dir.join(FILE_NAME);
-        let saved = fs::read(&path).unwrap_or_default();
+        Holders::follow_in(config, config.dir.clone())
+    }
+
+    pub fn follow_in(
+        config: &NodeConfig,
+        dir: impl AsRef<Path> + Send + Sync + 'static,
+    ) -> Holders {
+        let saved = fs::read(dir.as_ref().join(FILE_NAME)).unwrap_or_default();
         let list = Mutex::new(serde_json::from_slice(&saved).unwrap_or_default());
-        let known = Arc::new(Known { path, list, changed_at: Mutex::new(Instant::now()) });
+        let known =
+            Arc::new(Known { dir: Box::new(dir), list, changed_at: Mutex::new(Instant::now()) });
         let interval = match config.me().map(|it| it.role) {
             Ok(Role::Primary) => ASK_INTERVAL,
             _ => SAFEKEEPERS_ASK_INTERVAL,

@@ -18,6 +18,7 @@ pub mod http;
 pub mod lending;
 pub mod logs;
 pub mod memory;
+pub mod pinned;
 pub mod postgres;
 pub mod processes;
 pub mod roles_lease;

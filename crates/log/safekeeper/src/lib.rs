@@ -61,7 +61,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
 async fn serve_until_failure(config: NodeConfig) -> Result<()> {
     let opening = config.clone();
     let (disk, imprint, recovered) = spawn_blocking(move || Disk::open(&opening)).await??;
-    let store = disk.store();
+    let (store, dir) = (disk.store(), disk.dir().clone());
     let listener = node::config::listen(&config.me()?.address).await?;
     let chores = Arc::new(Chores::default());
 
@@ -73,7 +73,7 @@ async fn serve_until_failure(config: NodeConfig) -> Result<()> {
     tasks.spawn(janitor::measure_room(store.clone(), chores.clone()));
     let me = member_id(&config.name);
     node::waits::follow_histogram(node::waits::Cause::Disk, METRICS.sync_seconds.clone());
-    let holders = Holders::follow(&config);
+    let holders = Holders::follow_in(&config, dir);
     node::admin::serve_with(&config, move || status(me, &store, &chores), holders.routes()).await?;
     tasks.join_next().await.context("no task was started")??
 }

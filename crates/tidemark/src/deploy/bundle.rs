@@ -34,6 +34,7 @@ pub fn write(
         let unit = UNIT
             .replace("@NAME@", name)
             .replace("@ROLE@", &role.to_string())
+            .replace("@BUCKET@", if role == Role::Store { " @DATA@/bucket" } else { "" })
             .replace("@DATA@", &data);
         write_private(&bundle.join(format!("tidemark-{name}.service")), unit.as_bytes())?;
         let dir = layout.data.join(name);

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use node::bucket::{ONLY_IF_PRESENT, ONLY_IF_UNTOUCHED, WITNESS_HEADER};
-use node::deed::Directory;
 use s3s::dto::{self, ETag, ETagCondition, StreamingBlob, Timestamp};
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use tempfile::NamedTempFile;
@@ -14,6 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
 use tokio_util::io::ReaderStream;
 
 use crate::bucket::{self, Bucket, Condition, Tie, Version};
+use crate::home::Home;
 use crate::link::Link;
 use crate::listing::Query;
 use crate::reserve;
@@ -30,7 +30,7 @@ pub struct Api {
     pub received: Link,
     pub sent: Link,
     /// The bucket's, if it has an owner.
-    pub directory: Option<Arc<Directory>>,
+    pub home: Arc<Home>,
 }
 
 impl From<bucket::Error> for S3Error {
@@ -57,12 +57,11 @@ impl Api {
         name: &str,
         action: impl FnOnce(&Bucket) -> Result<T, bucket::Error> + Send + 'static,
     ) -> S3Result<T> {
-        let directory = self.directory.clone();
-        let check = move || directory.iter().try_for_each(|it| it.check());
+        let home = self.home.clone();
         let guarded = move |bucket: &Bucket| {
-            check()?;
-            let outcome = action(bucket);
-            check()?;
+            let objects = home.enter()?;
+            let outcome = action(&bucket.in_directory(objects.as_ref()));
+            home.enter()?;
             outcome
         };
         self.on_any_directory(name, guarded).await
@@ -184,7 +183,7 @@ impl S3 for Api {
             }
             _ => Received::Staged(self.receive(&input.bucket, input.body).await?),
         };
-        let is_claim = self.directory.as_ref().is_some_and(|it| it.is_claimed_by(&input.key));
+        let is_claim = self.home.directory.as_ref().is_some_and(|it| it.is_claimed_by(&input.key));
         let publish = move |bucket: &Bucket| match received {
             Received::Small(bytes) => bucket.publish_small(&input.key, &bytes, &condition),
             Received::Staged(staged) => bucket.publish(&input.key, staged, &condition),

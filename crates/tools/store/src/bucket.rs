@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File, Metadata};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock};
@@ -111,8 +110,6 @@ impl Bucket {
                 "{objects} and {own} must be on one mount; make each a link to a directory there"
             )));
         }
-        // A predecessor may have been killed between a rename and its sync.
-        sync_tree(objects)?;
         sync_directory(&objects.join(".."))?;
         Ok(Self {
             objects: objects.to_owned(),
@@ -185,25 +182,21 @@ impl Bucket {
         }
     }
 
-    /// The copy goes to the directory that had its source, even if that is exchanged meanwhile.
     pub fn copy(&self, from: &str, to: &str) -> Result<Version, Error> {
-        let (_directory, bucket) = self.pinned()?;
-        let (mut source, version) = bucket.read(from)?;
+        let (mut source, version) = self.read(from)?;
         if version.size_bytes <= reserve::OBJECT_BYTES_MAX {
             let mut bytes = Vec::new();
             source.read_to_end(&mut bytes)?;
-            return bucket.publish_small(to, &bytes, &Condition::None);
+            return self.publish_small(to, &bytes, &Condition::None);
         }
-        let mut staged = bucket.stage()?;
+        let mut staged = self.stage()?;
         io::copy(&mut source, staged.as_file_mut())?;
-        bucket.publish(to, staged, &Condition::None)
+        self.publish(to, staged, &Condition::None)
     }
 
-    /// The bucket in the directory that it has now, whatever is renamed while that stays open.
-    fn pinned(&self) -> io::Result<(File, Bucket)> {
-        let directory = File::open(&self.objects)?;
-        let objects = format!("/proc/self/fd/{}", directory.as_raw_fd()).into();
-        Ok((directory, Bucket { objects, ..self.clone() }))
+    /// The same bucket, reached by another path.
+    pub fn in_directory(&self, objects: &Path) -> Bucket {
+        Bucket { objects: objects.to_owned(), ..self.clone() }
     }
 
     /// Opens the current version, which stays readable whatever later happens to the key.
@@ -218,10 +211,9 @@ impl Bucket {
 
     /// Deletes the object, if there is one. Durable on return. Fails if `tie` does not hold.
     pub fn delete(&self, key: &str, tie: Option<&Tie>) -> Result<(), Error> {
-        let (_directory, bucket) = self.pinned()?;
-        let path = bucket.path_of(key)?;
+        let path = self.path_of(key)?;
         let written = self.names.write().expect("a writer never panics");
-        let witnessed = tie.map(|tie| bucket.check(tie, &written)).transpose()?;
+        let witnessed = tie.map(|tie| self.check(tie, &written)).transpose()?;
         // Kept open so that the blocks are freed after the directory is synced, not before.
         let Some((object, _)) = open_object(&path)? else { return Ok(()) };
         // A time in the future is from before the clock was set back.
@@ -232,7 +224,7 @@ impl Bucket {
         }
         fs::remove_file(&path)?;
         let mut directory = path.parent().expect("a key is below the bucket");
-        while directory != bucket.objects && fs::remove_dir(directory).is_ok() {
+        while directory != self.objects && fs::remove_dir(directory).is_ok() {
             directory = directory.parent().expect("the loop ends at the bucket");
         }
         sync_directory_or_stop(directory);
@@ -260,8 +252,7 @@ impl Bucket {
 
     pub fn list(&self, query: &Query) -> Result<Listing, Error> {
         let _names = self.names.read().expect("a writer never panics");
-        let (_directory, bucket) = self.pinned()?;
-        Ok(listing::list(&bucket.objects, query)?)
+        Ok(listing::list(&self.objects, query)?)
     }
 
     /// Strictly increasing, because the kernel's own timestamps repeat within a tick and inodes
@@ -328,7 +319,7 @@ fn explain_collision(error: io::Error) -> Error {
     }
 }
 
-fn sync_tree(directory: &Path) -> io::Result<()> {
+pub fn sync_tree(directory: &Path) -> io::Result<()> {
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
         if entry.file_type()?.is_dir() {

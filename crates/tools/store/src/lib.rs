@@ -4,6 +4,7 @@ mod api;
 mod bucket;
 mod cooling;
 mod faults;
+mod home;
 mod link;
 mod listing;
 mod reserve;
@@ -32,8 +33,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
         Status { state: State::Up, problem: refusal.or(stall), ..Status::default() }
     };
     node::admin::serve(&config, status).await?;
-    server.serve(listener).await;
-    Ok(())
+    Err(server.serve(listener).await)
 }
 
 /// Changes how a running local store misbehaves. Faults do not apply to this request.

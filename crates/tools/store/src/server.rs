@@ -24,6 +24,7 @@ use tokio::sync::watch;
 use crate::api::Api;
 use crate::bucket::Bucket;
 use crate::faults::{self, ControlRoute, Failure, Faults};
+use crate::home::Home;
 use crate::link::Link;
 use crate::uploads::Uploads;
 
@@ -37,6 +38,7 @@ static REQUESTS: LazyLock<IntCounterVec> = LazyLock::new(|| {
 pub struct Server {
     s3: S3Service,
     tls: Tls,
+    home: Arc<Home>,
     faults: watch::Sender<Faults>,
 }
 
@@ -51,6 +53,9 @@ impl Server {
         anyhow::ensure!(local.latency_min <= local.latency_max, "latency_min exceeds latency_max");
         let bucket = Bucket::open(&local.dir, node_dir)
             .with_context(|| format!("cannot open the bucket in {}", local.dir.display()))?;
+        let home = Arc::new(Home::new(local.dir.clone(), Directory::of(config)));
+        // Its volume may come later, and each request says what is wrong until then.
+        home.enter().ok();
 
         let latency = (local.latency_min, local.latency_max);
         let faults = watch::Sender::new(Faults { latency, ..Faults::default() });
@@ -60,21 +65,21 @@ impl Server {
             uploads: Uploads::default(),
             received: Link::new("in", faults.subscribe()),
             sent: Link::new("out", faults.subscribe()),
-            directory: Directory::of(config).map(Arc::new),
+            home: home.clone(),
         });
         s3.set_auth(SimpleAuth::from_single(access_key, secret_key.reveal()));
         s3.set_access(Signed);
         s3.set_route(ControlRoute(faults.clone()));
-        Ok(Server { s3: s3.build(), tls: config.tls.clone(), faults })
+        Ok(Server { s3: s3.build(), tls: config.tls.clone(), home, faults })
     }
 
     pub(crate) fn faults(&self) -> watch::Receiver<Faults> {
         self.faults.subscribe()
     }
 
-    /// Serves for ever.
-    pub async fn serve(self, listener: TcpListener) {
-        let tls = self.tls.clone();
+    /// Serves until a copy has taken its directory's place.
+    pub async fn serve(self, listener: TcpListener) -> anyhow::Error {
+        let (tls, home) = (self.tls.clone(), self.home.clone());
         let service = service_fn(move |request: Request<Incoming>| {
             let server = self.clone();
             async move {
@@ -84,7 +89,10 @@ impl Server {
                 Ok::<_, HttpError>(response)
             }
         });
-        node::http::serve(listener, tls, service).await
+        tokio::select! {
+            () = node::http::serve(listener, tls, service) => anyhow::anyhow!("the port is closed"),
+            left = home.until_left() => left,
+        }
     }
 
     async fn answer(&self, request: Request<Body>) -> Result<HttpResponse, HttpError> {

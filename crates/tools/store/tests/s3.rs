@@ -114,7 +114,8 @@ async fn a_copy_does_not_reach_a_directory_that_never_had_its_source() {
     std::fs::rename(&bucket, &aside).unwrap();
     std::fs::create_dir(&bucket).unwrap();
 
-    copy.await.unwrap().unwrap();
+    // It fails, unless it was answered before the exchange.
+    drop(copy.await.unwrap());
     assert!(!store.file("log").exists());
     assert!(aside.join("log/run").exists());
 }

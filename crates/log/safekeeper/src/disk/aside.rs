@@ -6,10 +6,10 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use base::{LogEnd, Lsn};
+use node::pinned::PinnedPath;
 use parking_lot::Mutex;
 use quorum::TermHistory;
 use serde::{Deserialize, Serialize};
@@ -25,20 +25,20 @@ struct Extent {
 }
 
 pub struct Aside {
-    home: PathBuf,
+    home: PinnedPath,
     extent: Mutex<Option<Extent>>,
 }
 
 impl Aside {
-    pub fn open(home: &Path) -> Aside {
+    pub fn open(home: &PinnedPath) -> Aside {
         let dir = home.join(NAME);
         // A member can do without it, so damage here must not keep it from starting.
         let extent = files::load(&dir.join("extent")).unwrap_or_else(|error| {
             tracing::warn!("{error:#}");
             None
         });
-        let extent = extent.filter(|_| dir.join("wal").is_dir());
-        Aside { home: home.to_owned(), extent: Mutex::new(extent) }
+        let extent = extent.filter(|_| dir.join("wal").as_ref().is_dir());
+        Aside { home: home.clone(), extent: Mutex::new(extent) }
     }
 
     /// How far it reaches, without what a leader with this history would cut off.
@@ -54,7 +54,7 @@ impl Aside {
         self.discard()?;
         let (dir, extent) = (self.home.join(NAME), Extent { end, history: history.clone() });
         fs::create_dir(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
-        files::replace(&dir.join("extent"), &extent)?;
+        files::replace(&dir, "extent", &extent)?;
         self.move_log(&self.home, &dir)?;
         *self.extent.lock() = Some(extent);
         tracing::warn!("the log up to {} is kept in {} meanwhile", end.end, dir.display());
@@ -73,7 +73,7 @@ impl Aside {
         remove_all(&self.home.join(NAME))
     }
 
-    fn move_log(&self, from: &Path, to: &Path) -> Result<()> {
+    fn move_log(&self, from: &PinnedPath, to: &PinnedPath) -> Result<()> {
         fs::rename(from.join("wal"), to.join("wal"))
             .with_context(|| format!("cannot move the log in {}", self.home.display()))?;
         sync_directory(to)?;
@@ -81,7 +81,7 @@ impl Aside {
     }
 }
 
-fn remove_all(dir: &Path) -> Result<()> {
+fn remove_all(dir: &PinnedPath) -> Result<()> {
     match fs::remove_dir_all(dir) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed.with_context(|| format!("cannot remove {}", dir.display())),

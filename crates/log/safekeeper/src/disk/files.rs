@@ -3,10 +3,10 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::fcntl::{AT_FDCWD, RenameFlags, posix_fallocate, renameat2};
+use node::pinned::PinnedPath;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -38,14 +38,14 @@ pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<T>> {
 }
 
 /// Replaces the file atomically and durably. It holds two copies, to outlive a flipped bit.
-pub fn replace(path: &Path, value: &impl Serialize) -> Result<()> {
-    let (temporary, spare) = (path.with_extension("new"), path.with_extension("spare"));
+pub fn replace(dir: &PinnedPath, name: &str, value: &impl Serialize) -> Result<()> {
+    let [path, temporary, spare] = ["", ".new", ".spare"].map(|end| dir.join([name, end].concat()));
     let bytes = seal(value).repeat(2);
     let write = || {
         let mut file = File::create(&temporary)?;
         file.write_all(&bytes)?;
         file.sync_all()?;
-        fs::rename(&temporary, path)
+        fs::rename(&temporary, &path)
     };
     // It needs no block and frees none, so it works again and again while something else takes all there are.
     let exchange = || {
@@ -53,7 +53,8 @@ pub fn replace(path: &Path, value: &impl Serialize) -> Result<()> {
         file.write_all(&bytes)?;
         file.set_len(bytes.len() as u64)?;
         file.sync_all()?;
-        io::Result::Ok(renameat2(AT_FDCWD, &spare, AT_FDCWD, path, RenameFlags::RENAME_EXCHANGE)?)
+        let (from, to) = (spare.as_ref(), path.as_ref());
+        io::Result::Ok(renameat2(AT_FDCWD, from, AT_FDCWD, to, RenameFlags::RENAME_EXCHANGE)?)
     };
     let written = write().map_err(anyhow::Error::from).or_else(|error| {
         if !is_lacking(&error) || exchange().is_err() { Err(error) } else { Ok(()) }
@@ -63,11 +64,11 @@ pub fn replace(path: &Path, value: &impl Serialize) -> Result<()> {
         // Without it, the next write on a full disk costs a reserved segment.
         fs::write(&spare, vec![0; bytes.len() + SPARE_GROWTH_BYTES]).ok();
     }
-    sync_directory(path.parent().context("a file is in a directory")?)
+    sync_directory(dir)
 }
 
 /// Reads what [`replace`] wrote. None if there is no such file.
-pub fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+pub fn load<T: DeserializeOwned>(path: &PinnedPath) -> Result<Option<T>> {
     let cannot_read = || format!("cannot read {}", path.display());
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
@@ -84,7 +85,7 @@ pub fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
     )
 }
 
-pub fn sync_directory(path: &Path) -> Result<()> {
+pub fn sync_directory(path: &PinnedPath) -> Result<()> {
     let synced = File::open(path).and_then(|directory| directory.sync_all());
     synced.with_context(|| format!("cannot sync {}", path.display()))
 }
@@ -97,7 +98,7 @@ pub struct NamedFile {
 
 impl NamedFile {
     /// Creates the file if it is missing.
-    pub fn open(path: &Path) -> Result<NamedFile> {
+    pub fn open(path: &PinnedPath) -> Result<NamedFile> {
         let name = path.display().to_string();
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
         Ok(NamedFile { file: file.with_context(|| format!("cannot open {name}"))?, name })
@@ -145,8 +146,9 @@ mod tests {
     #[test]
     fn a_file_outlives_any_one_flipped_bit_but_never_reads_wrongly() {
         let dir = tempfile::tempdir().unwrap();
-        let path = dir.path().join("control");
-        replace(&path, &(7u64, "seven")).unwrap();
+        let dir = PinnedPath::open(dir.path()).unwrap();
+        let path = dir.join("control");
+        replace(&dir, "control", &(7u64, "seven")).unwrap();
         let good = fs::read(&path).unwrap();
         for bit in 0..good.len() * 8 {
             let mut bytes = good.clone();

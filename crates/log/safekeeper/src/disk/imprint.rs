@@ -9,10 +9,11 @@ use base::Epoch;
 use nix::fcntl::OFlag;
 use nix::unistd::geteuid;
 use node::NodeConfig;
+use node::pinned::PinnedPath;
 use quorum::Imprint;
 use serde::{Deserialize, Serialize};
 
-use super::files;
+use super::{files, lock};
 
 const MEMORY: &str = "/dev/shm";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -32,8 +33,8 @@ struct Subject {
 }
 
 impl Subject {
-    fn of(config: &NodeConfig) -> Result<Subject> {
-        let lock = config.dir.join("lock");
+    fn of(config: &NodeConfig, dir: &PinnedPath) -> Result<Subject> {
+        let lock = dir.join(lock::NAME);
         let token = fs::read(&lock).with_context(|| format!("cannot read {}", lock.display()))?;
         let cannot_read = |path| format!("cannot read {path}");
         let network = fs::read_link(NETWORK).with_context(|| cannot_read(NETWORK))?;
@@ -69,15 +70,15 @@ impl ImprintFile {
     }
 
     /// What [`ImprintFile::open`] would find.
-    pub fn peek(config: &NodeConfig) -> Result<Option<Imprint>> {
-        let subject = Subject::of(config)?;
+    pub fn peek(config: &NodeConfig, dir: &PinnedPath) -> Result<Option<Imprint>> {
+        let subject = Subject::of(config, dir)?;
         Ok(open_own(&ImprintFile::path(config)?, false).ok().and_then(|it| subject.imprint_in(&it)))
     }
 
     /// The caller holds the directory's lock.
-    pub fn open(config: &NodeConfig) -> Result<(ImprintFile, Option<Imprint>)> {
-        let lock = config.dir.join("lock");
-        let (path, mut subject) = (ImprintFile::path(config)?, Subject::of(config)?);
+    pub fn open(config: &NodeConfig, dir: &PinnedPath) -> Result<(ImprintFile, Option<Imprint>)> {
+        let lock = dir.join(lock::NAME);
+        let (path, mut subject) = (ImprintFile::path(config)?, Subject::of(config, dir)?);
         remove_outdated(&subject)?;
         let file = open_own(&path, true).with_context(|| {
             format!("cannot open {}, by which a crash is told from a rollback", path.display())

@@ -18,6 +18,7 @@ mod aside;
 mod files;
 pub mod fuzz;
 mod imprint;
+mod lock;
 #[cfg(test)]
 mod power_cuts;
 mod progress;
@@ -30,21 +31,23 @@ mod sums;
 mod syncer;
 mod writer;
 
-use std::fs::{self, File};
-use std::path::PathBuf;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use backon::{BlockingRetryable, ConstantBuilder};
 use base::{ClusterId, Epoch, LogEnd, Lsn};
 use node::NodeConfig;
+use node::pinned::PinnedPath;
 use pgformat::wal::{LOG_PAGE_BYTES, SEGMENT_BYTES, ScanError, page_header, segment_start};
 use quorum::{Imprint, Marks, Recovered, Roster, Saved, Seat};
 use serde::{Deserialize, Serialize};
 
 use files::NamedFile;
 pub use imprint::ImprintFile;
+use lock::DirectoryLock;
 use progress::Progress;
 use seals::{Place, Reach};
 use segments::Segments;
@@ -69,7 +72,6 @@ fn is_only_voter(saved: &Saved) -> bool {
 /// The writing side of the directory. After any error, the process must end.
 pub struct Disk {
     control: Control,
-    control_path: PathBuf,
     store: Arc<Store>,
     writer: Writer,
     progress: Progress,
@@ -81,7 +83,7 @@ pub struct Disk {
     owes_sync: bool,
     /// The end of an append that found no room, and when that was last tried.
     lacks: Option<(Lsn, Instant)>,
-    _lock: DirectoryLock,
+    lock: DirectoryLock,
 }
 
 impl Disk {
@@ -91,8 +93,8 @@ impl Disk {
         start: LogEnd,
         log: impl Iterator<Item = Result<impl AsRef<[u8]>>>,
     ) -> Result<()> {
-        let lock = lock_directory(config)?;
-        ensure!(!config.dir.join("control").exists(), "it is a safekeeper's directory already");
+        let lock = DirectoryLock::take(config)?;
+        ensure!(!lock.dir.join("control").exists(), "it is a safekeeper's directory already");
         let mut disk = Disk::empty(config, lock)?;
         disk.restart(start, &blank_preamble(config.cluster.id, start.end))?;
         for bytes in log {
@@ -104,24 +106,28 @@ impl Disk {
         disk.note_progress(flushed, flushed.end, &disk.progress.marks.clone())?;
         disk.syncer.sync()?;
         disk.save(Saved::founder(Roster::of_founders(founders)))?;
-        let (file, found) = ImprintFile::open(config)?;
+        let (file, found) = ImprintFile::open(config, disk.dir())?;
         file.write(found.or(Some(Imprint::of(&disk.control.saved, flushed.end))))
     }
 
     pub fn open(config: &NodeConfig) -> Result<(Disk, ImprintFile, Recovered)> {
-        let segments = Segments::at(config.cluster.id, &config.dir);
-        segments.with_room(|| {
-            let lock = lock_directory(config)?;
-            segments.drop_unfinished_spare()?;
+        let open = || {
+            let lock = DirectoryLock::take(config)?;
+            Segments::at(config.cluster.id, &lock.dir).drop_unfinished_spare()?;
             Disk::open_locked(config, lock)
-        })
+        };
+        // Even the lock's file may need room.
+        match PinnedPath::open(&config.dir) {
+            Ok(dir) => Segments::at(config.cluster.id, &dir).with_room(open),
+            Err(_) => open(),
+        }
     }
 
     fn open_locked(
         config: &NodeConfig,
         lock: DirectoryLock,
     ) -> Result<(Disk, ImprintFile, Recovered)> {
-        let mut disk = match files::load::<Control>(&config.dir.join("control"))? {
+        let mut disk = match files::load::<Control>(&lock.dir.join("control"))? {
             Some(control) => Disk::recover(config, lock, control)?,
             None => {
                 tracing::warn!("the directory is empty: joining as a new member");
@@ -137,7 +143,7 @@ impl Disk {
                 view.checked = Lsn::MAX;
             }
         });
-        let (file, imprint) = ImprintFile::open(config)?;
+        let (file, imprint) = ImprintFile::open(config, disk.dir())?;
         let recovered = disk.recovered(imprint);
         Ok((disk, file, recovered))
     }
@@ -168,7 +174,7 @@ impl Disk {
 
     /// Clears away whatever is left: without the control file it means nothing.
     fn empty(config: &NodeConfig, lock: DirectoryLock) -> Result<Disk> {
-        files::replace(&config.dir.join("start"), &LogEnd::default())?;
+        files::replace(&lock.dir, "start", &LogEnd::default())?;
         let saved = Saved::wiped();
         let (cluster, epoch) = (config.cluster.id, config.cluster.epoch);
         let control = Control { cluster, epoch, name: config.name.clone(), saved };
@@ -188,13 +194,13 @@ impl Disk {
         );
         config.cluster.epoch.require("the safekeeper's directory", control.epoch)?;
         ensure!(
-            config.dir.join("start").exists(),
+            lock.dir.join("start").exists(),
             "{} has lost its file \"start\"; if the other safekeepers are well, empty it",
             config.dir.display()
         );
         let mut disk = Disk::new(config, lock, control)?;
         let view = disk.store.view();
-        let noted = Progress::load(&config.dir, &disk.control.saved)?;
+        let noted = Progress::load(disk.dir().as_ref(), &disk.control.saved)?;
         // Nobody else has cut the log of an only voter, and nobody could give it another.
         let is_unproven = noted.is_none() && !view.was_alone;
         let mut sealed = None;
@@ -238,7 +244,7 @@ impl Disk {
         let Some(place) = place else { return Ok(None) };
         // Only the process has ended, and the kernel has kept all that it wrote.
         let noted = Imprint::of(&self.control.saved, flushed);
-        if ImprintFile::peek(config)?.is_some_and(|it| it.vouches_for(noted)) {
+        if ImprintFile::peek(config, self.dir())?.is_some_and(|it| it.vouches_for(noted)) {
             return Ok(None);
         }
         let reach = seals::reach(&self.store.segments, place).context("cannot read the log")?;
@@ -273,7 +279,7 @@ impl Disk {
     }
 
     fn new(config: &NodeConfig, lock: DirectoryLock, control: Control) -> Result<Disk> {
-        let store = Arc::new(Store::open(config)?);
+        let store = Arc::new(Store::open(config, &lock.dir)?);
         store.publish(|view| {
             view.history = control.saved.history.clone();
             view.was_alone = is_only_voter(&control.saved);
@@ -287,17 +293,20 @@ impl Disk {
                 scars: Vec::new(),
                 seals: None,
             },
-            progress_file: NamedFile::open(&config.dir.join("progress"))?,
-            syncer: Syncer::start(NamedFile::open(&config.dir.join("progress"))?)?,
+            progress_file: NamedFile::open(&lock.dir.join("progress"))?,
+            syncer: Syncer::start(NamedFile::open(&lock.dir.join("progress"))?)?,
             control,
-            control_path: config.dir.join("control"),
             writer: Writer::new(store.clone(), start),
             store,
             series: rand::random(),
             owes_sync: true,
             lacks: None,
-            _lock: lock,
+            lock,
         })
+    }
+
+    pub fn dir(&self) -> &PinnedPath {
+        &self.lock.dir
     }
 
     pub fn store(&self) -> Arc<Store> {
@@ -307,7 +316,8 @@ impl Disk {
     pub fn save(&mut self, saved: Saved) -> Result<()> {
         // Should the disk lose this write, the term in `progress` must show that.
         (self.control.saved, self.owes_sync) = (saved, true);
-        self.store.segments.with_room(|| files::replace(&self.control_path, &self.control))
+        self.store.segments.with_room(|| files::replace(self.dir(), "control", &self.control))?;
+        self.lock.check()
     }
 
     /// The inner error means that the bytes were not valid log, and were dropped. So are the
@@ -364,6 +374,7 @@ impl Disk {
             self.owes_sync |= place.is_none() || place != self.progress.seals;
             self.progress.seals = place.or(self.progress.seals.filter(|_| may_seal));
         }
+        self.lock.check()?;
         Ok((self.writer.log_end(), self.writer.received()))
     }
 
@@ -428,8 +439,19 @@ pub enum Memory {
     Whole,
 }
 
+/// Takes no lock. None if there is no such directory, or it is empty.
+fn control_in(directory: &Path) -> Result<Option<Control>> {
+    match PinnedPath::open(directory) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        opened => {
+            let dir = opened.with_context(|| format!("cannot read {}", directory.display()))?;
+            files::load(&dir.join("control"))
+        }
+    }
+}
+
 pub fn memory(config: &NodeConfig) -> Result<Memory> {
-    Ok(match files::load::<Control>(&config.dir.join("control"))? {
+    Ok(match control_in(&config.dir)? {
         Some(control) if control.epoch < config.cluster.epoch => Memory::None,
         Some(control) if control.saved.rejoining => Memory::Rejoining,
         Some(control) if Progress::load(&config.dir, &control.saved)?.is_none() => {
@@ -441,13 +463,13 @@ pub fn memory(config: &NodeConfig) -> Result<Memory> {
 }
 
 /// None if the directory is empty.
-pub fn cluster_in(directory: &std::path::Path) -> Result<Option<base::ClusterId>> {
-    Ok(files::load::<Control>(&directory.join("control"))?.map(|it| it.cluster))
+pub fn cluster_in(directory: &Path) -> Result<Option<base::ClusterId>> {
+    Ok(control_in(directory)?.map(|it| it.cluster))
 }
 
 /// None if the directory is empty, or not of this cluster.
 pub fn epoch(config: &NodeConfig) -> Result<Option<Epoch>> {
-    let control = files::load::<Control>(&config.dir.join("control"))?;
+    let control = control_in(&config.dir)?;
     Ok(control.filter(|it| it.cluster == config.cluster.id).map(|it| it.epoch))
 }
 
@@ -456,7 +478,7 @@ pub fn epoch(config: &NodeConfig) -> Result<Option<Epoch>> {
 pub fn last_known(config: &NodeConfig) -> Result<Option<(Roster, Lsn)>> {
     let is_ours =
         |it: &Control| (it.cluster, it.epoch) == (config.cluster.id, config.cluster.epoch);
-    let control = files::load::<Control>(&config.dir.join("control"))?;
+    let control = control_in(&config.dir)?;
     let Some(Control { saved, .. }) = control.filter(is_ours) else { return Ok(None) };
     let flushed = Progress::load(&config.dir, &saved)?.map_or(Lsn::ZERO, |noted| noted.flushed.end);
     Ok(Some((saved.known.roster, flushed)))
@@ -465,18 +487,19 @@ pub fn last_known(config: &NodeConfig) -> Result<Option<(Roster, Lsn)>> {
 /// Empties a directory of another epoch. Its log is kept aside, since it may be the only copy of
 /// commits that a restore could not reach. The configuration's epoch must be known to be the cluster's.
 pub fn set_aside_old_epoch(config: &NodeConfig) -> Result<()> {
-    let _lock = lock_directory(config)?;
-    let control = files::load::<Control>(&config.dir.join("control"))?;
+    let lock = DirectoryLock::take(config)?;
+    let dir = &lock.dir;
+    let control = files::load::<Control>(&dir.join("control"))?;
     let is_old = |it: &Control| it.cluster == config.cluster.id && it.epoch != config.cluster.epoch;
     let Some(Control { epoch, .. }) = control.filter(is_old) else { return Ok(()) };
-    let aside = config.dir.join(format!("epoch-{epoch}"));
+    let aside = dir.join(format!("epoch-{epoch}"));
     fs::create_dir_all(&aside)?;
     // The control file goes last: without it, what is left would be cleared away.
     for name in ["wal", aside::NAME, "start", "progress", "control"] {
-        if fs::exists(config.dir.join(name))? {
-            fs::rename(config.dir.join(name), aside.join(name))?;
+        if fs::exists(dir.join(name))? {
+            fs::rename(dir.join(name), aside.join(name))?;
             files::sync_directory(&aside)?;
-            files::sync_directory(&config.dir)?;
+            files::sync_directory(dir)?;
         }
     }
     tracing::warn!("the log from before the restore is kept in {}", aside.display());
@@ -492,27 +515,4 @@ fn blank_preamble(cluster: ClusterId, start: Lsn) -> Vec<u8> {
     }
     preamble.truncate(start.bytes_since(segment_start(start)) as usize);
     preamble
-}
-
-struct DirectoryLock(File);
-
-impl Drop for DirectoryLock {
-    /// Closing is not enough: a child that another thread has just forked holds the file too.
-    fn drop(&mut self) {
-        self.0.unlock().ok();
-    }
-}
-
-fn lock_directory(config: &NodeConfig) -> Result<DirectoryLock> {
-    let dir = std::path::absolute(&config.dir)?;
-    let open = |()| File::options().write(true).create(true).truncate(false).open(dir.join("lock"));
-    let opened = fs::create_dir_all(&dir).and_then(open);
-    let lock = opened.with_context(|| format!("cannot write in {}", dir.display()))?;
-    // One that is just ending can be found by no other means, and has the lock until its last thread has gone.
-    let for_ten_seconds =
-        ConstantBuilder::new().with_delay(Duration::from_millis(20)).with_max_times(500);
-    let locked = (|| lock.try_lock()).retry(for_ten_seconds).sleep(std::thread::sleep).call();
-    locked.with_context(|| format!("another safekeeper is using {}", dir.display()))?;
-    files::sync_directory(dir.parent().unwrap_or(&dir))?;
-    Ok(DirectoryLock(lock))
 }

@@ -9,11 +9,11 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use base::{ClusterId, Lsn};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use node::pinned::PinnedPath;
 use node::vitals::{Disk, disk_of};
 use pgformat::wal::{SEGMENT_BYTES, page_header, parse_segment_name, segment_name, segment_start};
 
@@ -46,18 +46,19 @@ pub fn filler(length: usize) -> Vec<u8> {
 
 pub struct Segments {
     cluster: ClusterId,
-    wal: PathBuf,
-    spares: PathBuf,
+    dir: PinnedPath,
+    wal: PinnedPath,
+    spares: PinnedPath,
     /// Segments that have blocks and no contents, and are used only when the disk gives no more.
-    reserve: PathBuf,
-    unfinished_spare: PathBuf,
+    reserve: PinnedPath,
+    unfinished_spare: PinnedPath,
 }
 
 impl Segments {
-    pub fn at(cluster: ClusterId, dir: &Path) -> Segments {
+    pub fn at(cluster: ClusterId, dir: &PinnedPath) -> Segments {
         let [wal, spares, reserve, unfinished_spare] =
             ["wal", "spare", "reserve", "spare.new"].map(|name| dir.join(name));
-        Segments { cluster, wal, spares, reserve, unfinished_spare }
+        Segments { cluster, dir: dir.clone(), wal, spares, reserve, unfinished_spare }
     }
 
     pub fn create_directories(&self) -> Result<()> {
@@ -66,7 +67,7 @@ impl Segments {
                 .with_context(|| format!("cannot create {}", path.display()))?;
             sync_directory(path)?;
         }
-        sync_directory(self.wal.parent().context("the log is in a directory")?)
+        sync_directory(&self.dir)
     }
 
     /// Fills `buffer`, which must not reach into the next segment. What is missing reads as zeros.
@@ -149,7 +150,7 @@ impl Segments {
     }
 
     /// It leaves the disk's last blocks to small files.
-    fn make(&self, path: &Path, fill: impl FnOnce(&NamedFile) -> Result<()>) -> Result<()> {
+    fn make(&self, path: &PinnedPath, fill: impl FnOnce(&NamedFile) -> Result<()>) -> Result<()> {
         if self.disk()?.free_bytes < SEGMENT_BYTES + PIECE_BYTES {
             return Ok(());
         }
@@ -185,7 +186,7 @@ impl Segments {
     }
 
     pub fn disk(&self) -> Result<Disk> {
-        disk_of(&self.wal).with_context(|| format!("cannot measure {}", self.wal.display()))
+        disk_of(self.wal.as_ref()).with_context(|| format!("cannot measure {}", self.wal.display()))
     }
 
     /// How far a log that ends at `flushed` could go in the files that there are. One that is being moved may count twice.
@@ -256,34 +257,34 @@ impl Segments {
         Ok(())
     }
 
-    fn path(&self, position: Lsn) -> PathBuf {
+    fn path(&self, position: Lsn) -> PinnedPath {
         self.wal.join(segment_name(position))
     }
 }
 
-fn list(dir: &Path) -> Result<Vec<Lsn>> {
+fn list(dir: &PinnedPath) -> Result<Vec<Lsn>> {
     let entries = fs::read_dir(dir).and_then(Iterator::collect::<io::Result<Vec<_>>>);
     let entries = entries.with_context(|| format!("cannot list {}", dir.display()))?;
     Ok(entries.iter().filter_map(|entry| parse_segment_name(entry.file_name().to_str()?)).collect())
 }
 
-fn allot(path: &Path) -> Result<NamedFile> {
+fn allot(path: &PinnedPath) -> Result<NamedFile> {
     let file = NamedFile::open(path)?;
     file.allot(SEGMENT_BYTES).map(|()| file)
 }
 
 /// At once, unlike [`remove`].
-fn remove_if_there(path: &Path) -> Result<()> {
+fn remove_if_there(path: &PinnedPath) -> Result<()> {
     match fs::remove_file(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed.with_context(|| format!("cannot remove {}", path.display())),
     }
 }
 
-fn rename(from: &Path, to: &Path) -> Result<()> {
+fn rename(from: &PinnedPath, to: &PinnedPath) -> Result<()> {
     fs::rename(from, to).with_context(|| format!("cannot rename {}", from.display()))
 }
 
-fn remove(path: &Path) -> Result<()> {
+fn remove(path: &PinnedPath) -> Result<()> {
     node::disk::remove(path).with_context(|| format!("cannot remove {}", path.display()))
 }

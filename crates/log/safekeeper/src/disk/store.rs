@@ -2,13 +2,13 @@
 
 use std::cmp::{max_by_key, min_by_key};
 use std::io;
-use std::path::PathBuf;
 
 use anyhow::Result;
 use base::{ClusterId, LogEnd, Lsn, Term};
 use bytes::Bytes;
 use logclient::protocol::Room;
 use node::NodeConfig;
+use node::pinned::PinnedPath;
 use parking_lot::Mutex;
 use pgformat::wal::{SEGMENT_BYTES, Scanner, segment_start};
 use quorum::{MemberId, Recall, Roster, Standing, TermHistory};
@@ -83,7 +83,7 @@ pub struct Store {
     /// The end of a record near the start of each segment that this run has entered, in order.
     entrances: Mutex<Vec<LogEnd>>,
     pub aside: Aside,
-    start_path: PathBuf,
+    dir: PinnedPath,
     view: watch::Sender<View>,
     /// Held while segments are created, cut, patched or retired.
     layout: Mutex<()>,
@@ -94,10 +94,9 @@ pub struct Store {
 }
 
 impl Store {
-    pub(super) fn open(config: &NodeConfig) -> Result<Store> {
-        let start_path = config.dir.join("start");
-        let start = files::load(&start_path)?.unwrap_or_default();
-        let segments = Segments::at(config.cluster.id, &config.dir);
+    pub(super) fn open(config: &NodeConfig, dir: &PinnedPath) -> Result<Store> {
+        let start = files::load(&dir.join("start"))?.unwrap_or_default();
+        let segments = Segments::at(config.cluster.id, dir);
         segments.create_directories()?;
         Ok(Store {
             cluster: config.cluster.id,
@@ -105,8 +104,8 @@ impl Store {
             sums: Mutex::default(),
             scars: Mutex::default(),
             entrances: Mutex::default(),
-            aside: Aside::open(&config.dir),
-            start_path,
+            aside: Aside::open(dir),
+            dir: dir.clone(),
             view: watch::Sender::new(View {
                 start,
                 flushed: start,
@@ -320,7 +319,7 @@ impl Store {
     pub fn trim(&self, start: LogEnd) -> Result<()> {
         let _layout = self.layout.lock();
         if start.end > self.view.borrow().start.end {
-            self.segments.with_room(|| files::replace(&self.start_path, &start))?;
+            self.segments.with_room(|| files::replace(&self.dir, "start", &start))?;
             self.publish(|view| {
                 (view.start, view.commit) = (start, view.commit.max(start.end));
                 view.flushed = max_by_key(view.flushed, start, |it| it.end);
