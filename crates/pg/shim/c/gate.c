@@ -301,6 +301,12 @@ static XLogRecPtr next_mark(void)
     return mark;
 }
 
+/* Returns once all that this process has flushed is committed. */
+void gate_await_log(void)
+{
+    wait_at_gate(next_mark());
+}
+
 /* How much of the log explains a reply that the gateway will hold, or UNKNOWN_END. */
 static XLogRecPtr log_that_explains(Exposure exposure)
 {

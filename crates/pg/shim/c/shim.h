@@ -128,6 +128,7 @@ void wait_for_change_within(_Atomic uint64 *word, uint64 seen, uint64 wait_ns);
 void gate_note_sequence(void);
 void gate_note_commit(void);
 void gate_note_request(void);
+void gate_await_log(void);
 XLogRecPtr gate_mark_line(void);
 bool gate_admits_line(XLogRecPtr needed);
 void gate_log_newest_transaction_id(void);

@@ -22,11 +22,31 @@ StaticAssertDecl(sizeof(ReplicationSlotPersistentData) == 184 && offsetof(Replic
                      offsetof(ReplicationSlotPersistentData, restart_lsn) == 80 && offsetof(ReplicationSlotPersistentData, confirmed_flush) == 96,
                  "pgformat knows this layout");
 
+/*
+ * The padding at the end of a slot's data says how far beyond `confirmed_flush` its streams may have come, plus one.
+ * Zero, as earlier releases left it, says that there is no bound but the log's end.
+ */
+#define lead_in(data) ((char *) (data) + sizeof(ReplicationSlotPersistentData) - sizeof(uint32))
+
+StaticAssertDecl(offsetof(ReplicationSlotPersistentData, plugin) + NAMEDATALEN + 2 * sizeof(bool) + sizeof(uint32) <= 184,
+                 "the plugin is followed by two flags at most");
+
+#define UNBOUNDED PG_UINT64_MAX
+
 /* Of each slot's last record in this incarnation. It is changed under the lock of the slot's file. */
 static struct Logged {
     bool is_known;
     XLogRecPtr restart, confirmed;
+    /* No stream has sent a later position. UNBOUNDED from before one begins until it has been seen to end. */
+    XLogRecPtr streamed_through;
 } *logged;
+
+static uint32 lead_of(XLogRecPtr streamed_through, XLogRecPtr confirmed)
+{
+    const uint64 lead = streamed_through - Min(streamed_through, confirmed);
+
+    return lead < PG_UINT32_MAX ? lead + 1 : 0;
+}
 
 /* An idle cluster stays idle: these records do not count as something that has happened. */
 static XLogRecPtr log_record(const char *bytes, size_t length)
@@ -65,6 +85,7 @@ void slots_log(ReplicationSlot *slot)
     ReplicationSlotPersistentData data;
     StringInfoData record;
     bool is_whole;
+    uint32 lead;
 
     initStringInfo(&record);
     /* A checkpoint removes the snapshot as soon as the slot has moved on. */
@@ -75,9 +96,11 @@ void slots_log(ReplicationSlot *slot)
         appendBinaryStringInfo(&record, (const char *) &epoch, sizeof(epoch));
         is_whole = (last->is_known && last->restart == data.restart_lsn) || append_snapshot(&record, data.restart_lsn);
     } while (!is_whole || data_of_slot(slot).restart_lsn != data.restart_lsn);
+    lead = lead_of(last->streamed_through, data.confirmed_flush);
+    memcpy(lead_in(&data), &lead, sizeof(lead));
     appendBinaryStringInfo(&record, (char *) &data, sizeof(data));
     XLogFlush(log_record(record.data, record.len));
-    *last = (struct Logged) {true, data.restart_lsn, data.confirmed_flush};
+    *last = (struct Logged) {true, data.restart_lsn, data.confirmed_flush, last->streamed_through};
     pfree(record.data);
 }
 
@@ -88,16 +111,40 @@ void slots_log_progress(void)
 
     LWLockAcquire(ReplicationSlotAllocationLock, LW_SHARED);
     for each_slot(slot) {
-        const struct Logged *last = &logged[number_of_slot(slot)];
+        struct Logged *last = &logged[number_of_slot(slot)];
+        bool has_stream_ended;
 
         if (!slot->in_use)
             continue;
         LWLockAcquire(&slot->io_in_progress_lock, LW_EXCLUSIVE);
-        if (!last->is_known || (last->confirmed <= last_change && last->confirmed != data_of_slot(slot).confirmed_flush))
+        has_stream_ended = last->streamed_through == UNBOUNDED && slot->active_pid == 0;
+        if (has_stream_ended)
+            last->streamed_through = GetXLogInsertRecPtr();
+        if (!last->is_known || has_stream_ended || (last->confirmed <= last_change && last->confirmed != data_of_slot(slot).confirmed_flush))
             slots_log(slot);
         LWLockRelease(&slot->io_in_progress_lock);
     }
     LWLockRelease(ReplicationSlotAllocationLock);
+}
+
+/* Of this process's slot. */
+XLogRecPtr slots_streamed_through(void)
+{
+    XLogRecPtr streamed_through;
+
+    LWLockAcquire(&MyReplicationSlot->io_in_progress_lock, LW_SHARED);
+    streamed_through = logged[number_of_slot(MyReplicationSlot)].streamed_through;
+    LWLockRelease(&MyReplicationSlot->io_in_progress_lock);
+    return streamed_through;
+}
+
+/* This record is committed before a stream's first message. Or the next primary would refuse its consumer. */
+void slots_note_stream(void)
+{
+    LWLockAcquire(&MyReplicationSlot->io_in_progress_lock, LW_EXCLUSIVE);
+    logged[number_of_slot(MyReplicationSlot)].streamed_through = UNBOUNDED;
+    slots_log(MyReplicationSlot);
+    LWLockRelease(&MyReplicationSlot->io_in_progress_lock);
 }
 
 static Datum advance(PG_FUNCTION_ARGS)
@@ -123,7 +170,7 @@ static void admit_new(ReplicationSlot *slot)
         ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("Tidemark does not support physical replication slots"));
     if (slot->data.persistency == RS_TEMPORARY)
         session_pin();
-    logged[number_of_slot(slot)].is_known = false;
+    logged[number_of_slot(slot)] = (struct Logged) {0};
     log_record(SAFE_TAG, sizeof(SAFE_TAG));
 }
 
@@ -184,8 +231,13 @@ void slots_require_all(void)
 
     if (logged == NULL)
         return;
-    for each_slot(slot)
+    for each_slot(slot) {
+        uint32 lead;
+
         count += slot->in_use;
+        memcpy(&lead, lead_in(&slot->data), sizeof(lead));
+        logged[number_of_slot(slot)].streamed_through = lead == 0 ? UNBOUNDED : slot->data.confirmed_flush + lead - 1;
+    }
     if (count != channel->slots_at_boot)
         end_incarnation("a replication slot is missing from its directory");
 }

@@ -36,6 +36,8 @@ int slots_rename(const char *from, const char *to);
 void slots_log(ReplicationSlot *slot);
 void slots_log_progress(void);
 void slots_require_all(void);
+XLogRecPtr slots_streamed_through(void);
+void slots_note_stream(void);
 
 /* slotwatch.c */
 void slotwatch_init(void);

@@ -1,16 +1,21 @@
 /* A replication connection: it may only stream from a logical slot, and sends many changes with one call. */
 #include "stream.h"
 
+#include "access/xlog.h"
 #include "libpq/auth.h"
 #include "libpq/libpq.h"
+#include "nodes/replnodes.h"
 #include "replication/walsender.h"
 #include "replication/walsender_private.h"
+#include "tcop/tcopprot.h"
 #include "utils/memutils.h"
 
 #define GATHERED_BYTES_MAX (32 << 10)
 
+#define FORGET_POSITION "After a restore or in a branch, the consumer must forget its position: drop its subscription, or delete its offsets."
+
 static const char WHY_INVALID[] = "A restore invalidates every slot. So does falling behind by max_slot_wal_keep_size or tidemark.max_slot_xid_age. "
-                                  "Drop the slot, make it again, and copy the tables anew.";
+                                  "Drop the slot, make it again, and copy the tables anew. " FORGET_POSITION;
 
 /* For PostgreSQL's messages or details that begin so. */
 static const struct {
@@ -41,14 +46,52 @@ bool walsender_is_streaming(void)
            CurrentMemoryContext != ErrorContext;
 }
 
+/* PostgreSQL keeps the command to itself, so it is parsed again. */
+static XLogRecPtr requested_start(void)
+{
+#if IS_18
+    Node *replication_parse_result;
+    yyscan_t scanner;
+
+    replication_scanner_init(debug_query_string, &scanner);
+    replication_yyparse(&replication_parse_result, scanner);
+    replication_scanner_finish(scanner);
+#endif
+    return castNode(StartReplicationCmd, replication_parse_result)->startpoint;
+}
+
+/*
+ * PostgreSQL passes over all commits before the position that a consumer asks for, and a position does not say which history it is of.
+ * So where this log has branched off another, only one that the slot may have given is taken.
+ */
+static void admit_start(void)
+{
+    const XLogRecPtr start = requested_start(), end = GetXLogInsertRecPtr();
+    const XLogRecPtr streamed = channel->epoch == 0 ? end : Min(end, slots_streamed_through());
+    const XLogRecPtr last = Max(streamed, data_of_slot(MyReplicationSlot).confirmed_flush);
+
+    if (start > last)
+        ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+                errmsg("replication slot \"%s\" has not given the position %X/%X", NameStr(MyReplicationSlot->data.name), LSN_FORMAT_ARGS(start)),
+                errdetail("It has given none beyond %X/%X. That position may be of another history, and to start there would skip commits.",
+                          LSN_FORMAT_ARGS(last)),
+                errhint(FORGET_POSITION " To skip commits on purpose, call pg_replication_slot_advance first."));
+    if (channel->epoch != 0) {
+        slots_note_stream();
+        gate_await_log();
+    }
+}
+
 /* No hook sees a replication command. Each of these is refused at its first message, before any file has been read. */
 static int put_message(char type, const char *body, size_t length)
 {
     if ((type == 'W' && !decoding_has_slot()) || (type == 'T' && MyWalSnd != NULL && MyWalSnd->state == WALSNDSTATE_BACKUP))
         ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("Tidemark does not support physical replication or base backups"),
                 errdetail("The primary's files hold no data. Use a logical slot, or \"tidemark backup\"."));
-    if (type == 'W')
+    if (type == 'W') {
+        admit_start();
         decoding_begin();
+    }
     gathered_bytes = 0;
     return socket_methods->putmessage(type, body, length);
 }
