@@ -11,7 +11,8 @@
 //! stopped            where the log ends, while the bucket is known to have all of it
 //! home               says that the cluster runs in this very directory, and not in a copy's original
 //! new-password       there until a restored database has the superuser's password of cluster.toml
-//! unsealed           there until a new branch has lost its parent's logins; its nodes admit nobody meanwhile
+//! unsealed           there until a new branch is finished; its nodes admit nobody meanwhile
+//! detaching          there while `branch detach` owes the branch a start
 //! restarting         the node that `restart` is about to stop, until it answers again
 //! machines/HOST/     only for a deployment: what is installed on that machine
 //! creating/          only until the cluster exists
@@ -111,6 +112,10 @@ impl ClusterDir {
         self.root.join("unsealed")
     }
 
+    pub fn detaching_file(&self) -> PathBuf {
+        self.root.join("detaching")
+    }
+
     pub fn restarting_file(&self) -> PathBuf {
         self.root.join("restarting")
     }
@@ -163,7 +168,18 @@ impl ClusterDir {
         locked.with_context(|| format!("cannot lock {}", self.root.display()))
     }
 
+    /// Only the command that began a branch may finish it, so an unfinished one never has a user's commit.
+    pub fn require_finished(&self) -> Result<()> {
+        anyhow::ensure!(
+            !self.unsealed_file().exists(),
+            "the branch in {} has not finished; run its \"tidemark branch create\" again, or \"tidemark branch delete\"",
+            self.root.display()
+        );
+        Ok(())
+    }
+
     pub fn load(&self) -> Result<ClusterConfig> {
+        self.require_finished()?;
         self.load_if_created()?.with_context(|| {
             format!("there is no cluster in {}; \"tidemark up\" creates one", self.root.display())
         })

@@ -83,6 +83,7 @@ async fn bring_up(
     options.check_settings(&postgres)?;
     ensure_dir(dir.root(), PASSABLE)?;
     let lock = dir.lock().await?;
+    dir.require_finished()?;
     let mut former_settings = Default::default();
     let mut cluster = match dir.load_if_created()? {
         Some(mut cluster) => {
@@ -112,16 +113,9 @@ async fn bring_up(
         .belonging_to(&[dir.configs()])
         .iter()
         .for_each(|it| it.signal(Signal::SIGCONT));
-    let is_unsealed = dir.unsealed_file().exists();
-    let mut told = if is_unsealed { Vec::new() } else { access::tell_nodes(dir, &cluster)? };
+    let told = access::tell_nodes(dir, &cluster)?;
     restore::restore_if_lost(dir, &mut cluster, started).await?;
     nodes::start_missing(dir, &cluster, cluster.members.iter(), started).await?;
-    if is_unsealed {
-        await_leader(&cluster, started).await?;
-        crate::branch::seal::run(dir, &cluster).await?;
-        told = access::tell_nodes(dir, &cluster)?;
-        access::until_taken(&cluster, &told).await?;
-    }
     drop(lock);
 
     let url = await_endpoints(&cluster, started).await?;
@@ -172,7 +166,7 @@ pub async fn await_endpoints(cluster: &ClusterConfig, started: &mut [Started]) -
     Ok(url)
 }
 
-async fn await_leader(cluster: &ClusterConfig, started: &mut [Started]) -> Result<()> {
+pub async fn await_leader(cluster: &ClusterConfig, started: &mut [Started]) -> Result<()> {
     let leads = async {
         while maintenance::leader(cluster).await.is_err() {
             sleep(POLL_EVERY).await;

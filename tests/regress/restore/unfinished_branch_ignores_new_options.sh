@@ -11,8 +11,8 @@ q "$OLTP" -c "CREATE TABLE t AS SELECT 1 n" && at=$(tm checkpoint) && q "$OLTP" 
 # A role's row is held, so the first attempt fails once its nodes run.
 q "$OLTP" -c "BEGIN; ALTER ROLE postgres CONNECTION LIMIT 99; PREPARE TRANSACTION 'held'" || exit 2
 create 2>&1 | grep "prepared transaction is in the way" || exit 2
-create --at "$at" 2>&1 | grep "other options" || bad "--at was ignored"
-create --keep-logins 2>&1 | grep "other options" || bad "--keep-logins was ignored"
-tm branch delete b && url=$(create --at "$at") || exit 2
+url=$(create --at "$at" --keep-logins) || { bad "--at was ignored"; exit 1; }
+q "${U_OLTP%@*}@${url#*@}" -c "SELECT 1" || bad "--keep-logins was ignored"
 [ "$(q "$url" -c "SELECT sum(n) FROM t")" = 1 ] || bad "the branch does not begin at $at"
+create --at "$at" 2>&1 | grep "already" || bad "a finished branch was made again"
 exit $FAILED

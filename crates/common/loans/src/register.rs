@@ -26,10 +26,17 @@ pub struct Loan {
     pub lenders: Vec<Place>,
     /// The key of the list of what this register's bucket has lent.
     pub list: Option<String>,
-    /// What the command asked for. One that goes on with an unfinished branch must ask for the same.
+    /// Not read. The format requires it.
     pub request: String,
-    /// `None` until the branch has answered.
+    /// Set in the parent's register alone, before the branch admits anybody.
     pub position: Option<Lsn>,
+}
+
+impl Loan {
+    /// Only that cluster lists the branch, and knows it by name. The other lenders just keep its objects.
+    pub fn parent(&self) -> Option<&Place> {
+        self.lenders.first()
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,8 +58,14 @@ pub enum Refusal {
     Withdrawn,
     #[error("the parent has been deleted or detached meanwhile; run this again")]
     Returned,
-    #[error("it has a branch named {0}; delete or detach that first")]
-    Lends(String),
+    #[error("it has a branch named {0}, in {1}; delete or detach that first")]
+    Lends(String, String),
+}
+
+impl Refusal {
+    fn lends(to: &Loan) -> Refusal {
+        Refusal::Lends(to.name.clone(), to.dir.clone())
+    }
 }
 
 impl Register {
@@ -64,8 +77,13 @@ impl Register {
         &self.loans
     }
 
-    pub fn named(&self, name: &str) -> Option<&Loan> {
-        self.loans.iter().find(|it| it.name == name)
+    /// Those of this very cluster, without the branches of its branches.
+    pub fn branches(&self) -> impl Iterator<Item = &Loan> {
+        self.loans.iter().filter(|it| self.is_parent_of(it))
+    }
+
+    pub fn is_parent_of(&self, loan: &Loan) -> bool {
+        loan.parent().is_none_or(|it| it.owner == self.owner)
     }
 
     pub fn lists(&self) -> impl Iterator<Item = &str> {
@@ -78,7 +96,8 @@ impl Register {
             return Err(Refusal::Closed);
         }
         let key = |it: &Loan| (it.name.clone(), it.mark, it.dir.clone(), it.place.clone());
-        match self.loans.iter().find(|it| it.name == loan.name || it.mark == loan.mark) {
+        let name = |it: &Loan| (it.parent().map(|it| it.owner), it.name.clone());
+        match self.loans.iter().find(|it| name(it) == name(loan) || it.mark == loan.mark) {
             None => self.loans.push(loan.clone()),
             Some(same) if key(same) == key(loan) => {}
             Some(other) => return Err(Refusal::Taken(other.name.clone(), other.dir.clone())),
@@ -103,6 +122,13 @@ impl Register {
         Ok(())
     }
 
+    /// A loan that came through a branch's must end first. Its borrower would go on needing this bucket,
+    /// though its own parent no longer does.
+    pub fn check_return(&self, branch: Mark) -> Result<(), Refusal> {
+        let came_through = |it: &&Loan| it.lenders.iter().any(|it| it.owner.mark == branch);
+        self.loans.iter().find(came_through).map_or(Ok(()), |it| Err(Refusal::lends(it)))
+    }
+
     /// The last step of deleting or detaching a branch.
     pub fn give_back(&mut self, branch: Mark) {
         self.loans.retain(|it| it.mark != branch);
@@ -110,8 +136,8 @@ impl Register {
 
     /// The first step of deleting this register's own bucket.
     pub fn close(&mut self) -> Result<(), Refusal> {
-        if let Some(loan) = self.loans.first() {
-            return Err(Refusal::Lends(loan.name.clone()));
+        if let Some(loan) = self.branches().next().or(self.loans.first()) {
+            return Err(Refusal::lends(loan));
         }
         self.is_closed = true;
         Ok(())

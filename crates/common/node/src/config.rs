@@ -174,6 +174,9 @@ pub struct QueryConfig {
     /// Where a restore made this cluster from another. Its first layers reach further back, and are not read there.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub earliest_position: Option<base::Lsn>,
+    /// Where a branch had lost its parent's logins, and had no other commit yet. No copy of it is made before that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sealed_position: Option<base::Lsn>,
 }
 
 impl QueryConfig {
@@ -229,6 +232,7 @@ impl Default for QueryConfig {
             tail_memory_bytes: 1 << 30,
             roles_age_max: Duration::from_secs(60),
             earliest_position: None,
+            sealed_position: None,
             step_blocks: 4096,
             decoded_bytes: 4 << 30,
             spill_bytes: 32 << 30,

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use base::{Mark, Owner};
 use futures::future::try_join_all;
 use loans::{Lent, Names, Refusal, Register, Unusable};
-use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{Error, ObjectStore, PutMode};
 
 use crate::bucket::{self, retry};
 use crate::config::StoreConfig;
@@ -111,23 +111,25 @@ impl Lender {
             deed::declare_lender(&*self.store, self.owner)
         )?;
         let before = self.change(|register| register.lend(to, &key, through)).await?;
-        self.delete_list(&before, to).await
+        self.delete_list(&before, to).await;
+        Ok(())
     }
 
     pub async fn give_back(&self, branch: Mark) -> Result<()> {
         let give_back = |register: &mut Register| {
-            register.give_back(branch);
-            Ok(())
+            register.check_return(branch).map(|()| register.give_back(branch))
         };
-        self.delete_list(&self.change(give_back).await?, branch).await
+        self.delete_list(&self.change(give_back).await?, branch).await;
+        Ok(())
     }
 
-    async fn delete_list(&self, earlier: &Register, branch: Mark) -> Result<()> {
+    /// No register names it any more, so it is only garbage if it stays.
+    async fn delete_list(&self, earlier: &Register, branch: Mark) {
         let loan = earlier.loans().iter().find(|it| it.mark == branch);
-        let Some(key) = loan.and_then(|it| it.list.as_deref()) else { return Ok(()) };
-        match self.store.delete(&key.into()).await {
-            Err(Error::NotFound { .. }) => Ok(()),
-            deleted => deleted.with_context(|| format!("cannot delete {key} in the bucket")),
+        if let Some(key) = loan.and_then(|it| it.list.as_deref())
+            && let Err(error) = bucket::delete_all(&*self.store, [key.into()].into()).await
+        {
+            tracing::error!("{key} is no longer needed, and stays in the bucket: {error}");
         }
     }
 

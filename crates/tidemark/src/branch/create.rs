@@ -1,34 +1,36 @@
-//! `tidemark branch create`. It may be killed anywhere: the same command goes on, and `delete` clears up.
+//! `tidemark branch create`. It may be killed anywhere. The same command then discards what it left, as `delete` does, and begins anew.
 //!
 //! 1. The branch is entered in the registers, so that all that follows can be found.
 //! 2. It borrows the objects, and looks again that the parent still needs them.
 //! 3. Its bucket gets the last of the log, manifests and a cut, and begins an epoch. `cluster.toml` is written.
 //! 4. It is started, and [sealed](super::seal) before anybody else may log in.
+//! 5. The register gets its position, and only then does it admit anybody.
 
 use std::collections::HashSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use base::{Lsn, Mark};
 use clap::{Args, value_parser};
+use futures::TryStreamExt;
 use loans::{Loan, Names, Place};
 use node::bucket::{BORROWED, Debts, put_and_check};
-use node::config::StoreConfig;
 use node::deed::Directory;
 use node::lending::Lender;
 use node::{ClusterConfig, Role, Secret, State};
 use pageclient::Holder;
 use pageserver::restore::{Copier, Lost, Offshoot, Survey, Target};
-use serde_json::json;
 
-use super::seal::Kept;
-use super::{Parent, links, parse_name};
-use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir, remove_dir, write_private};
+use super::seal::{self, Kept};
+use super::{Parent, delete, links, parse_name};
+use crate::cluster_dir::{
+    ClusterDir, PASSABLE, ensure_dir, remove_dir, remove_file, write_private,
+};
 use crate::nodes::{self, Started};
 use crate::options::{BucketUrl, UpOptions};
 use crate::restore::copy::{PORT_BASE, parse_target};
 use crate::restore::{begin_epoch, clean_stop, start_store};
-use crate::{backup, create, operator, progress, status, up};
+use crate::{backup, create, interruption, operator, progress, status, up};
 
 /// Each that fails has lost an object to a merge or to retention, within seconds.
 const ATTEMPTS_MAX: usize = 20;
@@ -53,53 +55,50 @@ pub struct Options {
     kept: Kept,
 }
 
-impl Options {
-    /// All that says what the branch holds, and where.
-    fn request(&self) -> String {
-        let Options { at, store, kept, name: _, into: _, port: _ } = self;
-        let at = at.map(|at| match at {
-            Target::Position(position) => json!(position.to_string()),
-            Target::Time(time) => json!(time.0),
-        });
-        let store = store.clone().map(StoreConfig::from).map(|it| [it.bucket, it.prefix]);
-        json!([at, store, kept]).to_string()
-    }
-}
-
 pub async fn run(parent: &Parent<'_>, options: Options) -> Result<()> {
     let dir = ClusterDir::at(&options.into)?;
     check_parent(parent, &dir, &options).await?;
-    let earlier = parent.lender.register().await?.named(&options.name).cloned();
-    if let Some(other) = &earlier {
-        let mark = dir.load_if_created()?.map(|it| it.owner().mark).or(create::saved_mark(&dir)?);
-        let taken = loans::Refusal::Taken(other.name.clone(), other.dir.clone());
-        ensure!(other.position.is_none() && mark == Some(other.mark), taken);
-        ensure!(
-            other.request == options.request(),
-            "the unfinished branch {0} was begun with other options; give those, or run \"tidemark branch delete {0}\" first",
-            other.name
-        );
-    }
     let is_new = !dir.root().exists();
     ensure_dir(dir.root(), PASSABLE)?;
     let lock = dir.lock().await?;
-    if earlier.is_none() || dir.load_if_created()?.is_none() {
-        let mut started = Vec::new();
-        let made = make(parent, &dir, &options, earlier.is_some(), &mut started).await;
-        if made.is_err() {
-            nodes::abandon(&dir, &mut started).await?;
-            // Only if it is empty.
-            drop(is_new.then(|| std::fs::remove_dir(dir.root())));
-        }
-        made?;
+    let mut started = Vec::new();
+    let steps = async {
+        discard_earlier(parent, &dir, &options.name).await?;
+        let cluster = make(parent, &dir, &options, &mut started).await?;
+        finish(parent, &dir, cluster, &options.kept, &mut started).await
+    };
+    let made = tokio::select! {
+        made = Box::pin(steps) => made,
+        () = interruption()? => Err(anyhow!("interrupted before the branch was finished")),
+    };
+    if made.is_err() {
+        nodes::abandon(&dir, &mut started).await?;
+        // Only if it is empty.
+        drop(is_new.then(|| std::fs::remove_dir(dir.root())));
     }
-    let branch = dir.load()?;
+    let position = made?;
     drop(lock);
-    let position = branch.query.earliest_position.context("it has no first position")?;
-    Box::pin(up::up(&dir, &UpOptions::for_branch(options.port))).await?;
-    parent.lender.change(|it| it.complete(branch.owner().mark, position)).await?;
+    Box::pin(up::up(&dir, &UpOptions::for_branch(options.port))).await.with_context(|| {
+        format!("the branch is made, and \"tidemark up --dir {}\" starts it", dir.root().display())
+    })?;
     progress(format_args!("The branch {} begins at {position}.", options.name));
     Ok(())
+}
+
+/// The caller holds the directory's lock, so no other command is at work on what is there.
+async fn discard_earlier(parent: &Parent<'_>, dir: &ClusterDir, name: &str) -> Result<()> {
+    let branches = parent.branches().await?;
+    let Some(earlier) = branches.iter().find(|it| it.name == name) else { return Ok(()) };
+    let mark = dir.load_if_created()?.map(|it| it.owner().mark).or(create::saved_mark(dir)?);
+    ensure!(
+        earlier.position.is_none()
+            && Path::new(&earlier.dir) == dir.root()
+            && mark == Some(earlier.mark),
+        loans::Refusal::Taken(earlier.name.clone(), earlier.dir.clone())
+    );
+    progress(format_args!("Discarding the unfinished branch {name}."));
+    delete::erase(parent, earlier, Some(dir)).await?;
+    parent.take_back(earlier).await
 }
 
 /// Only reads.
@@ -135,9 +134,8 @@ async fn make(
     parent: &Parent<'_>,
     dir: &ClusterDir,
     options: &Options,
-    goes_on: bool,
     started: &mut Vec<Started>,
-) -> Result<()> {
+) -> Result<ClusterConfig> {
     // So `delete` takes nothing of the user's.
     ensure!(
         dir.load_if_created()?.is_none()
@@ -156,9 +154,7 @@ async fn make(
     let ((), position) = tokio::try_join!(survey.check_format(), survey.position_of(target))?;
 
     create::begin_copy(dir, None).await?;
-    if !goes_on {
-        create::forget_mark(dir)?;
-    }
+    create::forget_mark(dir)?;
     let mut cluster = configure(&survey.cluster, dir, options)?;
     for member in &cluster.members {
         nodes::await_free_ports(member).await?;
@@ -178,11 +174,35 @@ async fn make(
 
     cluster.store.is_branch = true;
     cluster.query.earliest_position = Some(position);
-    write_private(&dir.unsealed_file(), toml::to_string(&options.kept)?.as_bytes())?;
+    write_private(&dir.unsealed_file(), b"")?;
     let survey = Survey::take(&cluster).await?;
     ensure!(survey.reach == position, "the store does not list the branch's log; run this again");
     begin_epoch(dir, &mut cluster, survey).await?;
-    remove_dir(&dir.creating())
+    remove_dir(&dir.creating())?;
+    Ok(cluster)
+}
+
+/// Steps 4 and 5. Gives the branch's first position.
+async fn finish(
+    parent: &Parent<'_>,
+    dir: &ClusterDir,
+    mut cluster: ClusterConfig,
+    kept: &Kept,
+    started: &mut Vec<Started>,
+) -> Result<Lsn> {
+    let position = cluster.query.earliest_position.context("it has no first position")?;
+    nodes::start_missing(dir, &cluster, cluster.members.iter(), started).await?;
+    up::await_leader(&cluster, started).await?;
+    cluster.query.sealed_position = Some(seal::run(&cluster, kept).await?);
+    dir.save(&cluster)?;
+    // A command may be given any of them by --config.
+    for mut node in dir.started_configs() {
+        node.cluster.query.sealed_position = cluster.query.sealed_position;
+        write_private(&dir.config_file(&node.name), toml::to_string(&node)?.as_bytes())?;
+    }
+    parent.lender.change(|it| it.complete(cluster.owner().mark, position)).await?;
+    remove_file(&dir.unsealed_file())?;
+    Ok(position)
 }
 
 /// Brings the parent's bucket up to the target, as far as that can be done.
@@ -248,7 +268,6 @@ fn describe(
     let lenders = [place_of(parent)].into_iter().chain(parent.store.borrowed.lenders().cloned());
     Loan {
         name: options.name.clone(),
-        request: options.request(),
         mark: branch.owner().mark,
         dir: dir.root().to_string_lossy().into(),
         place: branch.store.local.is_none().then(|| place_of(branch)),
@@ -334,7 +353,18 @@ async fn borrow(
     names: &Names,
 ) -> Result<Debts> {
     let (mut debts, own) = (Debts::new(), parent.owner());
-    let owner_of = |name: &str| parent.store.borrowed.lender_of(name).map_or(own, |it| it.owner);
+    let borrowed = &parent.store.borrowed;
+    if borrowed.lenders().next().is_some() {
+        // A listing shows which of them the parent has mended, and so has a better copy of than its lender.
+        let store = node::bucket::open(&parent.store)?;
+        for directory in ["pages", "lake"] {
+            store.list(Some(&directory.into())).try_for_each(async |_| Ok(())).await?;
+        }
+    }
+    let owner_of = |name: &str| {
+        let lender = borrowed.lender_of(name).filter(|_| borrowed.is_only_lent(&name.into()));
+        lender.map_or(own, |it| it.owner)
+    };
     for place @ Place { owner, .. } in &loan.lenders {
         let lent = Names::from_iter(names.iter().filter(|it| owner_of(it) == *owner).cloned());
         let through = (*owner != own).then_some(own.mark);

@@ -30,28 +30,36 @@ pub async fn run(parent: &Parent<'_>, name: &str) -> Result<()> {
     let is_here = cluster.is_some()
         || !dir.cluster_file().exists() && create::saved_mark(&dir)? == Some(loan.mark);
 
-    let store = loan.place.as_ref().map(|place| parent.cluster.store.at(place));
-    if let Some(store) = &store {
-        match Lender::open(store)?.change(Register::close).await {
-            Err(error) if is_gone(&error) => {}
-            closed => drop(closed.with_context(|| format!("cannot delete {name}"))?),
-        }
-    }
-    if is_here {
-        empty_directory(&dir, &loan).await?;
-    }
-    if let Some(store) = &store {
-        empty_bucket(store).await.context("cannot delete the branch's objects")?;
-    }
+    erase(parent, &loan, Some(&dir).filter(|_| is_here)).await?;
     if is_here {
         remove_dir(&dir.creating())?;
         // The user may have put something there.
         drop(std::fs::remove_dir(dir.root()));
     }
     parent.take_back(&loan).await?;
-    match is_here || store.is_some() {
+    match is_here || loan.place.is_some() {
         true => progress(format_args!("Deleted the branch {name}.")),
         false => progress(format_args!("{name} is not in {}, and is only unlisted.", loan.dir)),
+    }
+    Ok(())
+}
+
+/// Ends the branch and deletes its data. `dir` has its mark, and is locked.
+pub async fn erase(parent: &Parent<'_>, loan: &Loan, dir: Option<&ClusterDir>) -> Result<()> {
+    let refused = || format!("cannot delete {}", loan.name);
+    parent.lender.register().await?.check_return(loan.mark).with_context(refused)?;
+    let store = loan.place.as_ref().map(|place| parent.cluster.store.at(place));
+    if let Some(store) = &store {
+        match Lender::open(store)?.change(Register::close).await {
+            Err(error) if is_gone(&error) => {}
+            closed => drop(closed.with_context(refused)?),
+        }
+    }
+    if let Some(dir) = dir {
+        empty_directory(dir, loan).await?;
+    }
+    if let Some(store) = &store {
+        empty_bucket(store).await.context("cannot delete the branch's objects")?;
     }
     Ok(())
 }
@@ -75,6 +83,7 @@ async fn empty_directory(dir: &ClusterDir, loan: &Loan) -> Result<()> {
         dir.store_users_file(),
         dir.home_file(),
         dir.restarting_file(),
+        dir.detaching_file(),
         dir.unsealed_file(),
     ];
     files.iter().try_for_each(|it| remove_file(it))

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use loans::Loan;
 use node::ClusterConfig;
 use node::bucket::{BORROWED, delete_all, put_and_check};
 use node::processes::Processes;
@@ -12,7 +13,7 @@ use object_store::path::Path;
 use pageserver::restore::{COPIES_MAX, Content, Survey, room_for};
 
 use super::Parent;
-use crate::cluster_dir::ClusterDir;
+use crate::cluster_dir::{ClusterDir, remove_file, write_private};
 use crate::meter::Meter;
 use crate::options::UpOptions;
 use crate::unlogged::Unlogged;
@@ -20,22 +21,46 @@ use crate::{nodes, progress, up};
 
 pub async fn run(parent: &Parent<'_>, name: &str) -> Result<()> {
     let loan = parent.branch(name).await?;
+    let refused = || format!("cannot detach {name}");
+    ensure!(
+        loan.position.is_some(),
+        "the branch {name} is unfinished; create it again, or delete it"
+    );
+    parent.lender.register().await?.check_return(loan.mark).with_context(refused)?;
     let dir = ClusterDir::at(loan.dir.as_ref())?;
-    let load = || {
-        let cluster = dir.load_if_created()?.filter(|it| it.owner().mark == loan.mark);
-        cluster.with_context(|| format!("the branch {name} is not in {}", loan.dir))
-    };
+    load(&dir, &loan)?;
+
+    let mut outcome = make_independent(&dir, &loan).await;
+    // Whatever has failed, and whichever attempt has stopped it.
+    if dir.detaching_file().exists() {
+        let started = Box::pin(up::up(&dir, &UpOptions::for_branch(None))).await;
+        outcome = outcome.and(started.and_then(|()| remove_file(&dir.detaching_file())));
+    }
+    outcome?;
+    parent.take_back(&loan).await.with_context(refused)?;
+    progress(format_args!("The cluster in {} is no longer a branch.", loan.dir));
+    Ok(())
+}
+
+fn load(dir: &ClusterDir, loan: &Loan) -> Result<ClusterConfig> {
+    let cluster = dir.load_if_created()?.filter(|it| it.owner().mark == loan.mark);
+    cluster.with_context(|| format!("the branch {} is not in {}", loan.name, loan.dir))
+}
+
+async fn make_independent(dir: &ClusterDir, loan: &Loan) -> Result<()> {
     let is_running = || !Processes::scan().belonging_to(&dir.homes()).is_empty();
-    let (cluster, mut copied) = (load()?, HashSet::new());
+    let (cluster, mut copied) = (load(dir, loan)?, HashSet::new());
     let borrows = cluster.store.is_branch && cluster.store.local.is_none();
-    let is_stopped_by_this = borrows && is_running();
-    if is_stopped_by_this {
+    if borrows && is_running() {
         copy(&cluster, &mut copied).await?;
-        let _bars = Unlogged::default().check_stop(&dir, None).await?;
-        nodes::down(&dir, false).await?;
+        let _bars = Unlogged::default().check_stop(dir, None).await.with_context(|| {
+            format!("cannot stop the branch, as \"tidemark down --dir {}\" would", loan.dir)
+        })?;
+        write_private(&dir.detaching_file(), b"")?;
+        nodes::down(dir, false).await?;
     }
 
-    let (lock, mut cluster) = (dir.lock().await?, load()?);
+    let (_lock, mut cluster) = (dir.lock().await?, load(dir, loan)?);
     if borrows {
         ensure!(!is_running(), "the branch has been started meanwhile; run this again");
         copy(&cluster, &mut copied).await?;
@@ -46,14 +71,7 @@ pub async fn run(parent: &Parent<'_>, name: &str) -> Result<()> {
         }
     }
     cluster.store.is_branch = false;
-    dir.save(&cluster)?;
-    parent.take_back(&loan).await?;
-    drop(lock);
-    progress(format_args!("The cluster in {} is no longer a branch.", loan.dir));
-    if is_stopped_by_this {
-        Box::pin(up::up(&dir, &UpOptions::for_branch(None))).await?;
-    }
-    Ok(())
+    dir.save(&cluster)
 }
 
 /// The borrowed objects that any retained position needs. Later manifests name no others.

@@ -6,13 +6,13 @@ mod create;
 mod delete;
 mod detach;
 mod links;
-pub mod seal;
+mod seal;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use loans::Loan;
+use loans::{Loan, Place};
 use node::ClusterConfig;
 use node::deed::{Directory, NotOurs};
 use node::lending::Lender;
@@ -20,7 +20,7 @@ use serde_json::json;
 
 use crate::cluster_dir::ClusterDir;
 use crate::restore::borrowed::BorrowedStore;
-use crate::{output, restore, start_logging};
+use crate::{output, progress, restore, start_logging};
 
 const NAME_BYTES_MAX: usize = 63;
 
@@ -94,30 +94,66 @@ pub async fn run(dir: &ClusterDir, options: Options) -> Result<()> {
 }
 
 async fn list(parent: &Parent<'_>, is_json: bool) -> Result<()> {
-    let register = parent.lender.register().await?;
+    let (register, branches) = (parent.lender.register().await?, parent.branches().await?);
+    for loan in register.loans().iter().filter(|it| !register.is_parent_of(it)) {
+        progress(format_args!("Objects are also lent to {}.", describe_anothers(loan)));
+    }
     let store = |it: &Loan| it.place.as_ref().map(|it| format!("s3://{}/{}", it.bucket, it.prefix));
     if is_json {
         let describe = |it: &Loan| {
             let position = it.position.map(|it| it.to_string());
             json!({"name": it.name, "lsn": position, "dir": it.dir, "store": store(it)})
         };
-        return output(serde_json::Value::from_iter(register.loans().iter().map(describe)));
+        return output(serde_json::Value::from_iter(branches.iter().map(describe)));
     }
-    let width = register.loans().iter().map(|it| it.name.len()).max().unwrap_or_default();
-    register.loans().iter().try_for_each(|loan| {
+    let width = branches.iter().map(|it| it.name.len()).max().unwrap_or_default();
+    branches.iter().try_for_each(|loan| {
         let position = loan.position.map_or("unfinished".to_owned(), |it| it.to_string());
         let (name, dir, store) = (&loan.name, &loan.dir, store(loan).unwrap_or_default());
         output(format!("{name:width$}  {position:12}  {dir}  {store}").trim_end())
     })
 }
 
+fn describe_anothers(loan: &Loan) -> String {
+    let Place { bucket, prefix, .. } = loan.parent().cloned().unwrap_or_default();
+    format!("{} in {}, a branch of s3://{bucket}/{prefix}", loan.name, loan.dir)
+}
+
+/// A branch without a position is unfinished, which means that it has never admitted anybody.
+///
+/// The register gets the position just before `unsealed` goes, so a kill between the two leaves it one
+/// step ahead. Earlier releases wrote it afterwards, or never. So the branch's directory has the last word.
+fn as_it_is(mut loan: Loan) -> Loan {
+    let Ok(dir) = ClusterDir::at(loan.dir.as_ref()) else { return loan };
+    if let Ok(Some(cluster)) = dir.load_if_created()
+        && cluster.owner().mark == loan.mark
+    {
+        let first = loan.position.or(cluster.query.earliest_position).unwrap_or_default();
+        loan.position = (!dir.unsealed_file().exists()).then_some(first);
+    }
+    loan
+}
+
 impl Parent<'_> {
+    async fn branches(&self) -> Result<Vec<Loan>> {
+        Ok(self.lender.register().await?.branches().cloned().map(as_it_is).collect())
+    }
+
+    /// One of this cluster's. A lender stands in only for a parent whose bucket is gone, or that loan could never end.
     async fn branch(&self, name: &str) -> Result<Loan> {
-        let loan = self.lender.register().await?.named(name).cloned();
-        let name = name.escape_debug();
-        loan.with_context(|| {
-            format!("there is no branch named {name}; see \"tidemark branch list\"")
-        })
+        let register = self.lender.register().await?;
+        if let Some(own) = register.branches().find(|it| it.name == name) {
+            return Ok(as_it_is(own.clone()));
+        }
+        let mut advice = "see \"tidemark branch list\"".to_owned();
+        for loan in register.loans().iter().filter(|it| it.name == name) {
+            let place = loan.parent().context("it has no parent")?;
+            match Lender::open(&self.cluster.store.at(place))?.register().await {
+                Err(error) if is_gone(&error) => return Ok(as_it_is(loan.clone())),
+                _ => advice = format!("for {}, ask that cluster", describe_anothers(loan)),
+            }
+        }
+        bail!("there is no branch named {}; {advice}", name.escape_debug())
     }
 
     /// This cluster's register comes last, so that an interrupted command finds the branch again.

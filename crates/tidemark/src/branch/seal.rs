@@ -3,12 +3,11 @@
 //! While the directory has the file `unsealed`, its nodes admit nobody but this command.
 
 use anyhow::{Context, Result};
+use base::Lsn;
 use clap::Args;
 use node::ClusterConfig;
-use serde::{Deserialize, Serialize};
 use tokio_postgres::{Client, Config};
 
-use crate::cluster_dir::{ClusterDir, remove_file};
 use crate::{backup, operator, password, progress};
 
 /// An event trigger is the parent's code, and a prepared transaction may hold a row for ever.
@@ -24,11 +23,11 @@ const MAPPINGS: &str = "SELECT format('DROP USER MAPPING FOR %s SERVER %I',
 const DATABASES: &str = "SELECT datname, datallowconn FROM pg_database
     WHERE datconnlimit <> -2 AND (datallowconn OR datname <> 'template0')";
 
-const SHUT: &str = "the branch admits nobody until \"tidemark up\" has succeeded";
+const SHUT: &str = "cannot take the parent's logins from the branch";
 
 // Neither gains speed. Both are off, so that what is meant for production cannot reach a branch by a
 // slip, nor a branch production. Give them for a rehearsal with the real roles or servers. See journal/441.
-#[derive(Args, Serialize, Deserialize)]
+#[derive(Args)]
 pub struct Kept {
     /// Let the other roles log in, with their passwords of then
     #[arg(long)]
@@ -38,19 +37,17 @@ pub struct Kept {
     keep_foreign_servers: bool,
 }
 
-/// A primary leads. It can be run again.
-pub async fn run(dir: &ClusterDir, cluster: &ClusterConfig) -> Result<()> {
-    let kept = toml::from_str(&std::fs::read_to_string(dir.unsealed_file())?)?;
+/// A primary leads. Gives the position from which the branch is sealed.
+pub async fn run(cluster: &ClusterConfig, kept: &Kept) -> Result<Lsn> {
     seal(cluster, kept).await.map_err(|error| match password::is_locked(&error) {
         true => error.context("a prepared transaction is in the way; branch at another position"),
         false => error.context(SHUT),
     })?;
     // A restore gives up what the bucket lacks, and would open the branch again.
-    backup::until_stored(cluster).await.context(SHUT)?;
-    remove_file(&dir.unsealed_file())
+    backup::until_stored(cluster).await.context(SHUT)
 }
 
-async fn seal(cluster: &ClusterConfig, kept: Kept) -> Result<()> {
+async fn seal(cluster: &ClusterConfig, kept: &Kept) -> Result<()> {
     password::set(cluster, true).await?;
     let mut config = operator::on_leader(cluster).await?;
     config.options(format!("{} {SESSION}", config.get_options().unwrap_or_default()));

@@ -233,8 +233,10 @@ async fn in_a_bucket_a_branchs_branch_is_detached_and_outlives_both() {
     middle.checkpoint().await;
     let (rows, sums) = (checksums(&middle).await, middle.psql(SUMS).await);
     let leaf = beside(&store, &middle, "leaf").await;
-    assert_eq!((list(&root).await.len(), list(&middle).await), (2, vec!["leaf".to_owned()]));
+    assert_eq!((list(&root).await.len(), list(&middle).await), (1, vec!["leaf".to_owned()]));
     assert_fails(root.try_tidemark(&["branch", "delete", "middle"]).await, "branch named leaf");
+    assert_fails(root.try_tidemark(&["branch", "detach", "middle"]).await, "branch named leaf");
+    assert_fails(root.try_tidemark(&["branch", "delete", "leaf"]).await, "no branch named");
     assert_whole(&leaf, &rows, &sums).await;
 
     middle.tidemark(&["branch", "detach", "leaf"]).await;

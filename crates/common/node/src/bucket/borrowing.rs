@@ -2,7 +2,7 @@
 //!
 //! Every write and deletion goes to the branch's own prefix. A lender is reached only through [`Reader`].
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt};
 use loans::{Names, Place};
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    CopyOptions, Error, GetOptions, GetRange, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
@@ -34,6 +34,8 @@ struct Known {
     names: BTreeMap<String, usize>,
     /// Those of them that a repair has put in the branch's own bucket.
     copies: Mutex<HashSet<Path>>,
+    /// The part of each that was last asked of its lender.
+    last_reads: Mutex<HashMap<Path, Option<GetRange>>>,
 }
 
 /// A lender's bucket, which can only be read.
@@ -83,6 +85,11 @@ impl Known {
         Some(&self.lenders[*lender])
     }
 
+    fn is_read_again(&self, path: &Path, options: &GetOptions) -> bool {
+        let range = options.range.clone();
+        !options.head && self.last_reads.lock().insert(path.clone(), range.clone()) == Some(range)
+    }
+
     /// For an object that is in the branch's own bucket. Says whether its name is a borrowed one.
     fn note_copy(&self, path: &Path) -> bool {
         let is_borrowed = self.names.contains_key(path.as_ref());
@@ -127,7 +134,8 @@ impl Borrowing {
                 all.extend(names.into_iter().map(|name| (name, lenders.len())));
                 lenders.push(Reader { place, store });
             }
-            Ok(Known { lenders, names: all, copies: Mutex::default() })
+            let (copies, last_reads) = Default::default();
+            Ok(Known { lenders, names: all, copies, last_reads })
         };
         self.config.borrowed.0.get_or_try_init(load).await
     }
@@ -176,6 +184,15 @@ impl fmt::Display for Borrowing {
 impl ObjectStore for Borrowing {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         if let Some(lender) = self.reader_of(path).await?.filter(|_| options.version.is_none()) {
+            // Whoever finds bytes damaged reads them again, and another process may have mended them.
+            // To ask for a copy at each first read would double the requests.
+            let known = self.known().await?;
+            if known.is_read_again(path, &options) {
+                match self.own.get_opts(path, options.clone()).await {
+                    Err(Error::NotFound { .. }) => {}
+                    outcome => return outcome.inspect(|_| _ = known.note_copy(path)),
+                }
+            }
             match lender.get(path, options.clone()).await {
                 // Another process may have put it back.
                 Err(Error::NotFound { .. }) => {}

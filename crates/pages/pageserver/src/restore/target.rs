@@ -27,8 +27,16 @@ pub enum Target {
 }
 
 impl Survey {
-    /// The end of the last record that belongs to the target.
+    /// The end of the last record that belongs to the target. In a branch that includes its seal.
     pub async fn position_of(&self, target: Target) -> Result<Lsn> {
+        let found = self.locate(target).await?;
+        match self.cluster.query.sealed_position.filter(|sealed| found < *sealed) {
+            Some(sealed) => self.locate(Target::Position(sealed)).await,
+            None => Ok(found),
+        }
+    }
+
+    async fn locate(&self, target: Target) -> Result<Lsn> {
         let manifest = &self.shards[0].1.manifest;
         let until = match target {
             Target::Position(position) => position.into(),
