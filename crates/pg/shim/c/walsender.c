@@ -76,10 +76,10 @@ static void admit_start(void)
                 errdetail("It has given none beyond %X/%X. That position may be of another history, and to start there would skip commits.",
                           LSN_FORMAT_ARGS(last)),
                 errhint(FORGET_POSITION " To skip commits on purpose, call pg_replication_slot_advance first."));
-    if (channel->epoch != 0) {
+    if (channel->epoch != 0)
         slots_note_stream();
-        gate_await_log();
-    }
+    /* Nothing of a stream waits at the gate, but its start may have changed the slot, also by turning two phases on. */
+    gate_await_log();
 }
 
 /* No hook sees a replication command. Each of these is refused at its first message, before any file has been read. */
