@@ -58,6 +58,14 @@ impl Marks {
         self.of(member).promised == WRITTEN_OFF
     }
 
+    /// Without those of removed members that `saved` has too. Merged with that, it is whole again.
+    pub fn beyond(&self, saved: &Gossip) -> Marks {
+        let is_seated = |member| saved.roster.duty(member).is_some();
+        let mut marks = self.0.clone();
+        marks.retain(|member, mark| is_seated(*member) || *mark > saved.marks.of(*member));
+        Marks(marks)
+    }
+
     /// It grows whenever any member's does.
     pub(crate) fn incarnations(&self) -> u64 {
         self.0.values().fold(0, |sum, mark| sum.saturating_add(mark.incarnation.0))

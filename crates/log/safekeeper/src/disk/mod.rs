@@ -414,7 +414,10 @@ impl Disk {
     fn write_progress(&self) -> Result<()> {
         let (term, scars) =
             (self.control.saved.history.leader_term(), self.store.scars.lock().all());
-        self.progress.write(&self.progress_file, term, scars)
+        // Those of all who were ever members would make it long, and so slow to write.
+        let marks = self.progress.marks.beyond(&self.control.saved.known);
+        let short = Progress { marks, scars: Vec::new(), ..self.progress };
+        short.write(&self.progress_file, term, scars, || self.syncer.sync())
     }
 
     fn cut(&mut self, end: LogEnd, written: Lsn) -> Result<()> {

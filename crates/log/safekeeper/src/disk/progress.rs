@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::files::{self, NamedFile};
 use super::is_only_voter;
 use super::scars::{SavedScars, Scar};
-use super::seals::{Place, SavedPlace};
+use super::seals::{Place, SECTOR_BYTES, SavedPlace};
 
 /// Where in the file each copy is. They are overwritten in place, so they are far enough apart
 /// that one torn or lost sector leaves the other.
@@ -64,9 +64,80 @@ impl Progress {
         files::unseal(bytes).or_else(|_| Ok(files::unseal(bytes)?.map(|progress| (progress, None))))
     }
 
-    pub fn write(&self, file: &NamedFile, term: Term, scars: Vec<Scar>) -> Result<()> {
+    /// A loss of power could tear both copies if they have several sectors each. Those are written one at a time.
+    pub fn write(
+        &self,
+        file: &NamedFile,
+        term: Term,
+        scars: Vec<Scar>,
+        mut sync: impl FnMut() -> Result<()>,
+    ) -> Result<()> {
         let (scars, seals) = (SavedScars::Format1(scars), SavedPlace::Format1(self.seals));
         let sealed = files::seal(&(self, Some(term), scars, seals));
-        OFFSETS.iter().try_for_each(|at| file.write_at(*at as u64, &sealed))
+        let (mut offsets, may_tear) = (OFFSETS, sealed.len() > SECTOR_BYTES);
+        if may_tear && !is_whole_at(file, OFFSETS[1]) {
+            offsets.reverse();
+        }
+        for at in offsets {
+            if may_tear {
+                sync()?;
+            }
+            file.write_at(at as u64, &sealed)?;
+        }
+        Ok(())
+    }
+}
+
+fn is_whole_at(file: &NamedFile, offset: usize) -> bool {
+    let mut head = [0; 8];
+    let mut read = || {
+        file.read_at(offset as u64, &mut head).ok()?;
+        let length = u32::from_le_bytes(*head.last_chunk()?) as usize;
+        let mut bytes = vec![0; OFFSETS[1].min(length + 12)];
+        file.read_at(offset as u64, &mut bytes).ok()?;
+        Progress::unseal(&bytes).ok()?
+    };
+    read().is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use node::pinned::PinnedPath;
+
+    use super::super::scars::Scars;
+    use super::*;
+
+    #[test]
+    fn no_loss_of_power_tears_both_copies_of_a_long_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = PinnedPath::open(dir.path()).unwrap().join("progress");
+        let (file, mut scars) = (NamedFile::open(&path).unwrap(), Scars::default());
+        let mut synced: Vec<u8> = Vec::new();
+        let check = |synced: &mut Vec<u8>| {
+            let written = fs::read(&path).unwrap();
+            for kept in 0..4 {
+                let mut torn = written.clone();
+                for at in OFFSETS.map(|it| it + kept * SECTOR_BYTES) {
+                    let old = synced.iter().skip(at).chain(std::iter::repeat(&0));
+                    torn.iter_mut().skip(at).take(SECTOR_BYTES).zip(old).for_each(|(a, b)| *a = *b);
+                }
+                let is_whole = |at: &usize| Progress::unseal(&torn[*at..]).unwrap().is_some();
+                assert!(synced.is_empty() || OFFSETS.iter().any(is_whole));
+            }
+            *synced = written;
+        };
+        for step in 1..60 {
+            let flushed = LogEnd { end: Lsn(step << 32), last_record: Lsn(step << 31) };
+            scars.cut(flushed, flushed.end + 1, 0);
+            let (commit, marks) = (flushed.end, Marks::default());
+            let progress = Progress { flushed, commit, marks, scars: Vec::new(), seals: None };
+            let sync = || {
+                check(&mut synced);
+                Ok(())
+            };
+            progress.write(&file, Term(1), scars.all(), sync).unwrap();
+            check(&mut synced);
+        }
+        assert!(synced.len() > OFFSETS[1] + 2 * SECTOR_BYTES);
     }
 }
