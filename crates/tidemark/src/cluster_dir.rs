@@ -32,6 +32,12 @@ pub const PRIVATE: u32 = 0o700;
 /// For directories on the way to PostgreSQL's, since it may run as another user.
 pub const PASSABLE: u32 = 0o711;
 
+/// What only one command may do at a time.
+pub enum Job {
+    Reshard,
+    Safekeepers,
+}
+
 pub struct ClusterDir {
     root: PathBuf,
 }
@@ -98,6 +104,14 @@ impl ClusterDir {
 
     pub fn store_users_file(&self) -> PathBuf {
         self.root.join("store.lock")
+    }
+
+    /// Held by the command that does this job.
+    pub fn lock_file(&self, job: Job) -> PathBuf {
+        self.root.join(match job {
+            Job::Reshard => "reshard.lock",
+            Job::Safekeepers => "safekeepers.lock",
+        })
     }
 
     pub fn home_file(&self) -> PathBuf {

@@ -85,7 +85,7 @@ pub async fn run(dir: &ClusterDir, Options { shards: count, config }: Options) -
 
 /// Or one command would delete the pageservers that another is about to use.
 fn lock(dir: &ClusterDir) -> Result<File> {
-    let lock = File::create(dir.root().join("reshard.lock"))?;
+    let lock = File::create(dir.lock_file(crate::cluster_dir::Job::Reshard))?;
     lock.try_lock().context("another command is splitting the shards; wait, or interrupt it")?;
     Ok(lock)
 }

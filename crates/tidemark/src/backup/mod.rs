@@ -78,6 +78,9 @@ pub async fn backup(dir: &ClusterDir, options: BackupOptions) -> Result<()> {
         if is_here && stored.is_some() {
             store = BorrowedStore::take(dir, &cluster).await?;
         }
+        if let Some(end) = stopped_at.filter(|_| !options.bucket_only) {
+            clean_stop::require_still_at(&cluster, end).await?;
+        }
         drop(lock);
         let committed = match stored {
             Some(position) => position,

@@ -209,6 +209,9 @@ async fn finish(
 async fn settle(parent: &Parent<'_>, at: Option<Target>) -> Result<Target> {
     let cluster = &parent.cluster;
     if let Some(end) = parent.dir.map(clean_stop::position).transpose()?.flatten() {
+        if at.is_none() {
+            clean_stop::require_still_at(cluster, end).await?;
+        }
         return Ok(at.unwrap_or(Target::Position(end)));
     }
     let mut nodes = cluster.members.iter().zip(status::ask_all(cluster).await);

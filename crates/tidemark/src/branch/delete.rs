@@ -14,7 +14,7 @@ use node::{deed, processes};
 use object_store::path::Path;
 
 use super::{Parent, is_gone};
-use crate::cluster_dir::{ClusterDir, remove_dir, remove_file};
+use crate::cluster_dir::{ClusterDir, Job, remove_dir, remove_file};
 use crate::{create, progress};
 
 pub async fn run(parent: &Parent<'_>, name: &str) -> Result<()> {
@@ -81,6 +81,9 @@ async fn empty_directory(dir: &ClusterDir, loan: &Loan) -> Result<()> {
         dir.authority_file(),
         dir.stopped_file(),
         dir.store_users_file(),
+        dir.lock_file(Job::Reshard),
+        dir.lock_file(Job::Safekeepers),
+        dir.new_password_file(),
         dir.home_file(),
         dir.restarting_file(),
         dir.detaching_file(),

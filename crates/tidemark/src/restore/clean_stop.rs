@@ -104,6 +104,17 @@ pub fn withdraw_for(config: &NodeConfig) -> Result<()> {
     if is_noted { withdraw(&dir) } else { Ok(()) }
 }
 
+/// The note knows only of this directory. The cluster may have gone on from another, as on a new machine.
+pub async fn require_still_at(cluster: &ClusterConfig, end: Lsn) -> Result<()> {
+    let survey = Survey::take(cluster).await?;
+    ensure!(
+        survey.cluster.epoch <= cluster.epoch && survey.reach <= end,
+        "the cluster was stopped here at {end}, and has since gone on elsewhere; run this there, or \
+         give --config a running node's configuration"
+    );
+    Ok(())
+}
+
 /// Where the log ends, if the cluster was stopped cleanly and has not run since.
 pub fn position(dir: &ClusterDir) -> Result<Option<Lsn>> {
     let path = dir.stopped_file();

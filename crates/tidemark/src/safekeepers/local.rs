@@ -20,7 +20,7 @@ pub struct Local<'a> {
 
 impl Local<'_> {
     pub fn lock(dir: &ClusterDir) -> Result<Local<'_>> {
-        let lock = File::create(dir.root().join("safekeepers.lock"))?;
+        let lock = File::create(dir.lock_file(crate::cluster_dir::Job::Safekeepers))?;
         lock.try_lock()
             .context("another command is changing the safekeepers; wait, or interrupt it")?;
         Ok(Local { dir, _lock: lock })
