@@ -91,7 +91,7 @@ test-dependencies:
 .PHONY: script-dependencies
 script-dependencies: test-dependencies
 	@scripts/install-dependencies --faults
-	@tests/regress/python -c ""
+	@tests/regress/install-engines
 
 .PHONY: ci-dependencies
 ci-dependencies: script-dependencies

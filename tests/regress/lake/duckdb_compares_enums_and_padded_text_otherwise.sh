@@ -9,10 +9,10 @@ q "$OLTP" -c "CREATE TYPE level AS ENUM ('low', 'medium', 'high'); CREATE TABLE 
     INSERT INTO ticket VALUES ('low', 'ab'), ('medium', 'ab'), ('high', 'ab')" && tm checkpoint >/dev/null 2>&1 && tm status --json >"$DIR/status.json" || exit 2
 PYTHONPATH=$HERE/lib "$PY" - "$DIR" <<'PYTHON'
 import sys
-from engines import Engines
+from engines import RENAMED, Engines
 it = Engines(f"{sys.argv[1]}/status.json")
-if it.duckdb("SELECT count(*) FROM ticket WHERE level = 'high' AND queue = 'ab'") is False or not it.duckdb("SELECT count(*) FROM ticket"): sys.exit(2)
-for each in ["count(*) FROM ticket WHERE level >= 'medium'", "max(level)::text FROM ticket", "count(*) FROM ticket WHERE queue = 'ab  '"]: it.duckdb(f"SELECT {each}")
+if it.duckdb("SELECT count(*) FROM ticket WHERE level = 'high' AND queue = 'ab'", RENAMED) is False or not it.duckdb("SELECT count(*) FROM ticket"): sys.exit(2)
+for each in ["count(*) FROM ticket WHERE level >= 'medium'", "max(level)::text FROM ticket", "count(*) FROM ticket WHERE queue = 'ab  '"]: it.duckdb(f"SELECT {each}", RENAMED)
 sys.exit(10 * bool(it.wrong))
 PYTHON
 case $? in 0) ;; 10) FAILED=1 ;; *) exit 2 ;; esac

@@ -18,11 +18,11 @@ q "$OLTP" -c "ALTER DATABASE postgres SET lc_monetary = 'ja_JP.utf8'" && q "$OLT
 [ "$(ask "$OLTP" "SELECT price::numeric FROM yen")" = 500 ] && tm checkpoint >/dev/null 2>&1 && tm status --json >"$DIR/status.json" || exit 2
 PYTHONPATH=$HERE/lib "$PY" - "$DIR" <<'PYTHON'
 import sys
-from engines import Engines
+from engines import RENAMED, Engines
 it = Engines(f"{sys.argv[1]}/status.json")
 if not it.duckdb("SELECT count(*) FROM yen"): sys.exit(2)
-it.duckdb("SELECT price::numeric FROM control")
-it.duckdb("SELECT price::numeric FROM yen")
+it.duckdb("SELECT price::numeric FROM control", RENAMED)
+it.duckdb("SELECT price::numeric FROM yen", RENAMED)
 sys.exit(10 * bool(it.wrong))
 PYTHON
 case $? in 0) ;; 10) FAILED=1 ;; *) exit 2 ;; esac

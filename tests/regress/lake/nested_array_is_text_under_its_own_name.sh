@@ -10,11 +10,11 @@ q "$OLTP" -c "CREATE DOMAIN weights AS numeric[]; CREATE TABLE cargo (boxes weig
 tm checkpoint >/dev/null 2>&1 && tm status --json >"$DIR/status.json" || exit 2
 PYTHONPATH=$HERE/lib "$PY" - "$DIR/status.json" <<'PYTHON'
 import sys
-from engines import Engines
+from engines import RENAMED, Engines
 it = Engines(sys.argv[1])
 QUERIES = ["SELECT count(DISTINCT boxes) FROM {0}"]
 if not all([it.duckdb(sql.format("control")) for sql in QUERIES]): sys.exit(2)
-for sql in QUERIES: it.duckdb(sql.format("cargo"))
+for sql in QUERIES: it.duckdb(sql.format("cargo"), RENAMED)
 sys.exit(10 if it.wrong else 0)
 PYTHON
 case $? in 0) ;; 10) FAILED=1 ;; *) exit 2 ;; esac

@@ -12,11 +12,11 @@ q "$OLTP" -c "CREATE EXTENSION ltree; CREATE EXTENSION isn;
 tm checkpoint >/dev/null 2>&1 && tm status --json >"$DIR/status.json" || exit 2
 PYTHONPATH=$HERE/lib "$PY" - "$DIR/status.json" <<'PYTHON'
 import sys
-from engines import Engines
+from engines import RENAMED, Engines
 it = Engines(sys.argv[1])
 CONDITIONS = ["shelf = 'science.stars'", "shelf::text LIKE 'science.%'", "code = '400-638133393-1'", "written_in::text = 'english'"]
 if not all([it.duckdb(f"SELECT count(*) FROM control WHERE {condition}") for condition in CONDITIONS]): sys.exit(2)
-for condition in CONDITIONS: it.duckdb(f"SELECT count(*) FROM book WHERE {condition}")
+for condition in CONDITIONS: it.duckdb(f"SELECT count(*) FROM book WHERE {condition}", RENAMED)
 sys.exit(10 if it.wrong else 0)
 PYTHON
 case $? in 0) ;; 10) FAILED=1 ;; *) exit 2 ;; esac

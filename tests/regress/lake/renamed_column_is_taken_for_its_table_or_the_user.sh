@@ -14,9 +14,9 @@ PYTHONPATH=$HERE/lib/default-engines "$PY" - "$DIR" <<'PYTHON'
 from engines import *
 ask = duckdb()
 control("DuckDB", ask, "SELECT count(id) FROM settings")
-control("DuckDB", ask, "SELECT count(body) FROM control", may_refuse=True)
+control("DuckDB", ask, "SELECT count(body) FROM control", refusal="Referenced column .* not found")
 QUERIES = ["SELECT id FROM settings WHERE settings IS NULL", 'SELECT count("user") FROM post', "SELECT count(*) FROM event WHERE event->>'kind' = 'click'"]
-sys.exit(0 if all([compare("DuckDB", ask, sql, may_refuse=True) for sql in QUERIES]) else 10)
+sys.exit(0 if all([compare("DuckDB", ask, sql, refusal="is served as") for sql in QUERIES]) else 10)
 PYTHON
 case $? in 0) ;; 10) FAILED=1 ;; *) exit 2 ;; esac
 exit $FAILED

@@ -10,11 +10,11 @@ q "$OLTP" -c "CREATE TYPE level AS ENUM ('low', 'high'); CREATE TABLE ticket AS 
 tm checkpoint >/dev/null 2>&1 && tm status --json >"$DIR/status.json" || exit 2
 PYTHONPATH=$HERE/lib "$PY" - "$DIR/status.json" <<'PYTHON'
 import sys
-from engines import Engines
+from engines import RENAMED, Engines
 it = Engines(sys.argv[1])
 SQL = "SELECT count(*) FROM (VALUES ('low'), ('high')) AS wanted ({0}) WHERE {0} IN (SELECT {0}::text FROM {1})"
 if not it.duckdb(SQL.format("label", "control")): sys.exit(2)
-it.duckdb(SQL.format("level", "ticket"))
+it.duckdb(SQL.format("level", "ticket"), RENAMED)
 sys.exit(10 if it.wrong else 0)
 PYTHON
 case $? in 0) ;; 10) FAILED=1 ;; *) exit 2 ;; esac

@@ -12,11 +12,11 @@ q "$OLTP" -c "CREATE TABLE visit (day date); INSERT INTO visit VALUES ('2026-01-
 tm checkpoint >/dev/null 2>&1 && tm status --json >"$DIR/status.json" || exit 2
 PYTHONPATH=$HERE/lib "$PY" - "$DIR/status.json" <<'PYTHON'
 import sys
-from engines import Engines
+from engines import RENAMED, Engines
 it = Engines(sys.argv[1])
 QUERIES = ["SELECT count(*) FROM visit WHERE day IN (SELECT day FROM {0})", "SELECT count(*) FROM visit WHERE day NOT IN (SELECT day FROM {0})"]
 if not all([it.duckdb(sql.format("control")) for sql in QUERIES]): sys.exit(2)
-for sql in QUERIES: it.duckdb(sql.format("closed"))
+for sql in QUERIES: it.duckdb(sql.format("closed"), RENAMED)
 sys.exit(10 if it.wrong else 0)
 PYTHON
 case $? in 0) ;; 10) FAILED=1 ;; *) exit 2 ;; esac

@@ -73,7 +73,7 @@ def tests_of(scripts: list[Script]) -> list[Test]:
 
 def install_clients() -> None:
     """A script's namespace has no network to install them from."""
-    subprocess.run([FOLDER / "python", "-c", ""], check=True)
+    subprocess.run([FOLDER / "install-engines"], check=True)
 
 
 def earlier_program(script: Script) -> Path | None:
