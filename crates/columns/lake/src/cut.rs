@@ -262,6 +262,10 @@ impl Table {
         self.snapshot.schema.suits_currency(&self.columns, currency)
     }
 
+    pub(crate) fn has_outdated_manifest(&self) -> bool {
+        self.groups.iter().any(Group::has_outdated_manifest)
+    }
+
     /// Only a table that an older version wrote is.
     pub(crate) fn is_misread(&self) -> bool {
         self.is_unproven || self.is_outdated()
@@ -339,6 +343,10 @@ impl Group {
         }
     }
 
+    pub(crate) fn has_outdated_manifest(&self) -> bool {
+        self.data_manifest.as_ref().is_some_and(Manifest::is_outdated)
+    }
+
     /// Where the listing and the edits of a group that has been read are.
     pub fn blobs(&self) -> impl Iterator<Item = &Blob> {
         std::iter::once(&self.listing).chain(&self.edits).filter_map(|listing| match listing {
@@ -370,8 +378,8 @@ pub struct DataFile {
     pub is_image: bool,
     pub first_address: HeapAddress,
     pub last_address: HeapAddress,
-    /// Iceberg numbers a table's rows in the order that they were written.
-    pub(crate) first_row_id: u64,
+    /// Keeps its place in the stored form.
+    pub(crate) unused: u64,
     pub statistics: Arc<Statistics>,
     /// About what its rows take in memory.
     pub(crate) value_bytes: u64,
@@ -413,7 +421,7 @@ impl DataFile {
             is_image: false,
             first_address,
             last_address,
-            first_row_id: 0,
+            unused: 0,
             statistics: Arc::new(statistics),
             value_bytes: index.value_bytes,
             deleted: None,

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
 use roaring::RoaringBitmap;
 use rows::{Column, HeapAddress, TableId};
+use serde::{Deserialize, Serialize};
 
 use super::rewriting::{Rewriting, Source};
 use super::{Maker, OwnRows};
@@ -44,8 +45,16 @@ pub struct Member {
 
 pub struct Draft {
     pub schema: Schema,
-    pub forms: Forms,
+    pub outline: Outline,
     pub shares: Vec<Share>,
+}
+
+/// All that a schema takes from a table's values, and not from its columns.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Outline {
+    pub forms: Forms,
+    overflowed: Vec<i16>,
+    pub digits: BTreeMap<i16, Digits>,
 }
 
 /// Files of one member that are listed together.
@@ -53,6 +62,8 @@ pub struct Share {
     pub member: TableId,
     /// Or else they are in the bucket.
     pub is_on_shelf: bool,
+    /// As for the [`Member`]. A file on the shelf never does.
+    pub may_show_more: bool,
     /// Each file's `ended` has all its dead rows that are not in its vector.
     pub group: Group,
 }
@@ -60,10 +71,6 @@ pub struct Share {
 impl Draft {
     pub fn groups(&self) -> Vec<&Group> {
         self.shares.iter().map(|share| &share.group).collect()
-    }
-
-    pub fn digits(&self, column: i16) -> Option<Digits> {
-        Digits::in_files(self.shares.iter().flat_map(|it| it.group.files.iter()), column)
     }
 }
 
@@ -76,11 +83,13 @@ struct Found {
 }
 
 impl Maker {
+    /// It has the `wanted` outline, which is of the same columns at another position, if the rows fit that.
     pub async fn draft(
         self: &Arc<Self>,
         table: &rows::Table,
         members: Vec<Member>,
         currency: Currency,
+        wanted: Option<&Outline>,
     ) -> Result<Draft> {
         let (columns, mut all) = (&table.columns, Vec::new());
         let born = members.iter().flat_map(|it| &it.rows.born);
@@ -97,24 +106,34 @@ impl Maker {
             let unsuited = all.iter().flat_map(|it| it.split(columns, forms).1);
             unsuited.map(|file| file.contents.bytes).sum::<u64>() <= bytes_max
         };
-        let Some(mut forms) = [decimals.best(&[]), decimals.kept()].into_iter().find(fits) else {
+        let choices = wanted.map(|it| it.forms.clone()).into_iter();
+        let Some(mut forms) = choices.chain([decimals.best(&[]), decimals.kept()]).find(fits)
+        else {
             let has_secret = |it: &Found| it.files().any(|file| it.has_secret(file, columns));
             bail!(if all.iter().any(has_secret) { HAS_SECRETS } else { UNSUITED });
         };
         let mut shares = self.shares(columns, &all, &forms).await?;
         let better = decimals.best(&shares);
-        if better != forms && fits(&better) {
+        if wanted.is_none() && better != forms && fits(&better) {
             (shares, forms) = (self.shares(columns, &all, &better).await?, better);
         }
 
         let mut overflowed = Vec::new();
         for number in columns.iter().map(|column| column.number) {
-            if self.has_live_overflow(&all, &shares, number).await? {
+            if wanted.is_some_and(|it| it.overflowed.contains(&number))
+                || self.has_live_overflow(&all, &shares, number).await?
+            {
                 overflowed.push(number);
             }
         }
         let schema = Schema::new(columns, &forms, &overflowed, currency, None);
-        Ok(Draft { schema, forms, shares })
+        let digits = |(column, _)| {
+            let own = Digits::in_files(shares.iter().flat_map(|it| it.group.files.iter()), column);
+            let wanted = wanted.and_then(|it| it.digits.get(&column).copied());
+            Some((column, Digits::of_both(own, wanted)?))
+        };
+        let digits = forms.decimals().filter_map(digits).collect();
+        Ok(Draft { schema, outline: Outline { forms, overflowed, digits }, shares })
     }
 
     async fn shares(
@@ -128,7 +147,12 @@ impl Maker {
             let ((suited, unsuited), member) = (found.split(columns, forms), found.member.table.id);
             let share = |files: Vec<&DataFile>| {
                 let group = Group::new(files.into_iter().cloned().collect());
-                Share { member, is_on_shelf: false, group }
+                Share {
+                    member,
+                    is_on_shelf: false,
+                    may_show_more: found.member.may_show_more,
+                    group,
+                }
             };
             shares.extend(suited.into_iter().filter(|it| !it.is_empty()).map(share));
             let born = found.member.rows.born.iter().cloned().map(Source::Born);
@@ -152,7 +176,12 @@ impl Maker {
             ensure!(bytes <= self.shelf.bytes_max() / 2, TAIL_TOO_LARGE);
             made.entry(member).or_default().push(file);
         }
-        let share = |(member, files)| Share { member, is_on_shelf: true, group: Group::new(files) };
+        let share = |(member, files)| Share {
+            member,
+            is_on_shelf: true,
+            may_show_more: false,
+            group: Group::new(files),
+        };
         Ok(shares.into_iter().chain(made.into_iter().map(share)).collect())
     }
 

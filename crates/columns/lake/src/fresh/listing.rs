@@ -12,7 +12,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::draft::Share;
-use super::{Draft, Maker, Object, Paths, fingerprint};
+use super::{Draft, Maker, Object, Outline, Paths, fingerprint};
 use crate::cut::{DataFile, DeletionVector, EndedRows, Stamp};
 use crate::extent::{Blob, Extent};
 use crate::iceberg::{Content, Manifest, ManifestWriter, puffin};
@@ -66,7 +66,7 @@ impl Maker {
         let writer = ManifestWriter { warehouse: &paths.warehouse, schema: &draft.schema, stamp };
         let (mut data, mut deletes) = (Vec::new(), Vec::new());
         for share in &draft.shares {
-            let paths = &paths.of_member(share.member);
+            let paths = &paths.of_share(share);
             let files = self.as_served(share, paths).await?;
             data.push(self.manifest(Content::Data, &files, draft, paths)?);
             if files.iter().any(|file| file.deleted.is_some()) {
@@ -133,7 +133,7 @@ impl Maker {
         &self,
         content: Content,
         files: &[DataFile],
-        Draft { schema, forms, .. }: &Draft,
+        Draft { schema, outline: Outline { forms, .. }, .. }: &Draft,
         paths: &Paths,
     ) -> Result<Manifest> {
         let listed = Vec::from_iter(files.iter().map(|file| match content {

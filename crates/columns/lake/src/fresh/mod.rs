@@ -22,7 +22,7 @@ use tokio::sync::Semaphore;
 use crate::cut::{DataFile, Table};
 use crate::iceberg::Manifest;
 use crate::reader::Lake;
-pub(crate) use draft::{Draft, Member};
+pub(crate) use draft::{Draft, Member, Outline};
 pub(crate) use paths::{Grant, Login, Object, Paths, Signer};
 pub(crate) use shelf::{Fingerprint, Gone, Shelf, fingerprint};
 
@@ -52,6 +52,8 @@ pub trait Born: Send + Sync {
     /// No other rows have it in this process.
     fn serial(&self) -> u64;
     fn live(&self) -> BooleanBuffer;
+    /// Those that some position had. A large transaction leaves here the rows that it took back, too.
+    fn committed(&self) -> BooleanBuffer;
     fn value_bytes(&self) -> usize;
     /// All of them, live or not.
     fn read(&self) -> Result<Batch>;

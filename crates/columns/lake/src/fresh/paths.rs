@@ -11,7 +11,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
-use super::Fingerprint;
+use super::draft::Share;
+use super::fingerprint;
 use crate::cut::Stamp;
 use crate::extent::{Blob, Extent};
 use crate::iceberg::Warehouse;
@@ -63,6 +64,10 @@ pub struct Grant {
     pub created_by: Option<u32>,
     /// The table, or the partition or heir that the file is of.
     pub member: Oid,
+    /// Whether the file may have columns that the table does not show, as its owner's may.
+    pub may_show_more: bool,
+    /// The number of the table's last column, and what stands for the numbers of them all.
+    columns: (i16, u64),
     pub until: Stamp,
 }
 
@@ -72,9 +77,36 @@ impl Grant {
         let lifetime_ms = u64::try_from(lifetime.as_millis()).unwrap_or(u64::MAX).min(1 << 60);
         let until =
             (Stamp::ago(Duration::ZERO).0 + lifetime_ms).next_multiple_of(lifetime_ms / 4 + 1);
-        let (table, created_by) = (table.id, table.access.created_by);
-        Grant { login, table, created_by, member: table.oid, until: Stamp(until) }
+        Grant {
+            login,
+            table: table.id,
+            created_by: table.access.created_by,
+            member: table.id.oid,
+            may_show_more: false,
+            columns: columns_of(table),
+            until: Stamp(until),
+        }
     }
+
+    /// For files that have the columns of the same table at another position.
+    pub fn for_columns_of(self, table: &rows::Table) -> Grant {
+        Grant { columns: columns_of(table), ..self }
+    }
+
+    /// Whether the file may have a column that the table does not have `now`.
+    pub fn shows_more_than(&self, now: &rows::Table) -> bool {
+        self.may_show_more || self.columns.1 != columns_up_to(self.columns.0, now)
+    }
+}
+
+fn columns_of(table: &rows::Table) -> (i16, u64) {
+    let last = table.columns.last().map_or(0, |column| column.number);
+    (last, columns_up_to(last, table))
+}
+
+fn columns_up_to(last: i16, table: &rows::Table) -> u64 {
+    let numbers = table.columns.iter().map(|column| column.number);
+    fingerprint(&Vec::from_iter(numbers.filter(|number| *number <= last))) as u64
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,9 +117,9 @@ pub enum Object {
     Made(Extent),
     /// A deletion vector, by where its recipe is on the shelf.
     Vector(Blob),
-    /// The manifest list of whichever span of time the path's last part names. It has a table with
-    /// that name and schema, or fails.
-    Timed { session: u64, shape: Fingerprint },
+    /// The snapshot of whichever span of time the path's last part names. It agrees with what the
+    /// reader was `told` of the table, which is on the shelf, or fails.
+    Timed { session: u64, told: Extent },
 }
 
 /// Those of one reader's snapshot of one table.
@@ -104,7 +136,8 @@ impl Paths {
         format!("{}/{name}", self.signer.sign(&(self.grant, object)))
     }
 
-    pub fn of_member(&self, member: TableId) -> Paths {
-        Paths { grant: Grant { member: member.oid, ..self.grant }, ..self.clone() }
+    pub fn of_share(&self, share: &Share) -> Paths {
+        let (member, may_show_more) = (share.member.oid, share.may_show_more);
+        Paths { grant: Grant { member, may_show_more, ..self.grant }, ..self.clone() }
     }
 }

@@ -1,7 +1,7 @@
 //! Writes a part of a tail, or a cut's file, as a data file with given columns and forms.
 //!
 //! The new file has the dead rows too, each in its place. So it serves all later positions, with another
-//! deletion vector, and a row is written once however many readers ask.
+//! deletion vector, and a row is written once however many readers ask. Rows that no position had are never written.
 
 use std::sync::Arc;
 
@@ -37,20 +37,23 @@ impl Maker {
     ///
     /// Two sources can give the same bytes, and so one file on the shelf. Its index's key tells them apart.
     pub(super) async fn rewrite(self: Arc<Self>, it: Rewriting) -> Result<DataFile> {
-        let (identity, dead) = match &it.source {
-            Source::File(file) => (Ok(&file.contents), self.lake.deleted_rows(file).await?),
+        let unset = |rows: BooleanBuffer| RoaringBitmap::from_iter((!&rows).set_indices_u32());
+        let (identity, never, dead) = match &it.source {
+            Source::File(file) => {
+                (Ok(&file.contents), RoaringBitmap::new(), self.lake.deleted_rows(file).await?)
+            }
             Source::Born(born) => {
-                let dead = RoaringBitmap::from_iter((!&born.live()).set_indices_u32());
-                (Err(born.serial()), dead.into())
+                (Err(born.serial()), unset(born.committed()), unset(born.live()).into())
             }
         };
-        let key = fingerprint(&(identity, &it.own, &it.columns, &it.forms));
-        let mut file = self.write_once(key, &it, &RoaringBitmap::new()).await?;
-        if !dead.is_empty() {
+        let key = fingerprint(&(identity, &never, &it.own, &it.columns, &it.forms));
+        let mut file = self.write_once(key, &it, &never).await?;
+        if dead.len() > never.len() {
             if file.statistics.columns.iter().any(|column| column.overflowed > 0) {
                 return self.write_once(fingerprint(&(key, &*dead)), &it, &dead).await;
             }
-            file.lose(Arc::unwrap_or_clone(dead), file.live.clone(), Stamp::default());
+            let places = (&*dead - &never).into_iter().map(|row| row - never.rank(row) as u32);
+            file.lose(places.collect(), file.live.clone(), Stamp::default());
         }
         Ok(file)
     }

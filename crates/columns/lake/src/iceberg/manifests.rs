@@ -8,6 +8,7 @@ use base::Lsn;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use super::schema::ADDRESS_ID;
 use super::{Schema, Warehouse};
 use crate::cut::{DataFile, Stamp};
 use crate::data_file::{Form, Forms};
@@ -38,7 +39,16 @@ pub struct Manifest {
     oldest_file: Stamp,
     added: Count,
     existing: Count,
+    /// Only an earlier release's manifests have their rows' ids in them.
     first_row_id: Option<i64>,
+}
+
+impl Manifest {
+    /// Whether an earlier release wrote it. Its row ids may be another's too, a file in it may have its vector's
+    /// sequence number, and the address has no bounds.
+    pub fn is_outdated(&self) -> bool {
+        self.first_row_id.is_some()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -88,17 +98,23 @@ impl ManifestWriter<'_> {
             oldest_file: oldest_file.map_or(self.stamp, |number| Stamp(number as u64)),
             added: count(Status::Added),
             existing: count(Status::Existing),
-            first_row_id: entries.iter().filter_map(|entry| entry.data_file.first_row_id).min(),
+            first_row_id: None,
         };
         Ok((manifest, contents))
     }
 
+    /// Rows get their ids here, since a partition's manifest is in its parent's list too.
     pub fn list<'m>(
         &self,
         position: Lsn,
         first_row_id: u64,
         manifests: impl Iterator<Item = &'m Manifest>,
     ) -> Result<Vec<u8>> {
+        let mut next_row_id = first_row_id as i64;
+        let mut number_rows = |manifest: &Manifest| {
+            let after = next_row_id + manifest.added.rows + manifest.existing.rows;
+            std::mem::replace(&mut next_row_id, after)
+        };
         let entry = |manifest: &Manifest| ListEntry {
             manifest_path: self.warehouse.url(&manifest.key),
             manifest_length: manifest.bytes as i64,
@@ -114,7 +130,7 @@ impl ManifestWriter<'_> {
             existing_rows_count: manifest.existing.rows,
             deleted_rows_count: 0,
             partitions: Some(Vec::new()),
-            first_row_id: manifest.first_row_id,
+            first_row_id: (manifest.content == Content::Data).then(|| number_rows(manifest)),
         };
         let header = [
             ("snapshot-id", self.stamp.0.to_string()),
@@ -145,6 +161,10 @@ impl ManifestWriter<'_> {
             lower.extend(pair(&column.lower));
             upper.extend(pair(&column.upper));
         }
+        // A stand-in may have this id. DuckDB 1.4 then fails a filter at these bounds, and would otherwise skip the file.
+        for (bounds, bound) in [(&mut lower, 0), (&mut upper, i64::MAX)] {
+            bounds.push(Pair { key: ADDRESS_ID, value: ByteBuf::from(bound.to_le_bytes()) });
+        }
         let description = FileDescription {
             content: Content::Data as i32,
             file_path: self.warehouse.url(&file.contents.key),
@@ -155,10 +175,11 @@ impl ManifestWriter<'_> {
             null_value_counts: Some(nulls),
             lower_bounds: Some(lower),
             upper_bounds: Some(upper),
-            first_row_id: Some(file.first_row_id as i64),
             ..FileDescription::default()
         };
-        self.entry(file.added, description)
+        // A vector may come in the same snapshot, and some readers apply it only to rows that are older.
+        let sequence_number = Some(file.added.0 as i64 - 1);
+        Entry { sequence_number, ..self.entry(file.added, description) }
     }
 
     fn vector_entry(&self, file: &DataFile) -> Option<Entry> {

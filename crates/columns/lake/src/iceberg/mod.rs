@@ -16,7 +16,7 @@ use object_store::path::Path;
 pub use manifests::{Content, Manifest, ManifestWriter};
 pub use schema::{ColumnFields, Currency, Field, Schema, Type};
 pub use snapshot::{PAST_ID, PAST_LIST, PAST_SINCE_MS, Snapshot, SnapshotFiles};
-pub use stand_ins::with_stand_ins;
+pub use stand_ins::{StandIn, given_up, with_stand_ins};
 
 /// The bucket as other engines name it.
 #[derive(Clone, Debug)]

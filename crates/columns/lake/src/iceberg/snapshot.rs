@@ -26,6 +26,7 @@ pub struct Snapshot {
     /// The last cut that changed the table.
     pub stamp: Stamp,
     pub schema: Schema,
+    /// Each snapshot numbers all its rows anew.
     pub first_row_id: u64,
     pub next_row_id: u64,
     /// `None` until it is exported.
@@ -45,15 +46,17 @@ impl Snapshot {
         previous: Option<&Snapshot>,
         directory: String,
         schema: Schema,
-        next_row_id: u64,
+        groups: &[&Group],
         stamp: Stamp,
     ) -> Snapshot {
+        let first_row_id = previous.map_or(0, |previous| previous.next_row_id);
+        let files = groups.iter().flat_map(|group| group.files.iter());
         Snapshot {
             table_uuid: previous.map_or_else(|| uuid::Uuid::new_v4().as_u128(), |it| it.table_uuid),
-            first_row_id: previous.map_or(0, |previous| previous.next_row_id),
+            first_row_id,
             files: None,
             stamp,
-            next_row_id,
+            next_row_id: first_row_id + files.map(DataFile::rows).sum::<u64>(),
             directory,
             schema,
         }

@@ -119,11 +119,9 @@ async fn write(
     if let Some(before) = before.filter(is_same) {
         return Ok(Some(Family { whole_at: None, ..before.clone() }));
     }
-    let row_ids = members.iter().map(|member| member.snapshot.next_row_id).sum();
-    let row_ids = previous.map_or(row_ids, |previous| previous.next_row_id.max(row_ids));
     let groups: Vec<_> = members.iter().flat_map(|member| &member.groups).collect();
     let mut snapshot =
-        Snapshot::after(previous, directory(parent.id), schema, row_ids, output.stamp);
+        Snapshot::after(previous, directory(parent.id), schema, &groups, output.stamp);
     if is_exported {
         write_snapshot(&mut snapshot, &groups, output.position, output).await?;
     }

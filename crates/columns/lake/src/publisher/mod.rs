@@ -249,6 +249,7 @@ impl Draft<'_> {
             !table.suits_currency(*currency.or_insert_with(|| Currency::of(&self.catalog, **id)))
         };
         ids.extend(tables.iter().filter(is_misnamed).map(|(id, _)| id));
+        ids.extend(tables.iter().filter(|it| it.1.has_outdated_manifest()).map(|(id, _)| id));
         let lacking = self.publisher.newest.tables_that_lack(&self.publisher.lost_metadata);
         ids.extend(lacking.into_iter().filter(|id| both(id).is_some()));
         if !self.defers_export || self.publisher.has_new_export() {

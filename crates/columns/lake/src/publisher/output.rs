@@ -67,13 +67,14 @@ impl Output {
 
     pub fn forget_lost_manifests(&self, group: &mut Group) {
         for manifest in [&mut group.data_manifest, &mut group.delete_manifest] {
-            manifest.take_if(|it| self.lost_metadata.contains(&it.key));
+            manifest.take_if(|it| it.is_outdated() || self.lost_metadata.contains(&it.key));
         }
     }
 
     pub fn lacks_export(&self, table: &Table) -> bool {
         !table.is_exported()
             || self.is_any_lost(table.metadata_keys())
+            || table.has_outdated_manifest()
             || table.files().any(DataFile::has_shared_vector)
     }
 

@@ -33,7 +33,6 @@ pub struct TableDraft {
     ended: Vec<HeapAddress>,
     older: OlderFiles,
     born: Births,
-    next_row_id: u64,
 }
 
 impl TableDraft {
@@ -51,7 +50,6 @@ impl TableDraft {
             evidence,
             forms: None,
             directory: directory(id),
-            next_row_id: base.as_ref().map_or(0, |base| base.snapshot.next_row_id),
             base,
             is_reset,
             ended: Vec::new(),
@@ -176,10 +174,7 @@ impl TableDraft {
         let (mut kept, mut added) = (self.older.groups.clone(), self.older.take_moved());
         kept.iter_mut().for_each(|group| output.forget_lost_manifests(group));
         added.append(&mut self.born.files);
-        for file in &mut added {
-            (file.added, file.first_row_id) = (output.stamp, self.next_row_id);
-            self.next_row_id += file.rows();
-        }
+        added.iter_mut().for_each(|file| file.added = output.stamp);
         let (previous, mut overflowed) = (before.map(|before| &before.schema), Vec::new());
         for number in self.columns.iter().map(|column| column.number) {
             // Deleted rows do not come back, so files that had no such row need no second look.
@@ -211,7 +206,7 @@ impl TableDraft {
         }
 
         let snapshot =
-            Snapshot::after(before, self.directory, schema, self.next_row_id, output.stamp);
+            Snapshot::after(before, self.directory, schema, &Vec::from_iter(&groups), output.stamp);
         let files = || groups.iter().flat_map(|group| group.files.iter());
         let digits = |(column, _)| Some((column, Digits::in_files(files(), column)?));
         let digits = forms.decimals().filter_map(digits).collect();

@@ -7,23 +7,17 @@ use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, header};
 use node::http::Peer;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::{Catalog, Refusal, bad_request, decimals};
-use crate::cut::{Group, Stamp};
+use super::cuts::MISREAD;
+use super::duckdb::{DuckDb, Hook};
+use super::{Catalog, Refusal, bad_request, decimals, unavailable};
+use crate::cut::Group;
 use crate::data_file::Form;
 use crate::fresh::Login;
-use crate::iceberg::{Currency, Schema, with_stand_ins};
+use crate::iceberg::{Currency, Schema, StandIn, given_up, with_stand_ins};
 use crate::scales::Digits;
-
-/// Python's dates begin here, and pyiceberg could not list a table's history if that began earlier.
-const YEAR_ONE_MS: i64 = -62_135_596_800_000;
-
-/// The end of the year 9999. DuckDB refuses `AT (…)` for a snapshot that is so dated, and finds it by the log all the same.
-pub const END_OF_TIME: Stamp = Stamp(253_402_300_799_000);
-
-/// DuckDB looks a transaction's start up in a table's log of snapshots. That may be so long ago, by its clock.
-pub const TRANSACTION_MS_MAX: u64 = 600_000;
 
 const NO_STAND_IN: &str = "is not served under its name, and this engine could take another table's \
     column for it; add a text column to the table and VACUUM FULL it, or read it on the analytic endpoint";
@@ -31,8 +25,6 @@ const NO_STAND_IN: &str = "is not served under its name, and this engine could t
 #[derive(Clone)]
 pub struct Reader {
     pub client: Client,
-    /// It reads the snapshot that a table had when its transaction began, as DuckDB does since 1.5.
-    pub goes_by_clock: bool,
     /// `None` if it bears the catalog's own token.
     pub login: Option<Login>,
     pub peer: Peer,
@@ -51,7 +43,6 @@ impl FromRequestParts<Arc<Catalog>> for Reader {
         let origin = format!("{}://{host}", if peer.is_encrypted { "https" } else { "http" });
         Ok(Reader {
             client: Client::of(&parts.headers),
-            goes_by_clock: duckdb_version(&parts.headers).is_some_and(|it| it >= (1, 5)),
             login: parts.extensions.get().copied(),
             peer,
             origin,
@@ -59,15 +50,9 @@ impl FromRequestParts<Arc<Catalog>> for Reader {
     }
 }
 
-fn duckdb_version(headers: &HeaderMap) -> Option<(u32, u32)> {
-    let agent = headers.get(header::USER_AGENT)?.to_str().ok()?;
-    let mut numbers = agent.strip_prefix("duckdb/v")?.split('.').map(|it| it.parse().ok());
-    Some((numbers.next()??, numbers.next()??))
-}
-
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Client {
-    DuckDb,
+    DuckDb(DuckDb),
     PyIceberg,
     /// Iceberg's own library, which Spark uses.
     Java,
@@ -78,10 +63,23 @@ impl Client {
     fn of(headers: &HeaderMap) -> Client {
         let value = |name: &str| headers.get(name).map_or(&[][..], |it| it.as_bytes());
         match value(header::USER_AGENT.as_str()) {
-            agent if agent.starts_with(b"duckdb/") => Client::DuckDb,
+            agent if let Some(rest) = agent.strip_prefix(b"duckdb/") => {
+                Client::DuckDb(DuckDb::of(&String::from_utf8_lossy(rest)))
+            }
             agent if agent.starts_with(b"PyIceberg/") => Client::PyIceberg,
             _ if value("x-client-version").starts_with(b"Apache Iceberg ") => Client::Java,
             _ => Client::Other,
+        }
+    }
+
+    pub fn is_duckdb(self) -> bool {
+        matches!(self, Client::DuckDb(_))
+    }
+
+    pub fn hook(self) -> Option<Hook> {
+        match self {
+            Client::DuckDb(duckdb) => duckdb.hook,
+            _ => None,
         }
     }
 
@@ -97,11 +95,13 @@ impl Client {
     ) -> Result<Value, Refusal> {
         // Only these are known to fail on a stand-in, and never to read the metadata file in place of
         // the answer. pyiceberg needs none, since it has no subqueries.
-        if !matches!(self, Client::DuckDb | Client::Java) {
-            return Ok(schema.to_json());
-        }
+        let stand_in = match self {
+            Client::DuckDb(duckdb) => duckdb.stand_in,
+            Client::Java => Some(StandIn::HiddenField),
+            Client::PyIceberg | Client::Other => return Ok(schema.to_json()),
+        };
         for (column, field) in table.columns.iter().zip(&mut schema.fields) {
-            if Form::of(column, Default::default).decimal().is_some() {
+            if stand_in.is_some() && Form::of(column, Default::default).decimal().is_some() {
                 field.kind = decimals::fitted(&field.kind, digits(column.number), self);
             }
         }
@@ -115,21 +115,16 @@ impl Client {
             let columns = table.columns.iter().filter(|it| keeps_name(it));
             columns.map(|it| it.name.as_str()).chain([table.name.as_str()])
         });
-        with_stand_ins(&schema, table, groups, names, self == Client::DuckDb).map_err(|column| {
-            bad_request(format!("{}.{}: column {column} {NO_STAND_IN}", table.schema, table.name))
-        })
-    }
-
-    /// Has the only snapshot of what [`crate::iceberg::Snapshot::metadata`] gives count from that time on.
-    pub fn date(self, metadata: &mut Value, mut since: Stamp) {
-        if self == Client::DuckDb {
-            since = Stamp(since.0.saturating_sub(TRANSACTION_MS_MAX));
-            metadata["snapshots"][0]["timestamp-ms"] = END_OF_TIME.0.into();
+        let (absent, name) = (
+            given_up(&schema, table, names, self.is_duckdb()),
+            format!("{}.{}", table.schema, table.name),
+        );
+        let Some(first) = absent.first() else { return Ok(schema.to_json()) };
+        let stand_in = stand_in.ok_or_else(|| DuckDb::cannot_stand_in(&name, &first.name))?;
+        if stand_in == StandIn::Address && groups.iter().any(|it| it.has_outdated_manifest()) {
+            return Err(unavailable(anyhow::anyhow!("{name}: {MISREAD}")));
         }
-        metadata["last-updated-ms"] = since.0.into();
-        metadata["snapshot-log"][1]["timestamp-ms"] = since.0.into();
-        if self == Client::PyIceberg {
-            metadata["snapshot-log"][0]["timestamp-ms"] = YEAR_ONE_MS.into();
-        }
+        with_stand_ins(&schema, table, groups, &absent, stand_in)
+            .map_err(|column| bad_request(format!("{name}: column {column} {NO_STAND_IN}")))
     }
 }

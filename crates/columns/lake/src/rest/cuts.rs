@@ -9,8 +9,8 @@ use serde_json::Value;
 
 use super::client::Client;
 use super::table::{Loaded, no_such_table};
-use super::{Catalog, Refusal, bad_request, expired, unavailable};
-use crate::cut::{Cut, Stamp};
+use super::{Catalog, Refusal, bad_request, dates, expired, unavailable};
+use crate::cut::{Cut, Group, Stamp};
 use crate::iceberg::{Currency, Schema};
 use crate::scales::Digits;
 
@@ -25,7 +25,7 @@ const REDEFINED: &str = "it is still being written, and its last snapshot is fro
     renamed, altered or rewritten; try again";
 const LACKS_A_PART: &str = "it is still being written, and its last snapshot may lack its part of a \
     transaction that other tables show; try again";
-const MISREAD: &str = "an older version wrote it, and other engines might misread it; it is being \
+pub const MISREAD: &str = "an older version wrote it, and other engines might misread it; it is being \
     checked or written anew, and `tidemark checkpoint` waits for that";
 const NOT_AT_THE_PIN: &str = "it was still being written at this client's position; connect to the \
     catalog again";
@@ -50,7 +50,7 @@ impl Served {
 
     /// The cut with that very stamp, or an error.
     pub async fn pinned(catalog: &Catalog, stamp: Stamp) -> Result<Served, Refusal> {
-        let Catalog { lake, host, retention, .. } = catalog;
+        let Catalog { lake, host, retention, pin_lifetime, .. } = catalog;
         let listed = async || {
             let entry = lake.find(|entry| entry.stamp <= stamp).await.map_err(unavailable)?;
             Ok::<_, Refusal>(entry.filter(|entry| entry.stamp == stamp))
@@ -62,6 +62,12 @@ impl Served {
             entry = listed().await?;
         }
         let entry = entry.ok_or_else(expired)?;
+        // A client can have got it for as long as it was the newest. Holding it any longer would stop retention.
+        let long_ago = Stamp::ago(*pin_lifetime);
+        if stamp < long_ago {
+            let newest_then = lake.find(|it| it.stamp <= long_ago).await.map_err(unavailable)?;
+            newest_then.filter(|it| it.stamp == stamp).ok_or_else(expired)?;
+        }
         host.hold(entry.position);
         // The head lists a cut until the next one after it has expired.
         if stamp < Stamp::ago(*retention / 2) && host.has_expired(entry.position).await {
@@ -121,8 +127,11 @@ pub async fn load(
         _ => missing(MISFIT),
     })?;
     if members.iter().filter_map(|it| source.tables.get(&it.id)).any(|it| it.is_misread())
-        || client == Client::DuckDb && members.iter().any(|it| source.awaits_more_places(it.id))
+        || client.is_duckdb() && members.iter().any(|it| source.awaits_more_places(it.id))
     {
+        return Err(unavailable(anyhow!("{schema}.{name}: {MISREAD}")));
+    }
+    if groups.iter().any(|group| group.has_outdated_manifest() && has_coeval_vector(group)) {
         return Err(unavailable(anyhow!("{schema}.{name}: {MISREAD}")));
     }
     let files = snapshot.files.as_ref();
@@ -165,8 +174,14 @@ pub async fn load(
     }
     let location = catalog.warehouse.url(&location(stored, &files.metadata, &metadata));
     catalog.host.hold(held);
-    client.date(&mut metadata, cut.stamp);
+    dates::count_from(cut.stamp, &mut metadata, client);
+    dates::bar_time_travel(&mut metadata, client);
     Ok(Loaded { metadata, location, config: Default::default() })
+}
+
+/// Some readers apply no vector that has its file's sequence number.
+fn has_coeval_vector(group: &Group) -> bool {
+    group.files.iter().any(|file| file.deleted.as_ref().is_some_and(|it| it.added <= file.added))
 }
 
 /// Clients may read the file that an answer names in its place, and Java's ignores a new answer that names the

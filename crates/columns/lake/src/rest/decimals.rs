@@ -22,7 +22,7 @@ pub(super) fn fitted(stored: &Type, digits: Option<Digits>, client: Client) -> T
         Type::Decimal { precision, scale } => {
             let roomy = (digits.map_or(WHOLE_STEP, |it| it.whole) + 2).next_multiple_of(WHOLE_STEP);
             let mut whole = roomy.min(precision.saturating_sub(scale));
-            if client == Client::DuckDb {
+            if client.is_duckdb() {
                 whole = whole.max(DUCKDB_DIGITS_MIN.saturating_sub(scale));
             }
             let (precision, scale) = DecimalType { scale, whole }.precision_and_scale();

@@ -56,11 +56,9 @@ pub async fn file(
             Object::Vector(recipe) => {
                 Contents::InMemory(catalog.maker.vector(&recipe).await.map_err(unreadable)?.into())
             }
-            Object::Timed { session, shape } => {
+            Object::Timed { session, told } => {
                 let span = ticks::span_named(&name).ok_or_else(unknown)?;
-                Contents::Made(
-                    made::timed_list(&catalog, grant, (session, span), shape, reader).await?,
-                )
+                Contents::Made(made::timed(&catalog, grant, (session, span), told, reader).await?)
             }
         };
         send(catalog.clone(), contents, &method, &headers).await

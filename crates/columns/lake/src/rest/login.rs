@@ -17,6 +17,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use node::http::Peer;
 use node::lobby::Visitor;
+use pgformat::relation::Oid;
 use rows::Database;
 use rows::catalog::Role;
 use serde_json::json;
@@ -25,7 +26,7 @@ use types::SqlState;
 use types::time::UNIX_EPOCH_MICROS;
 
 use super::client::Reader;
-use super::{Catalog, Refusal, Rights, Shared, forbidden};
+use super::{Catalog, Refusal, Rights, Shared, forbidden, not_found};
 use crate::cut::Stamp;
 use crate::fresh::{Grant, Login, fingerprint};
 
@@ -149,6 +150,19 @@ impl Catalog {
         self.rights_by(login, reader.peer, self.host.present().await?, then, database).map(Some)
     }
 
+    /// Fails unless it may connect to the database now. Nothing is looked up or held before this.
+    pub(super) async fn check_connect(
+        &self,
+        reader: &Reader,
+        database: Oid,
+    ) -> Result<(), Refusal> {
+        let Some(login) = reader.login else { return Ok(()) };
+        let present = self.host.present().await?;
+        let gone = || not_found("NoSuchWarehouseException", "the database has been dropped".into());
+        let database = present.databases.get(&database).ok_or_else(gone)?;
+        self.rights_by(login, reader.peer, present.clone(), &present, database).map(drop)
+    }
+
     fn rights_by(
         &self,
         login: Login,
@@ -172,6 +186,11 @@ impl Catalog {
             present.table(grant.table).filter(|it| it.access.created_by == grant.created_by);
         let (table, member) = table.zip(database.tables.get(&grant.member)).ok_or_else(gone)?;
         let rights = self.rights_by(login, peer, present.clone(), &present, database)?;
-        rights.check(table, &[member]).map_err(|why| forbidden(why.message))
+        rights.check(table, &[member]).map_err(|why| forbidden(why.message))?;
+        if grant.shows_more_than(table) && !rights.owns(member) {
+            let why = "this file may have a dropped column, which is only for the table's owner; load the table again";
+            return Err(forbidden(why.into()));
+        }
+        Ok(())
     }
 }

@@ -6,7 +6,9 @@
 mod client;
 mod clock;
 mod cuts;
+mod dates;
 mod decimals;
+mod duckdb;
 mod files;
 mod host;
 mod login;
@@ -55,11 +57,14 @@ const DEFAULT_WAREHOUSE: &str = "postgres";
 /// pyiceberg's own is 3 s, and a slow store takes longer for every request.
 const REQUEST_TIMEOUT_SECONDS: &str = "60";
 
+/// Time for a client to load its tables, however short the retention is.
+const PIN_LIFETIME_MIN: Duration = Duration::from_secs(10);
+
 const LOGIN_BYTES_MAX: usize = 16 << 10;
 
 /// So many tables' files are gathered at a time.
 const DRAFTS_AT_ONCE: usize = 16;
-const TIMED_LISTS_MAX: usize = 16 << 10;
+const TIMED_FILES_MAX: usize = 16 << 10;
 
 struct Catalog {
     lake: Arc<Lake>,
@@ -74,10 +79,12 @@ struct Catalog {
     workers: Handle,
     turns: Semaphore,
     ticks: Ticks,
-    timed_lists: quick_cache::sync::Cache<Fingerprint, Extent>,
+    timed_files: quick_cache::sync::Cache<Fingerprint, Extent>,
     /// Where the signed paths begin, at the node's address.
     files_path: String,
     path_lifetime: Duration,
+    /// Of a position that a client has been given.
+    pin_lifetime: Duration,
     paths: Signer,
     pins: Signer,
     tokens: Signer,
@@ -101,6 +108,7 @@ pub fn routes(
         defaults["s3.endpoint"] = endpoint.into();
         defaults["s3.path-style-access"] = is_path_style.to_string().into();
     }
+    let path_lifetime = cluster.retention.max(cluster.query.lake_grace);
     let catalog = Arc::new(Catalog {
         maker: Maker::open(lake.clone(), &node.dir.join("made"), &cluster.query)?,
         lake,
@@ -112,10 +120,11 @@ pub fn routes(
         workers,
         turns: Semaphore::new(DRAFTS_AT_ONCE),
         ticks: Ticks::open(node),
-        timed_lists: quick_cache::sync::Cache::new(TIMED_LISTS_MAX),
+        timed_files: quick_cache::sync::Cache::new(TIMED_FILES_MAX),
         files_path: format!("/{}/from-a-query-node", store.bucket),
-        path_lifetime: cluster.retention.max(cluster.query.lake_grace),
-        paths: Signer::new(cluster, "the catalog's paths of version 1"),
+        path_lifetime,
+        pin_lifetime: path_lifetime.max(PIN_LIFETIME_MIN),
+        paths: Signer::new(cluster, "the catalog's paths of version 2"),
         pins: Signer::new(cluster, "the catalog's positions of version 1"),
         tokens: Signer::new(cluster, "the catalog's logins of version 1"),
     });
@@ -176,27 +185,15 @@ struct NamespacesQuery {
     parent: Option<String>,
 }
 
-/// A database, as far as one reader is shown it.
-struct Shown {
-    opened: Opened,
-    rights: Option<Box<dyn Rights>>,
-}
-
-impl Shown {
-    async fn open(catalog: &Catalog, prefix: &str, reader: &Reader) -> Result<Shown, Refusal> {
-        let opened = catalog.open(prefix, reader).await?;
-        let rights = catalog.rights(reader, opened.source.catalog(), &opened.database).await?;
-        Ok(Shown { opened, rights })
-    }
-
+impl Opened {
     fn require_schema(&self, name: &str) -> Result<(), Refusal> {
-        let missing = || format!("there is no schema {name} at {}", self.opened.position());
-        let schema = self.opened.database.schema(name);
+        let missing = || format!("there is no schema {name} at {}", self.position());
+        let schema = self.database.schema(name);
         schema.map(drop).ok_or_else(|| not_found("NoSuchNamespaceException", missing()))
     }
 
     fn lists(&self, table: &Arc<rows::Table>) -> bool {
-        let Opened { database, source } = &self.opened;
+        let Opened { database, source, .. } = self;
         let has_rows = match source {
             Source::Bucket(served) => served.lists(table),
             Source::Node(..) => database.family(table).iter().all(|member| made::lists(member)),
@@ -216,12 +213,12 @@ async fn namespaces(
     Query(query): Query<NamespacesQuery>,
     reader: Reader,
 ) -> Answer {
-    let shown = Shown::open(&catalog, &prefix, &reader).await?;
+    let shown = catalog.open(&prefix, &reader).await?;
     if let Some(parent) = query.parent.filter(|parent| !parent.is_empty()) {
         shown.require_schema(&parent)?;
         return Ok(Json(json!({"namespaces": []})));
     }
-    let schemas = shown.opened.database.schemas.values();
+    let schemas = shown.database.schemas.values();
     let usable = schemas.filter(|schema| shown.rights.as_ref().is_none_or(|it| it.may_use(schema)));
     let is_listed = |name: &&String| !name.starts_with("pg_") && *name != "information_schema";
     let names = Vec::from_iter(usable.map(|it| &it.name).filter(is_listed).map(|name| [name]));
@@ -233,7 +230,7 @@ async fn namespace(
     Path((prefix, name)): Path<(String, String)>,
     reader: Reader,
 ) -> Answer {
-    Shown::open(&catalog, &prefix, &reader).await?.require_schema(&name)?;
+    catalog.open(&prefix, &reader).await?.require_schema(&name)?;
     Ok(Json(json!({"namespace": [name], "properties": {}})))
 }
 
@@ -242,9 +239,9 @@ async fn tables(
     Path((prefix, schema)): Path<(String, String)>,
     reader: Reader,
 ) -> Answer {
-    let shown = Shown::open(&catalog, &prefix, &reader).await?;
+    let shown = catalog.open(&prefix, &reader).await?;
     shown.require_schema(&schema)?;
-    let all = shown.opened.database.tables.values();
+    let all = shown.database.tables.values();
     let listed = all.filter(|table| table.schema == schema && shown.lists(table));
     let identifiers = listed.map(|table| json!({"namespace": [schema], "name": table.name}));
     Ok(Json(json!({"identifiers": identifiers.collect::<Vec<_>>()})))

@@ -1,7 +1,7 @@
 //! Gives each transaction of DuckDB's one position, which has every commit from before it began.
 //!
-//! No request says which transaction it is for. But DuckDB reads the snapshot that a table's log has for the time at
-//! which its transaction began. So the log lists a snapshot for each short *span* of time, whose manifest list does
+//! No request says which transaction it is for. But DuckDB reads the snapshot that a table had at the time at which
+//! its transaction began. So the table's history [lists](super::dates) one for each short *span* of time, whose file does
 //! not exist yet. When one is first fetched, the node waits for as long as the span is, and *binds* the span to the
 //! latest position. All the tables of a transaction then find that span, and so that position.
 //!
@@ -19,14 +19,14 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use base::Lsn;
 use node::NodeConfig;
-use serde_json::{Value, json};
 use tokio::sync::{Mutex, OnceCell};
 
-use super::client::{END_OF_TIME, TRANSACTION_MS_MAX};
 use super::clock::{Clock, LEAD_MS};
 use super::{Host, Refusal, bad_request, unavailable};
 use crate::cut::Stamp;
-use crate::iceberg::{PAST_ID, PAST_LIST, PAST_SINCE_MS};
+
+/// A transaction may have begun so long ago, by DuckDB's clock.
+pub const TRANSACTION_MS_MAX: u64 = 600_000;
 
 /// Up to each age, the length of a span, in milliseconds. Each length divides the next.
 const LENGTHS: [(u64, u64); 3] = [(20_000, 50), (120_000, 2_000), (u64::MAX, 10_000)];
@@ -35,11 +35,6 @@ const LENGTHS: [(u64, u64); 3] = [(20_000, 50), (120_000, 2_000), (u64::MAX, 10_
 const SESSIONS_MAX: usize = 4096;
 const BOUND_MAX: usize = 256;
 const CLOSED_MAX: usize = 64;
-
-/// DuckDB's error shows only a file's name.
-const LIST: &str = "if-this-fails-begin-again.avro";
-const SPENT_LIST: &str = "the-query-nodes-clock-was-set-back-and-has-shown-this-time-before";
-const AHEAD_LIST: &str = "this-clients-clock-is-ahead-so-set-it-or-attach-the-database-at-now";
 
 pub struct Ticks {
     state: Mutex<State>,
@@ -70,8 +65,8 @@ pub enum Meaning {
     Ahead,
 }
 
-/// It has its position once the wait is over.
-type Binding = OnceCell<Lsn>;
+/// It has its position once the wait is over, and since when.
+type Binding = OnceCell<(Lsn, Instant)>;
 
 fn now() -> Stamp {
     Stamp::ago(Duration::ZERO)
@@ -122,6 +117,7 @@ impl Ticks {
         session: u64,
         span: Range<Stamp>,
         host: &dyn Host,
+        lifetime: Duration,
     ) -> Result<Lsn, Refusal> {
         self.check_own(session)?;
         let (span, binding) = self.state.lock().await.session(session).bind(span, now())?;
@@ -131,9 +127,10 @@ impl Ticks {
             tokio::join!(wait, save).1.map_err(unavailable)?;
             let moment = host.open(None).await?;
             moment.keep();
-            Ok::<_, Refusal>(moment.position())
+            Ok::<_, Refusal>((moment.position(), Instant::now()))
         };
-        binding.get_or_try_init(|| choose).await.copied()
+        let (position, since) = *binding.get_or_try_init(|| choose).await?;
+        (since.elapsed() <= lifetime).then_some(position).ok_or_else(begin_again)
     }
 }
 
@@ -249,49 +246,7 @@ impl Session {
     }
 }
 
-/// Puts a snapshot for each span in the place of the one that the metadata has. `lists` begins their paths.
-pub fn list_in(metadata: &mut Value, spans: &[(Stamp, Meaning)], lists: &str) {
-    let past = metadata["snapshots"][1].take();
-    let failing = |id: u64, list| {
-        let mut snapshot = past.clone();
-        let path = past["manifest-list"].as_str().unwrap_or_default();
-        snapshot["manifest-list"] = path.replace(PAST_LIST, list).into();
-        snapshot["snapshot-id"] = id.into();
-        snapshot
-    };
-    let (spent_id, ahead_id) = (PAST_ID + 1, PAST_ID + 2);
-    let mut snapshots =
-        vec![failing(ahead_id, AHEAD_LIST), failing(spent_id, SPENT_LIST), past.clone()];
-    let mut log = vec![json!({"snapshot-id": PAST_ID, "timestamp-ms": PAST_SINCE_MS})];
-    for (at, &(Stamp(start), meaning)) in spans.iter().enumerate() {
-        let id = match (meaning, spans.get(at + 1)) {
-            (Meaning::Open, Some((Stamp(end), _))) => {
-                snapshots.push(json!({
-                    "snapshot-id": start,
-                    "sequence-number": start,
-                    "timestamp-ms": END_OF_TIME.0,
-                    "schema-id": past["schema-id"],
-                    "manifest-list": format!("{lists}{start}-{end}-{LIST}"),
-                    "first-row-id": 0,
-                    "added-rows": 0,
-                    "summary": past["summary"],
-                }));
-                start
-            }
-            (Meaning::Forgotten, _) => PAST_ID,
-            (Meaning::Spent, _) => spent_id,
-            (Meaning::Ahead | Meaning::Open, _) => ahead_id,
-        };
-        log.push(json!({"snapshot-id": id, "timestamp-ms": start}));
-    }
-    let last = spans.last().map_or(0, |it| it.0.0);
-    (metadata["last-updated-ms"], metadata["last-sequence-number"]) = (last.into(), last.into());
-    metadata["current-snapshot-id"] = ahead_id.into();
-    metadata["refs"]["main"]["snapshot-id"] = ahead_id.into();
-    (metadata["snapshots"], metadata["snapshot-log"]) = (snapshots.into(), log.into());
-}
-
-/// The one that a manifest list's name stands for.
+/// The one that a file's name stands for.
 pub fn span_named(name: &str) -> Option<Range<Stamp>> {
     let mut times = name.split('-').map(|it| it.parse().ok().map(Stamp));
     Some(times.next()??..times.next()??)

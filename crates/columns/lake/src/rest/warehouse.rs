@@ -9,9 +9,9 @@ use std::time::Duration;
 use base::Lsn;
 use rows::Database;
 
-use super::client::Reader;
+use super::client::{Client, Reader};
 use super::cuts::Served;
-use super::{Catalog, Moment, Refusal, bad_request, not_found, unavailable};
+use super::{Catalog, Moment, Refusal, Rights, bad_request, expired, not_found, unavailable};
 use crate::cut::Stamp;
 
 /// These follow a database's name in a warehouse's.
@@ -29,9 +29,12 @@ enum Pin {
     Position(Lsn, Stamp),
 }
 
+/// A database, as far as one reader is shown it.
 pub struct Opened {
     pub database: Arc<Database>,
     pub source: Source,
+    /// `None` stands for everything.
+    pub rights: Option<Box<dyn Rights>>,
 }
 
 pub enum Source {
@@ -84,9 +87,9 @@ impl Catalog {
         };
         let mut pinned = None;
         if warehouse.ends_with(NOW) {
-            let (now, moment) = (Stamp::ago(Duration::ZERO), self.host.open(None).await?);
+            let moment = self.host.open(None).await?;
             moment.keep();
-            let pin = Pin::Position(moment.position(), now);
+            let pin = Pin::Position(moment.position(), Stamp::ago(Duration::ZERO));
             pinned = own_name(NOW, moment.catalog()).map(|name| (name, pin));
         } else if warehouse.ends_with(CUT) {
             let Served { newest, .. } = Served::newest(self).await?;
@@ -94,7 +97,7 @@ impl Catalog {
         }
         let (name, pin) = match pinned {
             Some(pinned) => pinned,
-            None if reader.goes_by_clock => {
+            None if reader.client.hook().is_some() => {
                 (warehouse, Pin::Session(self.ticks.begin_session().await))
             }
             None => (warehouse, Pin::None),
@@ -129,15 +132,18 @@ impl Catalog {
                 "this catalog has not given out the prefix {prefix}; connect again"
             ))
         };
-        let source = self.source(pin.ok_or_else(unknown)?, reader).await?;
-        let found = own[0].parse().ok().and_then(|oid| source.catalog().databases.get(&oid));
+        let (pin, oid) = pin.zip(own[0].parse().ok()).ok_or_else(unknown)?;
+        self.check_connect(reader, oid).await?;
+        let source = self.source(pin, reader).await?;
+        let found = source.catalog().databases.get(&oid);
         let database = found.ok_or_else(|| source.no_such_database(prefix))?.clone();
         if own.len() > 1 && own.join("-") != prefix_of(&database) {
             let why =
                 format!("the database has been renamed to {}; attach it again", database.name);
             return Err(bad_request(why));
         }
-        Ok(Opened { database, source })
+        let rights = self.rights(reader, source.catalog(), &database).await?;
+        Ok(Opened { database, source, rights })
     }
 
     async fn source(&self, pin: Pin, reader: &Reader) -> Result<Source, Refusal> {
@@ -150,7 +156,11 @@ impl Catalog {
         };
         match pin {
             Pin::Session(session) => by_clock(session).await,
-            Pin::None if reader.goes_by_clock => by_clock(self.ticks.common_session()).await,
+            Pin::None if matches!(reader.client, Client::DuckDb(it) if it.expects_last_commit) => {
+                by_clock(self.ticks.common_session()).await
+            }
+            // Each request holds its position anew, so one that keeps asking would stop retention.
+            Pin::Position(_, time) if time < Stamp::ago(self.pin_lifetime) => Err(expired()),
             Pin::Position(position, time) => fixed(position, time).await,
             Pin::None | Pin::Cut(_) => {
                 let served = match pin {

@@ -29,6 +29,8 @@ pub struct Part {
     live_rows: usize,
     /// Overrides the rows' own steps, which were not known when they were foreseen.
     born_in: Option<Lsn>,
+    /// The foreseen rows that still lived when their transaction committed. `None` stands for all.
+    committed: Option<BooleanBuffer>,
 }
 
 struct Rows {
@@ -75,11 +77,11 @@ impl Part {
             first_step: Lsn(first),
             last_step: Lsn(last),
         };
-        Ok(Part { rows: rows.into(), live: None, live_rows, born_in: None })
+        Ok(Part { rows: rows.into(), live: None, live_rows, born_in: None, committed: None })
     }
 
     pub fn born_in(self, step: Lsn) -> Part {
-        Part { born_in: Some(step), ..self }
+        Part { born_in: Some(step), committed: self.live.clone(), ..self }
     }
 
     /// The same for parts that have the same rows, whichever of them live, for as long as they are held.
@@ -207,6 +209,10 @@ impl lake::Born for Part {
 
     fn live(&self) -> BooleanBuffer {
         Part::live(self)
+    }
+
+    fn committed(&self) -> BooleanBuffer {
+        self.committed.clone().unwrap_or_else(|| BooleanBuffer::new_set(self.addresses().len()))
     }
 
     fn value_bytes(&self) -> usize {
