@@ -211,7 +211,7 @@ impl ClusterDir {
 
     /// The cluster in a node's configuration file, if one is named, and otherwise this one.
     pub fn load_unless(&self, node_config: Option<&Path>) -> Result<ClusterConfig> {
-        node_config.map_or_else(|| self.load(), |path| Ok(NodeConfig::load(path)?.cluster))
+        node_config.map_or_else(|| self.load(), |path| Ok(NodeConfig::load(path)?.into_cluster()))
     }
 
     pub fn load_if_created(&self) -> Result<Option<ClusterConfig>> {

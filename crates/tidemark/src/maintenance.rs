@@ -22,7 +22,8 @@ use crate::{output, progress, status};
 
 const HANDOVER_WITHIN: Duration = Duration::from_secs(60);
 
-const SECOND_ANSWER_WITHIN: Duration = Duration::from_secs(10);
+/// For a voter that is silent, or has yet to catch up.
+const VOTERS_WITHIN: Duration = Duration::from_secs(30);
 
 /// How long a node that was restarted may get no further in catching up.
 const STALL_MAX: Duration = Duration::from_secs(120);
@@ -150,28 +151,23 @@ pub async fn restart_those(
         false => crate::preflight::check(dir, &mut cluster).await?,
     }
     unlogged.check(dir, &cluster, None).await?;
-    let mut nodes: Vec<_> = cluster.members.iter().zip(status::ask_all(&cluster).await).collect();
-    for (member, status) in nodes.iter_mut().filter(|it| is_deployed && it.1.state == State::Down) {
-        // A busy machine can take over a second for its first TLS handshake.
-        let answer = node::admin::status_of(&cluster, member, SECOND_ANSWER_WITHIN).await;
-        *status = answer.unwrap_or_default();
-    }
+    let mut nodes = match is_deployed {
+        true => services::that_run(&cluster).await?,
+        false => status::ask_nodes(&cluster).await,
+    };
     if let Some((member, _)) = nodes.iter().find(|(_, status)| status.state == State::Down) {
-        bail!(
-            "{} is down, and a restart of the others could stop the cluster; start it first",
-            member.name
-        );
+        bail!(is_down(&member.name));
     }
-    let spares = if is_deployed { services::check(&cluster).await? } else { Vec::new() };
     for (member, _) in &nodes {
         await_caught_up(&cluster, member).await?;
     }
     // The leader is the last of the primaries, so one handover is enough.
     // If it cannot drain with new pageservers, it keeps an old replica of each shard until then.
     let is_upgrade = nodes.iter().any(|(_, status)| leads_with_other_pages(status));
+    let running = Vec::from_iter(nodes.iter().map(|(member, _)| member.clone()));
     let is_kept = |member: &Member| {
-        let replicas = cluster.with_role(Role::Pageserver).filter(|it| it.shard == member.shard);
-        is_upgrade && replicas.skip(1).last() == Some(member)
+        let is_replica = |it: &&Member| (it.role, it.shard) == (Role::Pageserver, member.shard);
+        is_upgrade && running.iter().filter(is_replica).skip(1).last() == Some(member)
     };
     nodes.sort_by_key(|(member, status)| match is_kept(member) {
         true => (Role::Primary, true, true),
@@ -181,6 +177,10 @@ pub async fn restart_those(
         nodes.sort_by_key(|(member, _)| member.role != Role::Gateway);
     }
     for (member, before) in nodes.into_iter().filter(|(member, _)| is_chosen(member)) {
+        let member = &services::as_it_runs(&cluster, member).await?;
+        if member.role == Role::Safekeeper {
+            await_voters(&cluster).await?;
+        }
         if before.state == State::Leading {
             await_warm_successors(&cluster).await;
         }
@@ -207,12 +207,25 @@ pub async fn restart_those(
         }
         await_caught_up(&cluster, member).await?;
     }
-    for spare in spares {
-        let spare = services::as_it_runs(&cluster, spare).await?;
-        services::restart(&cluster, &spare).await?;
-        await_caught_up(&cluster, &spare).await?;
-    }
     Ok(())
+}
+
+pub fn is_down(name: &str) -> String {
+    format!("{name} is down, and a restart of the others could stop the cluster; start it first")
+}
+
+/// By the roster, since a voter may be a spare or in no file, and may have gone since the last look.
+async fn await_voters(cluster: &ClusterConfig) -> Result<()> {
+    let deadline = Instant::now() + VOTERS_WITHIN;
+    loop {
+        let census = Census::take(cluster, Default::default()).await;
+        let mut voters = census.roster.voters().filter_map(|it| census.roster.seat(it));
+        match voters.find(|it| census.status_of(it).state != State::Up) {
+            None => return Ok(()),
+            Some(voter) => ensure!(Instant::now() < deadline, is_down(&voter.name)),
+        }
+        sleep(POLL_EVERY).await;
+    }
 }
 
 async fn restart_node(dir: &ClusterDir, name: &str, answers: bool) -> Result<()> {

@@ -264,6 +264,7 @@ impl UpOptions {
             store,
             tls: Tls::default(),
             founders: Vec::new(),
+            layout: Default::default(),
             spares: Default::default(),
             members,
         };

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use base::Lsn;
-use node::{ClusterConfig, Member, Role, State, Status};
+use node::{ClusterConfig, Member, Role, State};
 use pageclient::PageClient;
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir};
@@ -23,7 +23,7 @@ pub async fn checkpoint(dir: &ClusterDir, compact: bool) -> Result<()> {
         if compact { reclaim(&cluster, pages).await } else { Ok(()) }
     };
     let position = until_stored(&cluster, checkpoint).await?;
-    for table in status::ask_all(&cluster).await.iter().flat_map(|status| &status.held_back) {
+    for table in status::ask_nodes(&cluster).await.iter().flat_map(|(_, it)| &it.held_back) {
         progress(format_args!("Note: {table}."));
     }
     output(position)
@@ -78,9 +78,8 @@ pub async fn lasting_outage(
     let (mut possible_at, mut explained_at) = (Instant::now(), Instant::now());
     loop {
         tokio::time::sleep(Duration::from_secs(1)).await;
-        let cluster = &*cluster.in_service();
-        let nodes: Vec<(&Member, Status)> =
-            cluster.members.iter().zip(status::ask_all(cluster).await).collect();
+        let in_service = cluster.nodes().in_service();
+        let nodes = in_service.ask(cluster, status::ANSWER_WITHIN).await;
         let mut awaited = nodes.iter().filter(|(member, _)| roles.contains(&member.role));
         if explained_at.elapsed() > patience
             && let Some((member, problem)) =
@@ -93,7 +92,7 @@ pub async fn lasting_outage(
             let is_peer = |peer: &Member| (peer.role, peer.shard) == (member.role, member.shard);
             nodes.iter().any(|(peer, status)| is_peer(peer) && status.state != State::Down)
         };
-        let mut needed = roles.iter().flat_map(|role| cluster.with_role(*role));
+        let mut needed = in_service.without_spares().iter().filter(|it| roles.contains(&it.role));
         match needed.find(|member| !has_stand_in(member)) {
             None => possible_at = Instant::now(),
             Some(member) if possible_at.elapsed() > patience => {

@@ -94,9 +94,10 @@ fn lock(dir: &ClusterDir) -> Result<File> {
 async fn ask_first_shard(cluster: &ClusterConfig) -> Option<(u32, Option<u32>)> {
     let deadline = Instant::now() + AGREED_WITHIN;
     loop {
-        let replicas = cluster.with_role(Role::Pageserver).filter(|member| member.shard == 0);
+        let replicas = cluster.nodes().replicas(0);
         let ask = |member| node::admin::status_of(cluster, member, ANSWER_WITHIN);
-        let statuses = Vec::from_iter(join_all(replicas.map(ask)).await.into_iter().flatten());
+        let statuses =
+            Vec::from_iter(join_all(replicas.iter().map(ask)).await.into_iter().flatten());
         statuses.iter().filter_map(|it| it.in_service.clone()).for_each(|it| cluster.hear_of(it));
         let now = statuses.iter().filter_map(|it| it.shards).max()?;
         let plans = statuses.iter().filter(|it| it.shards == Some(now)).map(|it| it.splitting_into);
@@ -160,13 +161,15 @@ async fn check_newcomers(after: &ClusterConfig, now: u32) -> Result<()> {
 
 /// Until each shard holds just its own stripes.
 async fn follow(after: &ClusterConfig, before: u32) -> Result<()> {
-    let pageservers = Vec::from_iter(after.with_role(Role::Pageserver));
+    let pageservers = after.nodes().with_role(Role::Pageserver);
     let (count, mut shown, mut shown_at) = (Some(after.shards), String::new(), None::<Instant>);
     let mut planned_at = Instant::now();
     loop {
-        let ask = async |it: &&'_ Member| status::ask(after, it).await.unwrap_or_default();
+        let ask = async |it: &Member| status::ask(after, it).await.unwrap_or_default();
         let statuses = join_all(pageservers.iter().map(ask)).await;
-        let nodes = Vec::from_iter(pageservers.iter().copied().zip(statuses));
+        let mut nodes = Vec::from_iter(pageservers.iter().zip(statuses));
+        // A spare is no replica of the shards for which it does not answer.
+        nodes.retain(|(it, status)| status.state != State::Down || !after.spares.has(it));
         let of = |shard| nodes.iter().filter(move |it| it.0.shard == shard).map(|it| &it.1);
         let is_done = |shard: &u32| of(*shard).any(|status| status.shards >= count);
         let Some(unfinished) = (0..before).find(|shard| !is_done(shard)) else { return Ok(()) };

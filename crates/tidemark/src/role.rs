@@ -9,7 +9,7 @@ use node::bucket::retry::persist;
 use node::{NodeConfig, Role};
 use pageserver::restore::Receipts;
 
-use crate::deploy::{founding, standing_by};
+use crate::deploy::{founding, place, standing_by};
 use crate::restore::{check_bucket, clean_stop, epoch};
 
 #[derive(Args)]
@@ -40,7 +40,8 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
     tracing::info!("{name} starts, version {}", env!("CARGO_PKG_VERSION"));
     let file = std::path::absolute(options.config)?;
     node::roster::follow(file.clone(), &config.cluster);
-    node::access::follow(file, config.cluster.clone())?;
+    node::access::follow(file.clone(), config.cluster.clone())?;
+    place::take(&config, &file).await?;
     node::cores::follow_claims(&config)?;
     if matches!(role, Role::Primary | Role::Pageserver | Role::Query | Role::ReadReplica) {
         node::disk::write_behind(config.dir.clone())?;
@@ -59,6 +60,7 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
     tokio::select! {
         outcome = guarded => outcome,
         replaced = node::pinned::until_replaced(config.dir.clone()) => Err(replaced),
+        stray = place::until_lost(&config) => Err(stray),
     }
 }
 

@@ -15,7 +15,7 @@ use serde::Serialize;
 use crate::cluster_dir::ClusterDir;
 
 /// All nodes are asked at once, so the command takes little more than this.
-const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+pub const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
 /// Scripts rely on these names.
 #[derive(Serialize)]
@@ -93,10 +93,15 @@ pub async fn ask_all(cluster: &ClusterConfig) -> Vec<Status> {
     futures::future::join_all(cluster.members.iter().map(ask)).await
 }
 
+/// Every node as it runs, with the spares. One that does not answer is down.
+pub async fn ask_nodes(cluster: &ClusterConfig) -> Vec<(Member, Status)> {
+    cluster.nodes().ask(cluster, ANSWER_WITHIN).await
+}
+
 /// As [`logclient::committed_position`], but a cluster that is stopped is called that, and at once.
 pub async fn committed_position(cluster: &ClusterConfig) -> Result<Lsn> {
     let all_are_down = async {
-        if ask_all(cluster).await.iter().any(|status| status.state != State::Down) {
+        if ask_nodes(cluster).await.iter().any(|(_, status)| status.state != State::Down) {
             std::future::pending().await
         }
     };

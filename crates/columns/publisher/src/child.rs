@@ -29,8 +29,9 @@ const CHECK_INTERVAL_MIN: Duration = Duration::from_secs(1);
 /// Standard input is the socket to the pageserver.
 pub async fn run() -> Result<()> {
     let mut link = Link::new(std::io::stdin().as_fd().try_clone_to_owned()?.into())?;
-    let Start { config, generation, suspects, retries } = link.receive().await?;
+    let Start { config, layout, generation, suspects, retries } = link.receive().await?;
     let config = NodeConfig::parse(&config)?;
+    config.cluster.hear_of_layout(layout);
     let shares = Shares::of(&config.cluster);
     node::memory::limit(config.cluster.pageserver.publisher_bytes())?;
     blame::start(&config.dir);

@@ -25,6 +25,8 @@ use crate::CommitNews;
 pub struct Start {
     /// The pageserver's, as in its file.
     pub config: String,
+    /// The latest that the pageserver has heard of.
+    pub layout: node::layout::Layout,
     pub generation: u64,
     /// Tables that were being written when a publisher died, and how long to leave each alone.
     pub suspects: BTreeMap<TableId, Duration>,

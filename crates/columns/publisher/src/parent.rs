@@ -42,9 +42,16 @@ pub async fn supervise(
             }
             hear(report)
         };
-        let Err(error) = attend(config, generation, rests, &orders, listen).await else {
-            return;
+        let later = config.cluster.until_layout_after(config.cluster.latest_layout_number());
+        let outcome = tokio::select! {
+            outcome = attend(config, generation, rests, &orders, listen) => outcome,
+            // It knows the pageservers as they were when it began.
+            _ = later => {
+                blame::take(&config.dir);
+                continue;
+            }
         };
+        let Err(error) = outcome else { return };
         hear(Report { problem: Some(format!("{error:#}")), ..Report::default() });
         for table in blame::take(&config.dir) {
             let last = suspects.get(&table).map_or(Duration::ZERO, |(rest, _)| *rest);
@@ -72,8 +79,9 @@ async fn attend(
 
     let converse = async {
         let (mut link, mut counts) = (Link::new(ours)?, Counts::default());
+        let layout = config.cluster.latest_layout();
         let (config, mut newest) = (toml::to_string(config)?, orders());
-        link.send(&Start { config, generation, suspects, retries: newest.retries }).await?;
+        link.send(&Start { config, layout, generation, suspects, retries: newest.retries }).await?;
         loop {
             link.send(&newest).await?;
             let report: Report = link.receive().await?;

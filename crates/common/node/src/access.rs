@@ -1,4 +1,5 @@
-//! The endpoints' certificate and the rules of who may connect, which a node takes from its file whenever that changes.
+//! The endpoints' certificate and the rules of who may connect, which a node takes from its file whenever that changes,
+//! as it does the layout.
 
 use std::path::PathBuf;
 use std::sync::LazyLock;
@@ -91,6 +92,9 @@ pub fn follow(file: PathBuf, cluster: ClusterConfig) -> Result<()> {
 fn take(text: &[u8], cluster: &ClusterConfig) -> Result<()> {
     let now = NodeConfig::parse(str::from_utf8(text)?)?.cluster;
     ensure!(now.owner() == cluster.owner(), "it is another cluster's");
+    if now.epoch == cluster.epoch {
+        cluster.hear_of_layout(now.layout_in_file());
+    }
     let (before, after) = (Access::of(cluster), Access::of(&now));
     if before.certificate_digest != after.certificate_digest {
         now.tls.check_may_follow(&cluster.tls)?;

@@ -27,10 +27,12 @@ use wire::{Secret, Tls};
 
 use crate::access::Access;
 use crate::config::{self, ClusterConfig, Member, NodeConfig};
+use crate::layout::{Layout, Stray};
 use crate::vitals::{self, Disk, Timeline, Vitals};
 use crate::{http, waits};
 
 const MEMBERS_PATH: &str = "/members/1";
+const LAYOUT_PATH: &str = "/layout/1";
 
 /// Where a gateway tells a primary, again and again, that it reaches it.
 pub const GATEWAY_CALLS: &str = "/gateway-calls";
@@ -149,12 +151,21 @@ pub struct Status {
     /// As its own file has it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub retention_ms: Option<u64>,
-    /// From a primary: the pageservers' addresses for status, by name, as its file has them.
+    /// From a primary: the pageservers' addresses for status, by name, as it has heard of them.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub pageservers: BTreeMap<String, String>,
     /// From a pageserver: a random number that tells its process from another with its name.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub process: Option<u32>,
+    /// From a safekeeper: its disk has no room for writers' log.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_full: bool,
+    /// From a safekeeper: the nodes that call it, though they have been moved or removed.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub strays: Vec<Stray>,
+    /// From a safekeeper: where an earlier release calls from, though the layout's nodes have been upgraded.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub outdated_callers: Vec<std::net::IpAddr>,
     /// Those that have been longer than usual.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub waits: Vec<waits::Wait>,
@@ -247,12 +258,11 @@ pub async fn serve_with_outsiders(
     let vitals = Vitals::start(config, status.clone());
     let retention_ms = Some(config.cluster.retention.as_millis().try_into().unwrap_or(u64::MAX));
     let is_primary = config.me()?.role == config::Role::Primary;
-    let pageservers = config.cluster.with_role(config::Role::Pageserver).filter(|_| is_primary);
-    let pageservers =
-        BTreeMap::from_iter(pageservers.map(|it| (it.name.clone(), it.admin_address.clone())));
     let own = std::sync::Arc::new(config.cluster.clone());
     let status = move || {
-        let (pageservers, access) = (pageservers.clone(), Some(Access::of(&own)));
+        let pageservers = is_primary.then(|| own.nodes().with_role(config::Role::Pageserver));
+        let pageservers = pageservers.into_iter().flatten().map(|it| (it.name, it.admin_address));
+        let (pageservers, access) = (pageservers.collect(), Some(Access::of(&own)));
         vitals.added_to(Status { retention_ms, pageservers, access, knows_loans: true, ..status() })
     };
     let (measured, checked) = (status.clone(), status.clone());
@@ -263,6 +273,8 @@ pub async fn serve_with_outsiders(
         routes.route("/status", get(answer)).merge(crate::service::routes(&config.cluster));
     let members = config.cluster.members.clone();
     let routes = routes.route(MEMBERS_PATH, get(move || std::future::ready(Json(members))));
+    let known = config.cluster.clone();
+    let routes = routes.route(LAYOUT_PATH, get(async move || Json(known.latest_layout())));
     let routes = routes.route("/metrics", get(move || async move { metrics(&measured()) }));
     let for_outsiders =
         for_outsiders.route("/health", get(move || async move { health(&checked()) }));
@@ -386,6 +398,16 @@ pub async fn members_known_to(
     wait: Duration,
 ) -> Result<Vec<Member>> {
     let request = request(cluster, node, Default::default(), MEMBERS_PATH).timeout(wait);
+    Ok(request.send().await?.error_for_status()?.json().await?)
+}
+
+/// The latest that a node has heard of. A spare pageserver answers whichever shard it has.
+pub async fn layout_known_to(
+    cluster: &ClusterConfig,
+    node: &Member,
+    wait: Duration,
+) -> Result<Layout> {
+    let request = request_at(cluster, node, Method::GET, LAYOUT_PATH).timeout(wait);
     Ok(request.send().await?.error_for_status()?.json().await?)
 }
 

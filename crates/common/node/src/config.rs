@@ -14,6 +14,7 @@ use tokio::net::TcpListener;
 use wire::{Credentials, Secret, Tls};
 
 use crate::hba::Hba;
+use crate::layout::LayoutNumber;
 use crate::spares::Spares;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +69,10 @@ pub struct ClusterConfig {
     /// The safekeepers that a deployment began with, each of which formats itself once.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub founders: Vec<String>,
+    /// Of the layout that these members and spares are from.
+    #[serde(default, skip_serializing_if = "LayoutNumber::is_first")]
+    pub layout: LayoutNumber,
+    /// As the file was written. To find whom to ask, see [`ClusterConfig::nodes`].
     pub members: Vec<Member>,
     #[serde(default, skip_serializing_if = "Spares::is_empty")]
     pub spares: Spares,
@@ -363,6 +368,11 @@ impl NodeConfig {
         Ok(config)
     }
 
+    /// For a command, to which the node whose file it is given is like any other.
+    pub fn into_cluster(self) -> ClusterConfig {
+        ClusterConfig { members: self.cluster.layout_in_file().members, ..self.cluster }
+    }
+
     pub fn me(&self) -> Result<&Member> {
         self.cluster.member(&self.name)
     }
@@ -427,6 +437,7 @@ impl ClusterConfig {
             .with_context(|| format!("the cluster has no node named {name}"))
     }
 
+    /// In the file, and so without spares. To find whom to ask, see [`ClusterConfig::nodes`].
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(move |member| member.role == role)
     }
@@ -454,6 +465,11 @@ impl Role {
     /// Whether it learns what is committed, and so can tell that safekeepers have forgotten some.
     pub fn is_witness(self) -> bool {
         matches!(self, Role::Pageserver | Role::Query | Role::Gateway | Role::ReadReplica)
+    }
+
+    /// Whether it lets clients in, and so must not run by a layout that has no place for it.
+    pub fn admits_clients(self) -> bool {
+        matches!(self, Role::Primary | Role::Gateway | Role::Query | Role::ReadReplica)
     }
 
     /// Whether it has a PostgreSQL that clients connect to.

@@ -134,3 +134,13 @@ fn list_changed(dir: &Path, since: SystemTime, files: &mut Vec<(PathBuf, u64)>) 
         }
     }
 }
+
+/// Atomically and durably.
+pub fn replace_file(path: &std::path::Path, bytes: &[u8]) -> std::io::Result<()> {
+    let new = path.with_extension("new");
+    let mut file = std::fs::File::create(&new)?;
+    std::io::Write::write_all(&mut file, bytes)?;
+    file.sync_all()?;
+    std::fs::rename(new, path)?;
+    std::fs::File::open(path.with_file_name("."))?.sync_all()
+}

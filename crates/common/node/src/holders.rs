@@ -4,7 +4,6 @@
 //! A majority of them saves a holder before its first grant, and a new leader asks a majority.
 
 use std::fs;
-use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -143,10 +142,5 @@ pub async fn save_at(cluster: &ClusterConfig, safekeeper: &Member, holder: &Hold
 }
 
 fn save(path: &Path, holders: &[Holder]) -> Result<()> {
-    let new = path.with_extension("new");
-    let mut file = fs::File::create(&new)?;
-    file.write_all(&serde_json::to_vec(holders)?)?;
-    file.sync_all()?;
-    fs::rename(new, path)?;
-    Ok(fs::File::open(path.with_file_name("."))?.sync_all()?)
+    Ok(crate::disk::replace_file(path, &serde_json::to_vec(holders)?)?)
 }

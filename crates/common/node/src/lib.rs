@@ -15,9 +15,11 @@ pub mod genesis;
 pub mod hba;
 pub mod holders;
 pub mod http;
+pub mod layout;
 pub mod lending;
 pub mod logs;
 pub mod memory;
+pub mod nodes;
 pub mod pinned;
 pub mod postgres;
 pub mod processes;
@@ -36,5 +38,6 @@ pub mod worker;
 
 pub use admin::{State, Status};
 pub use config::{ClusterConfig, Member, NodeConfig, Role};
+pub use nodes::Nodes;
 pub use shards::Shards;
 pub use wire::{Caller, Secret, Stream, Tls, caller, guesses, lobby, tls};

@@ -18,6 +18,19 @@ pub struct Shards {
 }
 
 impl Shards {
+    /// Its pageservers that are worth asking beside the `members` of a file that counts so many shards.
+    ///
+    /// One of a shard that the file does not count is then listed at the file's address, and at the
+    /// split's. Either may be the old one: it may have moved since, or the file be from a split that was given up.
+    pub(crate) fn news_to(&self, members: &[Member], counted: u32) -> Vec<Member> {
+        let is_known = |shard| {
+            shard < counted
+                && members.iter().any(|it| (it.role, it.shard) == (Role::Pageserver, shard))
+        };
+        let is_news = |it: &&Member| !is_known(it.shard) && !members.contains(it);
+        self.pageservers.iter().filter(is_news).cloned().collect()
+    }
+
     /// Whether these can be asked for, with `now` in service and perhaps a split `planned`.
     pub fn check_after(&self, now: u32, planned: Option<u32>) -> Result<(), String> {
         if self.count < now || !self.count.is_multiple_of(now) {
@@ -40,16 +53,19 @@ impl Shards {
 
 /// What a process has heard since it read its file. All clones of a configuration share it.
 #[derive(Clone, Debug, Default)]
-pub struct Heard(watch::Sender<Shards>);
+pub struct Heard {
+    shards: watch::Sender<Shards>,
+    pub(crate) layouts: watch::Sender<crate::layout::News>,
+}
 
 impl ClusterConfig {
     pub fn shard_count(&self) -> u32 {
-        self.shards.max(self.heard.0.borrow().count).max(1)
+        self.shards.max(self.heard.shards.borrow().count).max(1)
     }
 
     /// Those of a split that has taken effect.
     pub fn hear_of(&self, shards: Shards) {
-        self.heard.0.send_if_modified(|known| {
+        self.heard.shards.send_if_modified(|known| {
             let is_news = shards.count > known.count;
             if is_news {
                 *known = shards;
@@ -60,12 +76,12 @@ impl ClusterConfig {
 
     /// What has been heard, if it is of more than `count` shards.
     pub fn heard_beyond(&self, count: u32) -> Option<Shards> {
-        let known = self.heard.0.borrow();
+        let known = self.heard.shards.borrow();
         (known.count > count).then(|| known.clone())
     }
 
     pub async fn until_heard_beyond(&self, count: u32) -> Shards {
-        let mut known = self.heard.0.subscribe();
+        let mut known = self.heard.shards.subscribe();
         known.wait_for(|it| it.count > count).await.expect("this holds the sender").clone()
     }
 
@@ -93,15 +109,9 @@ impl ClusterConfig {
         Cow::Owned(self.with_shards(&heard.unwrap_or(configured)))
     }
 
-    /// A pageserver of a shard that the file does not count is listed at the file's address, and then at the
-    /// split's. Either may be the old one: it may have moved since, or the file be from a split that was given up.
     pub fn with_shards(&self, shards: &Shards) -> ClusterConfig {
-        let is_known = |shard| {
-            shard < self.shards && self.with_role(Role::Pageserver).any(|it| it.shard == shard)
-        };
-        let is_news = |it: &&Member| !is_known(it.shard) && !self.members.contains(it);
-        let added = shards.pageservers.iter().filter(is_news);
-        let members = self.members.iter().chain(added).filter(|it| it.shard < shards.count);
+        let added = shards.news_to(&self.members, self.shards);
+        let members = self.members.iter().chain(&added).filter(|it| it.shard < shards.count);
         ClusterConfig { shards: shards.count, members: members.cloned().collect(), ..self.clone() }
     }
 }

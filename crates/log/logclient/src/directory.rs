@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::contact::Contact;
-use crate::protocol::{configured_seats, timing};
+use crate::protocol::{configured_seats, known_seats, timing};
 use crate::{Link, signpost};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -56,14 +56,14 @@ pub struct Census {
 }
 
 impl Census {
-    /// Asks the configured safekeepers, the members of `roster`, and those of each newer roster
+    /// Asks the known safekeepers and spares, the members of `roster`, and those of each newer roster
     /// that they tell of. Unlike a [`Directory`], it does not wait for those that are down.
     pub async fn take(cluster: &ClusterConfig, roster: Roster) -> Census {
         let mut census = Census { roster, reports: BTreeMap::new() };
         let mut asked = BTreeSet::new();
         loop {
             let members = census.roster.seats().iter().map(|(seat, _)| seat.clone());
-            let unasked = members.chain(configured_seats(cluster)).filter(|it| asked.insert(it.id));
+            let unasked = members.chain(known_seats(cluster)).filter(|it| asked.insert(it.id));
             let ask = async |seat: Seat| {
                 Some((seat.id, Link::to(cluster, &seat).poll(0, Gossip::default()).await.ok()?))
             };
@@ -301,7 +301,7 @@ impl State {
             sleep(SEARCH_INTERVAL).await;
             let mut leads = Vec::new();
             if !self.census().is_confirmed() {
-                leads = configured_seats(&self.cluster);
+                leads = known_seats(&self.cluster);
                 leads.extend(signpost::read(&self.cluster).await);
             }
             self.contacts.send_if_modified(|contacts| {

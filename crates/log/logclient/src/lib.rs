@@ -6,6 +6,7 @@ mod change;
 mod contact;
 mod directory;
 mod latest;
+pub mod layouts;
 mod leader;
 mod link;
 mod messenger;

@@ -4,13 +4,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use node::ClusterConfig;
+use node::layout::Place;
 use quorum::{Gossip, Poll, Reply, Report, Request, Seat};
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until, timeout};
 use wire::{Credentials, Receiver, Sender};
 
-use crate::protocol::{ANSWER_TIMEOUT, Call, PROTOCOL, ROLL_CALL_GREETING, ROLL_CALL_PROTOCOL};
+use crate::protocol::{
+    ANSWER_TIMEOUT, Call, LAYOUT_PROTOCOL, PROTOCOL, ROLL_CALL_GREETING, ROLL_CALL_PROTOCOL,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -20,6 +23,7 @@ const CONNECT_INTERVAL: Duration = Duration::from_millis(20);
 pub struct Link {
     safekeeper: Seat,
     credentials: Credentials,
+    is_deployed: bool,
     connection: Option<(Sender, Receiver)>,
     next_attempt: Instant,
     /// The last failure that was logged, so that an outage is one line.
@@ -33,6 +37,7 @@ impl Link {
         Link {
             safekeeper: Seat { address: address.clone(), ..seat.clone() },
             credentials: cluster.credentials(),
+            is_deployed: cluster.is_deployed(),
             connection: None,
             next_attempt: Instant::now(),
             failure: None,
@@ -108,15 +113,7 @@ impl Link {
     ) -> Result<(Sender, Receiver)> {
         sleep_until(self.next_attempt).await;
         self.next_attempt = Instant::now() + CONNECT_INTERVAL;
-        let connecting = async {
-            let (address, credentials) = (&self.safekeeper.address, &self.credentials);
-            let greeting =
-                if protocol == ROLL_CALL_PROTOCOL { &ROLL_CALL_GREETING[..] } else { &[] };
-            let mut connection =
-                wire::connect_after(greeting, address, credentials, protocol).await?;
-            connection.0.send(&Call::MeantFor(self.safekeeper.id)).await.map(|()| connection)
-        };
-        match timeout(CONNECT_TIMEOUT, connecting).await {
+        match timeout(CONNECT_TIMEOUT, self.introduce(protocol)).await {
             Ok(Ok(connection)) => {
                 if self.failure.take().is_some() {
                     tracing::info!("{} answers again", self.safekeeper.name);
@@ -126,6 +123,28 @@ impl Link {
             Ok(Err(error)) => Err(self.failed(error.into())),
             Err(_) => Err(self.failed(anyhow::anyhow!("it does not take a connection"))),
         }
+    }
+
+    /// A deployment's node says who it is, unless the safekeeper is of an earlier release.
+    async fn introduce(&self, protocol: wire::Protocol) -> Result<(Sender, Receiver), wire::Error> {
+        if self.is_deployed && protocol != ROLL_CALL_PROTOCOL {
+            match self.open(LAYOUT_PROTOCOL).await {
+                Err(wire::Error::OtherProtocol { .. }) if protocol != LAYOUT_PROTOCOL => {}
+                opened => return opened,
+            }
+        }
+        self.open(protocol).await
+    }
+
+    async fn open(&self, protocol: wire::Protocol) -> Result<(Sender, Receiver), wire::Error> {
+        let (address, credentials) = (&self.safekeeper.address, &self.credentials);
+        let greeting = if protocol == ROLL_CALL_PROTOCOL { &ROLL_CALL_GREETING[..] } else { &[] };
+        let mut connection = wire::connect_after(greeting, address, credentials, protocol).await?;
+        connection.0.send(&Call::MeantFor(self.safekeeper.id)).await?;
+        if let Some(place) = Place::own().filter(|_| protocol == LAYOUT_PROTOCOL) {
+            connection.0.send(&Call::From(place.clone())).await?;
+        }
+        Ok(connection)
     }
 
     pub(crate) fn failed(&mut self, error: anyhow::Error) -> anyhow::Error {

@@ -5,7 +5,8 @@ use std::time::Duration;
 use base::{Lsn, Term};
 use bytes::Bytes;
 use node::clock::BootTime;
-use node::{ClusterConfig, Role};
+use node::layout::{Layout, LayoutNumber, Place};
+use node::{ClusterConfig, Member, Role};
 use quorum::{Fetch, MemberId, Request, Seat, Time, Timing, Tip};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,9 @@ pub const DISK_PROTOCOL: wire::Protocol = wire::Protocol { version: 3, ..PROTOCO
 
 /// Likewise adds reading a shard's share of the log.
 pub const SHARE_PROTOCOL: wire::Protocol = wire::Protocol { version: 4, ..PROTOCOL };
+
+/// Adds layouts, and a caller's saying who it is. A deployment speaks it to every safekeeper that can.
+pub const LAYOUT_PROTOCOL: wire::Protocol = wire::Protocol { version: 5, ..PROTOCOL };
 
 /// After [`Call::MeantFor`], each call is a number. It is answered with that number and an optional [`quorum::Allegiance`].
 pub const ROLL_CALL_PROTOCOL: wire::Protocol =
@@ -39,6 +43,12 @@ pub enum Call {
     Log(LogCall),
     /// Comes first, and is not answered. An old address may be another safekeeper's by now.
     MeantFor(MemberId),
+    /// Comes next from a deployment's node, and is not answered.
+    From(Place),
+    /// Answered with the number of the safekeeper's latest layout, and with that layout if it is later.
+    LayoutAfter(LayoutNumber),
+    /// It is not answered.
+    KeepLayout(Layout),
 }
 
 impl Call {
@@ -47,6 +57,7 @@ impl Call {
         match self {
             Call::Log(LogCall::SetAside { .. } | LogCall::Room) => DISK_PROTOCOL,
             Call::Log(LogCall::ReadShare { .. }) => SHARE_PROTOCOL,
+            Call::From(_) | Call::LayoutAfter(_) | Call::KeepLayout(_) => LAYOUT_PROTOCOL,
             _ => PROTOCOL,
         }
     }
@@ -117,6 +128,17 @@ pub fn seat(name: &str, address: &str) -> Seat {
 /// The safekeepers in this node's configuration, who may no longer be the members.
 pub fn configured_seats(cluster: &ClusterConfig) -> Vec<Seat> {
     cluster.with_role(Role::Safekeeper).map(|member| seat(&member.name, &member.address)).collect()
+}
+
+/// Those, and all that may have become members since: the spares, and those of a later layout.
+pub fn known_seats(cluster: &ClusterConfig) -> Vec<Seat> {
+    let mut seats = configured_seats(cluster);
+    for Member { name, address, .. } in cluster.nodes().with_role(Role::Safekeeper) {
+        if seats.iter().all(|it| it.name != name) {
+            seats.push(seat(&name, &address));
+        }
+    }
+    seats
 }
 
 pub fn timing(cluster: &ClusterConfig) -> Timing {

@@ -1,4 +1,4 @@
-//! An object in the bucket that lists the safekeepers, and where each last had its log.
+//! An object in the bucket that lists the safekeepers, where each last had its log, and a deployment's layout.
 //!
 //! It is for a node that knows none of those now alive, and for a restore, whose file may name other machines.
 
@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use base::Epoch;
 use node::ClusterConfig;
 use node::bucket::SAFEKEEPERS;
+use node::layout::Layout;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use quorum::{Report, Roster, Seat};
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,9 @@ struct Signpost {
     /// A restore begins the editions again.
     epoch: Epoch,
     roster: Roster,
+    /// A deployment's latest. Earlier releases pass over it, and leave it out when they write.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    layout: Option<Layout>,
 }
 
 /// Nothing if no primary has listed them yet, or the store does not answer.
@@ -41,6 +45,13 @@ pub async fn roster(cluster: &ClusterConfig) -> Result<Roster> {
     let read = load(&node::bucket::open(&cluster.store)?).await;
     let (listed, _) = read.context("cannot read the list of safekeepers in the bucket")?;
     Ok(if listed.epoch == cluster.epoch { listed.roster } else { Roster::default() })
+}
+
+/// The layout that is listed for this epoch.
+pub async fn layout(cluster: &ClusterConfig) -> Result<Option<Layout>> {
+    let read = load(&node::bucket::open(&cluster.store)?).await;
+    let (listed, _) = read.context("cannot read the list of nodes in the bucket")?;
+    Ok(listed.layout.filter(|_| listed.epoch == cluster.epoch))
 }
 
 /// Does nothing if the bucket has a newer roster. The list does not say of which history it is, so
@@ -70,7 +81,10 @@ async fn write_seen<F: Future<Output = Result<()>>>(
                 places.extend(listed.roster.seats().iter().map(|(seat, _)| seat.clone()));
             }
             let roster = roster.relocated(places.iter());
-            let new = Signpost { format: FORMAT, epoch: cluster.epoch, roster };
+            let ours = cluster.is_deployed().then(|| cluster.latest_layout());
+            let theirs = listed.layout.clone().filter(|_| listed.epoch == cluster.epoch);
+            let layout = ours.into_iter().chain(theirs).max_by_key(|it| it.number);
+            let new = Signpost { format: FORMAT, epoch: cluster.epoch, roster, layout };
             if (listed.epoch, listed.roster.edition()) > (new.epoch, new.roster.edition())
                 || listed == new
             {
@@ -97,14 +111,18 @@ pub async fn keep_up_to_date<F: Future<Output = Result<()>>>(
     check_bucket: fn(ClusterConfig) -> F,
 ) {
     let (mut written, mut placed) = (Roster::default(), Vec::new());
+    let mut laid_out = cluster.layout;
     loop {
         let is_news = |census: &Census| {
             let (roster, seen) = sighting(&cluster, census);
-            roster != written || seen.iter().any(|seat| !placed.contains(seat))
+            roster != written
+                || laid_out != cluster.latest_layout_number()
+                || seen.iter().any(|seat| !placed.contains(seat))
         };
         let (roster, seen) = sighting(&cluster, &directory.census_when(is_news).await);
+        let number = cluster.latest_layout_number();
         match write_seen(&cluster, &roster, &seen, check_bucket).await {
-            Ok(()) => (written, placed) = (roster, seen),
+            Ok(()) => (written, placed, laid_out) = (roster, seen, number),
             Err(error) => {
                 tracing::warn!("{error:#}");
                 sleep(RETRY_INTERVAL).await;

@@ -64,6 +64,11 @@ pub fn waiting_for(roster: &Roster, awaited: &[MemberId]) -> String {
     )
 }
 
+/// A spare is asked once for each shard.
+fn key(witness: &Member) -> (String, u32) {
+    (witness.name.clone(), witness.shard)
+}
+
 /// One candidate's asking.
 pub(crate) struct Hearing<'a> {
     cluster: &'a ClusterConfig,
@@ -71,7 +76,7 @@ pub(crate) struct Hearing<'a> {
     proposer: &'a Proposer,
     /// Of each witness's last question that is over: when it was put, and whether the answer had a past,
     /// the bucket's or a leader's commits.
-    asked: Mutex<BTreeMap<String, (Instant, bool)>>,
+    asked: Mutex<BTreeMap<(String, u32), (Instant, bool)>>,
     /// The strangers that have answered, and know of no later roster.
     met: Mutex<BTreeSet<MemberId>>,
     /// When a pageserver of each shard last told its position.
@@ -94,16 +99,13 @@ impl<'a> Hearing<'a> {
 
     /// Never completes.
     pub async fn go_on(&self) {
-        self.cluster.with_shard_count(|_| self.go_on_until_split()).await
+        self.cluster.with_nodes(|| self.go_on_with_these_nodes()).await
     }
 
-    async fn go_on_until_split(&self) {
-        let cluster = &*self.cluster.in_service();
-        // The file may have pageservers that are not in service yet, and they follow the log too.
-        let heard_of = || cluster.members.iter().filter(|it| !self.cluster.members.contains(it));
-        let spares = cluster.possible_replicas();
-        let nodes = || self.cluster.members.iter().chain(heard_of()).chain(&spares);
-        let witnesses = || nodes().filter(|it| it.role.is_witness());
+    async fn go_on_with_these_nodes(&self) {
+        // Pageservers that are not in service yet follow the log too.
+        let nodes = self.cluster.nodes().all();
+        let witnesses = || nodes.iter().filter(|it| it.role.is_witness());
         let ask = |witness| self.ask(witness);
         timeout(INTERVAL, join_all(witnesses().map(ask))).await.ok();
 
@@ -122,9 +124,7 @@ impl<'a> Hearing<'a> {
                 if let Some(Obstacle::Unchecked(inquiry)) = self.obstacle() {
                     // The only one that has seen more may be slow just now.
                     let hear_all = join_all(witnesses().map(ask));
-                    if tokio::join!(self.read_bucket(cluster), self.knows_listed_roster(), hear_all)
-                        .1
-                    {
+                    if tokio::join!(self.read_bucket(), self.knows_listed_roster(), hear_all).1 {
                         self.with_candidate(|candidate| candidate.note_checked(inquiry));
                     } else {
                         sleep(INTERVAL).await;
@@ -162,7 +162,7 @@ impl<'a> Hearing<'a> {
             _ => it.seen > Lsn::ZERO,
         });
         self.hear(answer).ok();
-        self.asked.lock().insert(witness.name.clone(), (asked, is_informed));
+        self.asked.lock().insert(key(witness), (asked, is_informed));
     }
 
     /// The safekeepers of this node's file that the voters have never heard of, and that have yet to answer.
@@ -193,14 +193,15 @@ impl<'a> Hearing<'a> {
     fn missed(&self) -> Vec<String> {
         let heard = self.with_candidate(|it| (it.known().roster.clone(), it.heard(now())));
         let Some((roster, heard)) = heard else { return Vec::new() };
-        let asked = |witness: &Member| self.asked.lock().get(&witness.name).copied();
+        let asked = |witness: &Member| self.asked.lock().get(&key(witness)).copied();
         let is_informed = |witness: &Member| {
             asked(witness)
                 .is_some_and(|(at, is_informed)| is_informed && at.elapsed() < INTERVAL * 2)
         };
         // Between them they have passed on every acknowledgement.
-        let mut gateways = self.cluster.with_role(node::Role::Gateway).peekable();
-        let gateways_vouch = gateways.peek().is_some() && gateways.all(is_informed);
+        let nodes = self.cluster.nodes();
+        let gateways = nodes.with_role(node::Role::Gateway);
+        let gateways_vouch = !gateways.is_empty() && gateways.iter().all(is_informed);
         // An election in doubt hears them all anyway.
         if gateways_vouch
             || heard.rests_on_doubt()
@@ -214,8 +215,8 @@ impl<'a> Hearing<'a> {
         let renewed_at = self.proposer.contact.renewed_at();
         let is_slow =
             |it: &&Member| it.role.is_witness() && asked(it).map(|(at, _)| at) < renewed_at;
-        missed.extend(self.cluster.members.iter().filter(is_slow).map(|it| it.name.clone()));
-        if !self.cluster.in_service().with_role(node::Role::Pageserver).any(is_informed) {
+        missed.extend(nodes.without_spares().iter().filter(is_slow).map(|it| it.name.clone()));
+        if !nodes.in_service().with_role(node::Role::Pageserver).iter().any(is_informed) {
             missed.push("a pageserver that has read the bucket".to_owned());
         }
         missed
@@ -297,9 +298,11 @@ impl<'a> Hearing<'a> {
     }
 
     /// Returns once a pageserver of each shard has, since each may have come further than the others.
-    async fn read_bucket(&self, cluster: &ClusterConfig) {
+    async fn read_bucket(&self) {
         let Witnesses::Awaited(_) = self.witnesses else { return };
-        let with_spares = cluster.pageservers_and_spares();
+        let (shards, nodes) = (self.cluster.shard_count(), self.cluster.nodes().in_service());
+        let with_spares = nodes.with_role(node::Role::Pageserver);
+        let has_spare = nodes.spares().with_role(node::Role::Pageserver).next().is_some();
         let pageservers = || with_spares.iter();
         let insist = async |pageserver| {
             let ask = || Testimony::with_bucket(self.cluster, pageserver, BUCKET_WAIT_MAX);
@@ -322,8 +325,8 @@ impl<'a> Hearing<'a> {
             }
         };
         tokio::select! {
-            _ = join_all((0..cluster.shards).map(of_shard)) => {}
-            _ = join_all(pageservers().map(recall)), if cluster.possible_replicas().is_empty() => {}
+            _ = join_all((0..shards).map(of_shard)) => {}
+            _ = join_all(pageservers().map(recall)), if !has_spare => {}
         }
     }
 

@@ -15,14 +15,16 @@ const STEP_MAX: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub struct Absences {
     patience: Duration,
-    /// How long each has been silent while a majority answered.
+    /// How long each has been silent or stuck while a majority answered.
     away: BTreeMap<MemberId, Duration>,
+    /// Where each one's log ended at the last look.
+    ends: BTreeMap<MemberId, Lsn>,
     last_look: Option<Time>,
 }
 
 impl Absences {
     pub fn new(patience: Duration) -> Absences {
-        Absences { patience, away: BTreeMap::new(), last_look: None }
+        Absences { patience, away: BTreeMap::new(), ends: BTreeMap::new(), last_look: None }
     }
 
     /// `reports` are from those who answer now.
@@ -30,9 +32,20 @@ impl Absences {
         let before = self.last_look.replace(now).unwrap_or(now);
         let step = Duration::from_micros(now.0.saturating_sub(before.0)).min(STEP_MAX);
         let is_silent = |member: &MemberId| !reports.contains_key(member);
-        self.away.retain(|member, _| is_silent(member) && roster.duty(*member).is_some());
+        let ends = reports.iter().map(|(member, it)| (*member, it.flushed.end)).collect();
+        let (before, ends) = (std::mem::replace(&mut self.ends, ends), &self.ends);
+        let committed = reports.values().map(|it| it.commit.end).max();
+        // One that answers and never catches up would keep every other spare out.
+        let is_stuck = |member: &MemberId| {
+            let end = ends.get(member).copied();
+            roster.duty(*member) == Some(Duty::Joining)
+                && end < committed
+                && end == before.get(member).copied()
+        };
+        let is_away = |member: &MemberId| is_silent(member) || is_stuck(member);
+        self.away.retain(|member, _| is_away(member) && roster.duty(*member).is_some());
         if roster.has_majority(|voter| !is_silent(&voter)) {
-            for member in roster.members().filter(is_silent) {
+            for member in roster.members().filter(is_away) {
                 *self.away.entry(member).or_default() += step;
             }
         }

@@ -31,6 +31,7 @@ const SLACK_BYTES: u64 = SEGMENT_BYTES;
 /// What the janitor and other tasks tell each other.
 #[derive(Default)]
 pub struct Chores {
+    pub callers: crate::layouts::Callers,
     archived: AtomicU64,
     suspects_damage: AtomicBool,
     room: Mutex<Option<Room>>,

@@ -3,6 +3,7 @@
 mod disk;
 mod engine;
 mod janitor;
+mod layouts;
 mod metrics;
 mod peers;
 mod roll_calls;
@@ -62,6 +63,7 @@ async fn serve_until_failure(config: NodeConfig) -> Result<()> {
     let opening = config.clone();
     let (disk, imprint, recovered) = spawn_blocking(move || Disk::open(&opening)).await??;
     let (store, dir) = (disk.store(), disk.dir().clone());
+    layouts::recall(&config.cluster, &dir);
     let listener = node::config::listen(&config.me()?.address).await?;
     let chores = Arc::new(Chores::default());
 
@@ -71,6 +73,7 @@ async fn serve_until_failure(config: NodeConfig) -> Result<()> {
     tasks.spawn(Janitor::new(&config, store.clone(), chores.clone(), events).run());
     tasks.spawn(janitor::prepare_segments(store.clone()));
     tasks.spawn(janitor::measure_room(store.clone(), chores.clone()));
+    tasks.spawn(layouts::keep(config.cluster.clone(), dir.clone()));
     let me = member_id(&config.name);
     node::waits::follow_histogram(node::waits::Cause::Disk, METRICS.sync_seconds.clone());
     let holders = Holders::follow_in(&config, dir);
@@ -120,6 +123,9 @@ fn status(me: MemberId, store: &Store, chores: &Chores) -> Status {
         commit: Some(view.commit),
         flushed: Some(view.flushed.end),
         archived: Some(chores.archived()).filter(|archived| *archived > Lsn::ZERO),
+        is_full: view.is_full || left_bytes == Some(0),
+        strays: chores.callers.strays.list(),
+        outdated_callers: chores.callers.outdated.list(),
         problem: [problem.map(str::to_owned), fullness]
             .into_iter()
             .flatten()

@@ -1,18 +1,20 @@
 //! Connections to a safekeeper. Those of the quorum stay on the engine's thread, and those that
 //! ask for log are moved off it.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use base::{ClusterId, LogEnd, Lsn};
+use base::{LogEnd, Lsn};
 use bytes::Bytes;
 use logclient::protocol::{
-    Call, Committed, DISK_PROTOCOL, LogCall, PROTOCOL, SHARE_PROTOCOL, member_id,
+    Call, Committed, DISK_PROTOCOL, LAYOUT_PROTOCOL, LogCall, PROTOCOL, SHARE_PROTOCOL, member_id,
 };
 use logclient::share::{PACKED_LOG_BYTES_MAX, Share};
-use node::NodeConfig;
+use node::layout::Place;
+use node::{ClusterConfig, NodeConfig};
 use quorum::{Address, Fetch, Fetched, MemberId, Offer, Request};
 use serde::Serialize;
 use tokio::net::TcpListener;
@@ -48,7 +50,7 @@ const IDLE_MAX: Duration = Duration::from_secs(600);
 
 pub struct Server {
     me: MemberId,
-    cluster: ClusterId,
+    cluster: ClusterConfig,
     pub credentials: Credentials,
     ack_delay: Duration,
     store: Arc<Store>,
@@ -76,7 +78,7 @@ impl Server {
         let (me, connections) = (member_id(&config.name), AtomicU64::new(0));
         Arc::new(Server {
             me,
-            cluster: config.cluster.id,
+            cluster: config.cluster.clone(),
             credentials,
             ack_delay,
             store,
@@ -88,13 +90,16 @@ impl Server {
     }
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener, roll_calls: Answerer) {
-        let serve_one = |stream, visitor| {
+        let serve_one = |stream, visitor: wire::lobby::Visitor| {
             let (server, roll_calls) = (self.clone(), roll_calls.clone());
             async move {
                 let Some(stream) = roll_calls.take(stream, &visitor).await else { return };
-                let handle = |sender, receiver| server.clone().connection(sender, receiver);
-                let (credentials, protocols) =
-                    (&server.credentials, [PROTOCOL, DISK_PROTOCOL, SHARE_PROTOCOL]);
+                let from = visitor.address().ip();
+                let handle = |sender, receiver| server.clone().connection(sender, receiver, from);
+                let (credentials, protocols) = (
+                    &server.credentials,
+                    [PROTOCOL, DISK_PROTOCOL, SHARE_PROTOCOL, LAYOUT_PROTOCOL],
+                );
                 wire::serve_one(stream, visitor, credentials, &protocols, &[], handle).await;
             }
         };
@@ -108,35 +113,81 @@ impl Server {
         }
     }
 
-    async fn connection(self: Arc<Self>, sender: Sender, receiver: Receiver) -> Result<()> {
-        match self.serve_calls(sender, receiver).await {
+    async fn connection(
+        self: Arc<Self>,
+        sender: Sender,
+        receiver: Receiver,
+        from: IpAddr,
+    ) -> Result<()> {
+        match self.serve_calls(sender, receiver, from).await {
             Err(error) if matches!(error.downcast_ref(), Some(wire::Error::Closed)) => Ok(()),
             ended => ended,
         }
     }
 
-    async fn serve_calls(self: Arc<Self>, sender: Sender, mut receiver: Receiver) -> Result<()> {
+    async fn serve_calls(
+        self: Arc<Self>,
+        mut sender: Sender,
+        mut receiver: Receiver,
+        from: IpAddr,
+    ) -> Result<()> {
+        let mut caller = None;
         loop {
             match timeout(IDLE_MAX, receiver.receive()).await?? {
                 Call::MeantFor(member) if member == self.me => {}
                 Call::MeantFor(_) => return turn_away().await,
-                Call::Quorum(first) => return self.serve_quorum(sender, receiver, first).await,
-                Call::Log(first) => {
-                    return self
-                        .background
-                        .spawn(self.clone().serve_log(sender, receiver, first))
+                Call::From(place) => caller = Some(place),
+                Call::LayoutAfter(known) => {
+                    caller.iter().for_each(|it| self.chores.callers.note(&self.cluster, it));
+                    let latest = self.cluster.latest_layout();
+                    sender
+                        .send(&(latest.number, (latest.number > known).then_some(latest)))
                         .await?;
+                }
+                Call::KeepLayout(layout) => self.cluster.hear_of_layout(layout),
+                Call::Quorum(first) => {
+                    let serving = self.serve_quorum(sender, receiver, from, first);
+                    return self.unless_stray(caller, serving).await;
+                }
+                Call::Log(first) => {
+                    let (server, serving) =
+                        (self.clone(), self.clone().serve_log(sender, receiver, first));
+                    let serving = async move { server.unless_stray(caller, serving).await };
+                    return self.background.spawn(serving).await?;
                 }
             }
         }
+    }
+
+    /// A node that has been moved or removed gets no vote and no position, without which it admits nobody.
+    /// A pageserver or a safekeeper is still served, since it may have the last copy of something.
+    async fn unless_stray(
+        &self,
+        caller: Option<Place>,
+        serving: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let Some(caller) = caller.filter(|it| it.node.role.admits_clients()) else {
+            return serving.await;
+        };
+        let mut serving = std::pin::pin!(serving);
+        tokio::select! {
+            biased;
+            _ = self.cluster.until_rejected(&caller) => {}
+            ended = &mut serving => return ended,
+        }
+        // Or the caller would be back at once. The status names it, so the log need not.
+        sleep(MISDIRECTED_WAIT).await;
+        Ok(())
     }
 
     async fn serve_quorum(
         &self,
         sender: Sender,
         mut receiver: Receiver,
+        from: IpAddr,
         mut request: Request,
     ) -> Result<()> {
+        let is_unnamed = self.cluster.is_deployed() && sender.protocol() != LAYOUT_PROTOCOL;
         let address = Address(self.connections.fetch_add(1, Ordering::Relaxed));
         let (replies, outbox) = mpsc::channel(QUEUED_REPLIES_MAX);
         self.events.send(Event::Connected(address, replies)).await?;
@@ -149,6 +200,11 @@ impl Server {
         let requests = async {
             loop {
                 has_spoken.store(true, Ordering::Relaxed);
+                if is_unnamed && self.chores.callers.refuses_unnamed(&self.cluster, from, &request)
+                {
+                    sleep(MISDIRECTED_WAIT).await;
+                    return Ok(());
+                }
                 self.events.send(Event::Request(address, request)).await?;
                 let Call::Quorum(next) = receiver.receive().await? else {
                     bail!("it asks for log on a connection of the quorum");
@@ -250,7 +306,7 @@ impl Server {
         let Some(share) = share.filter(|_| log.len() <= PACKED_LOG_BYTES_MAX) else {
             return send_records(sender, from.end, log, piece).await;
         };
-        let (term, cluster) = (view.history.tip(from.end + log.len() as u64).term, self.cluster);
+        let (term, cluster) = (view.history.tip(from.end + log.len() as u64).term, self.cluster.id);
         let log_bytes = log.len();
         let packed = spawn_blocking(move || share.pack(cluster, from.end, &log)).await??;
         METRICS.omitted_bytes.inc_by(log_bytes.saturating_sub(packed.len()) as u64);

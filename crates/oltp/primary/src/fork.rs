@@ -67,8 +67,9 @@ pub fn watch(cluster: ClusterConfig) -> watch::Receiver<Findings> {
     tokio::spawn(async move {
         let mut found_at = None;
         while !sender.is_closed() {
-            let cluster = cluster.in_service();
-            let pageservers = cluster.pageservers_and_spares();
+            let nodes = cluster.nodes().in_service();
+            let (pageservers, gateways) =
+                (nodes.with_role(Role::Pageserver), nodes.with_role(Role::Gateway));
             let ask = async |it| Testimony::of(&cluster, it, ANSWER_WAIT_MAX).await.ok();
             let ask_gateway = async |it: &Member| {
                 let commits = testimony::commits_of(&cluster, it, ANSWER_WAIT_MAX).await.ok()?;
@@ -76,7 +77,7 @@ pub fn watch(cluster: ClusterConfig) -> watch::Receiver<Findings> {
             };
             let (answers, passed_on) = tokio::join!(
                 join_all(pageservers.iter().map(ask)),
-                join_all(cluster.with_role(Role::Gateway).map(ask_gateway))
+                join_all(gateways.iter().map(ask_gateway))
             );
             let passed_on = passed_on.into_iter().flatten().collect();
             if answers.iter().flatten().any(|it| it.has_found_fork) {

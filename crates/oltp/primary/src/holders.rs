@@ -24,7 +24,7 @@ pub async fn save(cluster: &ClusterConfig, holder: &Holder) -> bool {
             save_at(&cluster, &safekeeper, &holder).await.ok().map(|()| safekeeper.name)
         })
     };
-    let told = FuturesUnordered::from_iter(safekeepers(cluster).map(tell));
+    let told = FuturesUnordered::from_iter(safekeepers(cluster).iter().map(tell));
     let mut answers = told.filter_map(|it| ready(it.ok().flatten()));
     let mut saved = BTreeSet::new();
     while !is_majority(cluster, &saved) {
@@ -39,7 +39,7 @@ pub async fn recall(cluster: ClusterConfig, mut list: Vec<Holder>) -> Vec<Holder
     let mut heard = BTreeSet::new();
     loop {
         let ask = async |it: &Member| Some((it.name.clone(), saved_by(&cluster, it).await.ok()?));
-        let answers = join_all(safekeepers(&cluster).map(ask)).await;
+        let answers = join_all(safekeepers(&cluster).iter().map(ask)).await;
         for (name, saved) in answers.into_iter().flatten() {
             if heard.insert(name) {
                 list.extend(saved);
@@ -52,22 +52,22 @@ pub async fn recall(cluster: ClusterConfig, mut list: Vec<Holder>) -> Vec<Holder
     }
 }
 
-/// Those in the file, with the spares that have become members.
-fn safekeepers(cluster: &ClusterConfig) -> impl Iterator<Item = &Member> {
-    let (roster, spares) =
-        (Directory::of(cluster).census().roster, cluster.spares.with_role(Role::Safekeeper));
-    let in_use = spares.filter(move |it| roster.duty(member_id(&it.name)).is_some());
-    cluster.with_role(Role::Safekeeper).chain(in_use)
+/// Without the spares that have not become members.
+fn safekeepers(cluster: &ClusterConfig) -> Vec<Member> {
+    let (roster, nodes) = (Directory::of(cluster).census().roster, cluster.nodes());
+    let mut safekeepers = nodes.with_role(Role::Safekeeper);
+    safekeepers.retain(|it| !nodes.spares().has(it) || roster.duty(member_id(&it.name)).is_some());
+    safekeepers
 }
 
 /// Of the members as they are now. One that has lost its disk has lost its list too.
 ///
-/// Only the file has the addresses to ask at. A member that it lacks counts, or no lease could be granted until a restart.
+/// Only a layout has the addresses to ask at. A member that it lacks counts, or no lease could be granted until a restart.
 fn is_majority(cluster: &ClusterConfig, names: &BTreeSet<String>) -> bool {
     let census = Directory::of(cluster).census();
     census.roster.has_majority(|voter| {
         let is_voter = |name: &String| member_id(name) == voter;
-        let is_listed = safekeepers(cluster).any(|it| is_voter(&it.name));
+        let is_listed = safekeepers(cluster).iter().any(|it| is_voter(&it.name));
         let remembers = census.reports.get(&voter).is_none_or(|it| it.remembers());
         !is_listed || remembers && names.iter().any(is_voter)
     })

@@ -101,8 +101,7 @@ impl Throttle {
         };
         let follow_backlog = async {
             loop {
-                let cluster = cluster.in_service();
-                let shards = (0..cluster.shards).map(|shard| has_backlog(&cluster, shard));
+                let shards = (0..cluster.shard_count()).map(|shard| has_backlog(&cluster, shard));
                 channel.set_backlog(join_all(shards).await.contains(&true));
                 sleep(BACKLOG_POLL_INTERVAL).await;
             }
@@ -168,10 +167,9 @@ impl Throttle {
 
 /// One replica with room is enough, so one that is stuck slows nobody.
 async fn has_backlog(cluster: &ClusterConfig, shard: u32) -> bool {
-    let pageservers = cluster.pageservers_and_spares();
-    let replicas = pageservers.iter().filter(|member| member.shard == shard);
+    let replicas = cluster.nodes().replicas(shard);
     let ask = |member| node::admin::status_of(cluster, member, ANSWER_WAIT_MAX);
-    let statuses = join_all(replicas.map(ask)).await;
+    let statuses = join_all(replicas.iter().map(ask)).await;
     let serving = statuses.iter().flatten().filter(|status| status.is_serving());
     serving.map(|status| status.has_backlog).min().unwrap_or(false)
 }

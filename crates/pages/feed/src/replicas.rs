@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use node::{ClusterConfig, Member, Role};
+use node::{ClusterConfig, Member};
 use pageclient::Error;
 use pageclient::protocol::Refusal;
 use parking_lot::Mutex;
@@ -39,20 +39,17 @@ struct Replica {
 
 /// A connection. Dropping it ends the work that was asked of it.
 pub struct Link {
-    replica: usize,
+    /// Its place among the replicas may have changed since.
+    address: String,
     sender: wire::Sender,
     receiver: wire::Receiver,
 }
 
 impl Replicas {
     pub fn new(cluster: &ClusterConfig, shard: u32) -> Replicas {
-        let (pageservers, is_ours) =
-            (cluster.pageservers_and_spares(), |it: &&Member| it.shard == shard);
-        let (members, sure) = (
-            pageservers.iter().filter(is_ours),
-            cluster.with_role(Role::Pageserver).filter(is_ours).count(),
-        );
-        let replicas = members.enumerate().map(|(index, member)| Replica {
+        let nodes = cluster.nodes();
+        let (members, sure) = (nodes.replicas(shard), nodes.replicas_wanted(shard));
+        let replicas = members.iter().enumerate().map(|(index, member)| Replica {
             index,
             member: member.clone(),
             cluster: cluster.clone(),
@@ -69,7 +66,9 @@ impl Replicas {
         head_start: Duration,
     ) -> Result<(Link, Reply), Error> {
         let preferred = self.preferred.load(Ordering::Relaxed);
-        let leader = current.as_ref().map_or(preferred, |link| link.replica);
+        let leader = current.as_ref().and_then(|link| self.at_end_of(link)).map(|it| it.index);
+        current.take_if(|_| leader.is_none());
+        let leader = leader.unwrap_or(preferred);
         let refused = &Notify::new();
         let attempts = self.replicas.iter().map(|replica| {
             let link = current.take_if(|_| replica.index == leader);
@@ -103,9 +102,14 @@ impl Replicas {
         Err(failure)
     }
 
+    fn at_end_of(&self, link: &Link) -> Option<&Replica> {
+        self.replicas.iter().find(|it| it.member.address == link.address)
+    }
+
     /// Keeps a link whose stream has ended for the next question.
     pub fn keep(&self, link: Link) {
-        let mut idle = self.replicas[link.replica].idle.lock();
+        let Some(replica) = self.at_end_of(&link) else { return };
+        let mut idle = replica.idle.lock();
         if idle.len() < IDLE_LINKS_MAX {
             idle.push(link);
         }
@@ -169,7 +173,7 @@ impl Replica {
         let credentials = self.cluster.credentials_at(&self.member);
         let (sender, receiver) =
             wire::connect(&self.member.address, &credentials, PROTOCOL).await?;
-        Ok(Link { replica: self.index, sender, receiver })
+        Ok(Link { address: self.member.address.clone(), sender, receiver })
     }
 }
 

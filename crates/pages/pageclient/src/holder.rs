@@ -11,7 +11,7 @@ use base::Lsn;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use node::{ClusterConfig, Member};
+use node::ClusterConfig;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -87,8 +87,8 @@ impl Holder {
         let this = shared.clone();
         let renewals = async move {
             let renew_all =
-                |_| join_all(this.pageservers().into_iter().map(|it| this.keep_renewing(it)));
-            this.cluster.with_shard_count(renew_all).await;
+                || join_all(this.pageservers().into_iter().map(|it| this.keep_renewing(it)));
+            this.cluster.with_nodes(renew_all).await;
         };
         Holder { _renewals: JoinSet::from_iter([renewals]), shared }
     }
@@ -153,10 +153,12 @@ impl Held<'_> {
 
 impl Shared {
     fn pageservers(&self) -> Vec<Arc<Pageserver>> {
-        let (in_service, mut known) = (self.cluster.in_service(), self.pageservers.lock());
-        let cluster = if self.shard.is_some() { &self.cluster } else { &*in_service };
-        let is_told = |member: &&Member| self.shard.is_none_or(|shard| member.shard == shard);
-        for member in cluster.pageservers_and_spares().iter().filter(is_told) {
+        let (cluster, mut known) = (&self.cluster, self.pageservers.lock());
+        let told = match self.shard {
+            Some(shard) => cluster.nodes().replicas(shard),
+            None => cluster.nodes().in_service().with_role(node::Role::Pageserver),
+        };
+        for member in &told {
             known
                 .entry((member.name.clone(), member.address.clone(), member.shard))
                 .or_insert_with(|| {

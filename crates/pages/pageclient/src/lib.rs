@@ -249,8 +249,8 @@ pub async fn require_same_release(cluster: &ClusterConfig) -> Result<(), wire::E
         let (address, credentials) = (it.address.clone(), cluster.credentials_at(it));
         async move { wire::connect(&address, &credentials, protocol::PROTOCOL).await.map(drop) }
     };
-    let mut answers =
-        FuturesUnordered::from_iter(cluster.with_role(node::Role::Pageserver).map(greet));
+    let pageservers = cluster.nodes().with_role(node::Role::Pageserver);
+    let mut answers = FuturesUnordered::from_iter(pageservers.iter().map(greet));
     while let Some(answer) = answers.next().await {
         if let Ok(()) | Err(wire::Error::OtherProtocol { .. }) = answer {
             return answer;

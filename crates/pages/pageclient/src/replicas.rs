@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use base::Lsn;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use node::{ClusterConfig, Member, Role};
+use node::ClusterConfig;
 use tokio::sync::Notify;
 
 use crate::connection::Connection;
@@ -45,13 +45,9 @@ struct Replica {
 
 impl Replicas {
     pub fn new(cluster: &ClusterConfig, shard: u32) -> Replicas {
-        let (pageservers, is_ours) =
-            (cluster.pageservers_and_spares(), |it: &&Member| it.shard == shard);
-        let (members, sure) = (
-            pageservers.iter().filter(is_ours),
-            cluster.with_role(Role::Pageserver).filter(is_ours).count(),
-        );
-        let replicas = members.map(|member| Replica {
+        let nodes = cluster.nodes();
+        let (members, sure) = (nodes.replicas(shard), nodes.replicas_wanted(shard));
+        let replicas = members.iter().map(|member| Replica {
             name: member.name.clone(),
             pages: std::array::from_fn(|_| Connection::new(member, cluster)),
             others: Connection::new(member, cluster),

@@ -1,14 +1,16 @@
-//! One value for each shard, made when it is first needed, since a split adds shards.
+//! One value for each shard, made when it is first needed, since a split adds shards, and again for each later layout.
 
 use std::sync::Arc;
 
 use node::ClusterConfig;
+use node::layout::LayoutNumber;
 use parking_lot::Mutex;
 
 pub struct Routes<T> {
     pub cluster: ClusterConfig,
     make: fn(&ClusterConfig, u32) -> T,
-    made: Mutex<Vec<Arc<T>>>,
+    /// By the layout with that number.
+    made: Mutex<(LayoutNumber, Vec<Arc<T>>)>,
 }
 
 impl<T> Routes<T> {
@@ -18,9 +20,13 @@ impl<T> Routes<T> {
 
     /// For a shard that is known to be in service.
     pub fn to(&self, shard: u32) -> Arc<T> {
-        let mut made = self.made.lock();
+        let (number, made) = &mut *self.made.lock();
+        let latest = self.cluster.latest_layout_number();
+        if std::mem::replace(number, latest) != latest {
+            made.clear();
+        }
         for next in made.len() as u32..=shard {
-            made.push((self.make)(&self.cluster.in_service(), next).into());
+            made.push((self.make)(&self.cluster, next).into());
         }
         made[shard as usize].clone()
     }

@@ -2,7 +2,8 @@
 //! or have come back to life on a machine that it was moved or removed from.
 //!
 //! The retention is the longest that any has. A primary's file must say where the pageservers are now, so
-//! nothing expires until a primary has answered, and their word decides between two processes with one name.
+//! nothing expires until a primary has answered, and their word decides between two processes with one name
+//! where no [numbered layout](node::layout) does.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -22,23 +23,27 @@ const CLAIM_DELAY_MAX: Duration = Duration::from_secs(1);
 pub async fn follow(shard: &Shard) {
     let (cluster, mut heard) = (&shard.config.cluster, HashMap::new());
     loop {
-        let nodes = Vec::from_iter(cluster.members.iter().filter(|it| it.role != Role::Store));
+        let mut nodes = cluster.nodes().all();
+        nodes.retain(|it| it.role != Role::Store);
         let statuses = join_all(nodes.iter().map(|member| status_of(shard, member))).await;
         let mut addresses = Vec::new();
-        for (member, status) in nodes.into_iter().zip(statuses) {
+        for (member, status) in nodes.iter().zip(statuses) {
             let Some(mut status) = status else { continue };
-            heard.insert(&member.name, Duration::from_millis(status.retention_ms.unwrap_or(0)));
+            heard.insert(
+                member.name.clone(),
+                Duration::from_millis(status.retention_ms.unwrap_or(0)),
+            );
             addresses.extend(status.pageservers.remove(&shard.config.name));
         }
-        if cluster.with_role(Role::Primary).any(|it| heard.contains_key(&it.name)) {
+        if nodes.iter().any(|it| it.role == Role::Primary && heard.contains_key(&it.name)) {
             let longest = heard.values().copied().fold(cluster.retention, Duration::max);
             shard.retention.set_length(longest);
         }
-        match moved_to(shard, addresses).await {
-            Some(address) => shard.health.report(
-                Concern::Moved,
-                format!("it has been moved to {address}, and uploads no more; stop this process"),
-            ),
+        let moved = moved_to(shard, addresses).await.map(|it| format!("it has been moved to {it}"));
+        match cluster.as_stray().map(|it| it.to_string()).or(moved) {
+            Some(why) => shard
+                .health
+                .report(Concern::Moved, format!("{why}, and uploads no more; stop this process")),
             None => shard.health.clear(Concern::Moved),
         }
         sleep(INTERVAL).await;
@@ -46,15 +51,17 @@ pub async fn follow(shard: &Shard) {
 }
 
 /// For a replica that is about to claim the uploads, which may be sooner than [`follow`] has heard anything.
-/// If no primary answers it may, since uploads must go on without one.
+/// If no safekeeper or primary answers it may, since uploads must go on without one.
 pub async fn has_moved(shard: &Shard) -> bool {
     let address_at = async |primary| {
         let status = timeout(CLAIM_DELAY_MAX, status_of(shard, primary)).await.ok()?;
         status?.pageservers.remove(&shard.config.name)
     };
-    shard.health.has(Concern::Moved) || {
-        let addresses =
-            join_all(shard.config.cluster.with_role(Role::Primary).map(address_at)).await;
+    let cluster = &shard.config.cluster;
+    timeout(CLAIM_DELAY_MAX, cluster.until_place_is_known()).await.ok();
+    cluster.as_stray().is_some() || shard.health.has(Concern::Moved) || {
+        let primaries = cluster.nodes().with_role(Role::Primary);
+        let addresses = join_all(primaries.iter().map(address_at)).await;
         moved_to(shard, addresses.into_iter().flatten().collect()).await.is_some()
     }
 }

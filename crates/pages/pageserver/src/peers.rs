@@ -59,9 +59,9 @@ pub struct Peers {
 impl Peers {
     /// Those that are warm now: the shard's other replicas or, for a shard that is being made, its parent's.
     pub async fn of(shard: &Shard) -> Peers {
-        let (cluster, mut number) = (shard.config.cluster.in_service(), shard.number);
+        let (cluster, mut number) = (&shard.config.cluster, shard.number);
         if let Some(split) = &shard.layers().catalog.manifest.split {
-            number %= cluster.shards.max(split.from);
+            number %= cluster.shard_count().max(split.from);
         }
         let is_peer = |it: &&Member| {
             [number, shard.number].contains(&it.shard) && it.name != shard.config.name
@@ -71,7 +71,7 @@ impl Peers {
             let is_warm = status.state == State::Up && status.layers_to_fetch.is_none();
             is_warm.then(|| (member.clone(), AtomicBool::new(false)))
         };
-        let pageservers = shard.config.cluster.pageservers_and_spares();
+        let pageservers = cluster.nodes().with_role(Role::Pageserver);
         let members = pageservers.iter().filter(is_peer);
         let members = join_all(members.map(if_warm)).await.into_iter().flatten().collect();
         Peers { members, turns: Semaphore::new(COPIES_MAX) }
@@ -83,8 +83,8 @@ impl Peers {
 
     /// Each by itself, since one may have a damaged file.
     pub fn of_other_shards(shard: &Shard) -> Vec<Peers> {
-        let cluster = shard.config.cluster.in_service();
-        let others = cluster.with_role(Role::Pageserver).filter(|it| it.shard != shard.number);
+        let pageservers = shard.config.cluster.nodes().in_service().with_role(Role::Pageserver);
+        let others = pageservers.iter().filter(|it| it.shard != shard.number);
         let alone = |it: &Member| Peers {
             members: vec![(it.clone(), false.into())],
             turns: Semaphore::new(1),

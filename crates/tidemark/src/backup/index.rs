@@ -59,6 +59,7 @@ impl Index {
             store: Default::default(),
             tls: Default::default(),
             founders: Vec::new(),
+            layout: Default::default(),
             members: Vec::new(),
             spares: Default::default(),
             ..cluster.clone()

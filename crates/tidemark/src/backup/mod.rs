@@ -99,7 +99,7 @@ pub async fn backup(dir: &ClusterDir, options: BackupOptions) -> Result<()> {
 pub async fn until_stored(cluster: &ClusterConfig) -> Result<Lsn> {
     // This fails if they refuse the configuration, which must not pass for their being down.
     restore::voters::census(cluster, Default::default()).await?;
-    let mut nodes = cluster.members.iter().zip(status::ask_all(cluster).await);
+    let mut nodes = status::ask_nodes(cluster).await.into_iter();
     ensure!(
         nodes.any(|(member, it)| member.role != Role::Store && it.state != State::Down),
         "the cluster does not answer, and its bucket may lack the last commits; start it, or give --bucket-only"

@@ -119,7 +119,7 @@ async fn check_parent(parent: &Parent<'_>, into: &ClusterDir, options: &Options)
         );
     }
     // The first loan shuts them out of the bucket.
-    let mut nodes = cluster.members.iter().zip(status::ask_all(cluster).await);
+    let mut nodes = status::ask_nodes(cluster).await.into_iter();
     match nodes.find(|(_, it)| it.state != State::Down && !it.knows_loans) {
         Some((old, _)) => bail!(
             "{} is of a release that knows no branches; \"tidemark restart\" upgrades it",
@@ -214,7 +214,7 @@ async fn settle(parent: &Parent<'_>, at: Option<Target>) -> Result<Target> {
         }
         return Ok(at.unwrap_or(Target::Position(end)));
     }
-    let mut nodes = cluster.members.iter().zip(status::ask_all(cluster).await);
+    let mut nodes = status::ask_nodes(cluster).await.into_iter();
     if !nodes.any(|(member, it)| member.role != Role::Store && it.state != State::Down) {
         return at.context(
             "the cluster does not answer, and its bucket may lack the last commits; start it, or give --at",

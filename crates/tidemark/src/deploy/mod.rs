@@ -7,6 +7,8 @@ mod applied;
 mod bundle;
 pub mod founding;
 mod layout;
+mod numbering;
+pub mod place;
 pub mod services;
 pub mod standing_by;
 mod zones;
@@ -15,10 +17,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
-use node::Role;
+use logclient::Census;
+use logclient::protocol::member_id;
+use node::{ClusterConfig, Member, Role};
 use pgformat::genesis::Genesis;
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, PRIVATE, ensure_dir, remove_dir};
+use crate::restore::voters;
 use crate::unlogged::Unlogged;
 use crate::{create, interruption, output, progress, status, up};
 use layout::Layout;
@@ -47,11 +52,12 @@ pub async fn run(dir: &ClusterDir, step: Step) -> Result<()> {
             if let Some(cluster) = dir.load_if_created()?.filter(|_| dir.is_deployed()) {
                 unlogged.check_upgrade(dir, &cluster).await?;
             }
-            prepare(dir, &file)
+            prepare(dir, &file).await
         }
         Step::Restart { unlogged } => {
             ensure!(dir.is_deployed(), "{} holds no deployment; give --dir", dir.root().display());
-            crate::maintenance::restart(dir, unlogged).await
+            crate::maintenance::restart(dir, unlogged).await?;
+            numbering::number_first(dir).await
         }
         Step::Found => tokio::select! {
             outcome = found(dir) => outcome,
@@ -60,7 +66,7 @@ pub async fn run(dir: &ClusterDir, step: Step) -> Result<()> {
     }
 }
 
-fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
+async fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
     let mut layout = Layout::read(file)?;
     let options = layout.options()?;
     node::postgres::require_beyond_reach(dir.root())?;
@@ -68,6 +74,7 @@ fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
     let existing = dir.load_if_created()?;
     let has_certificates = existing.as_ref().is_some_and(|it| it.tls.config().is_some());
     let mut applied = applied::read(dir)?;
+    let last = existing.clone();
     let (mut cluster, before) = match existing {
         Some(mut cluster) => {
             ensure!(dir.is_deployed(), "{} holds a cluster that \"up\" made", dir.root().display());
@@ -108,6 +115,10 @@ fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
         layout.certify(&mut cluster)?;
     }
     applied.retire(&before, &cluster)?;
+    if let Some(last) = last {
+        refuse_moving_a_voter(&last, &cluster).await?;
+        cluster.layout = numbering::of_next(&last, &cluster).await;
+    }
     // Those that were prepared may be running already, and wait for each other.
     let safekeepers = cluster.with_role(Role::Safekeeper).map(|it| &it.name);
     ensure!(
@@ -128,6 +139,24 @@ fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
         "Copy each of these directories to its machine, and run its \"install\" there as root.",
     );
     Ok(())
+}
+
+/// The others would go on looking for it where it was. Once the log is lost, a restore may go on anywhere.
+async fn refuse_moving_a_voter(last: &ClusterConfig, next: &ClusterConfig) -> Result<()> {
+    let after = next.nodes().with_role(Role::Safekeeper);
+    let mut moved = last.nodes().with_role(Role::Safekeeper);
+    moved.retain(|old| after.iter().any(|new| new.name == old.name && new.address != old.address));
+    if moved.is_empty() || next.epoch != last.epoch {
+        return Ok(());
+    }
+    let census = Census::take(last, Default::default()).await;
+    match moved.iter().find(|it| census.roster.duty(member_id(&it.name)).is_some()) {
+        Some(Member { name, address, .. }) if voters::can_commit(&census) => anyhow::bail!(
+            "{name} is a member at {address}, and cannot move while the cluster runs; give the new \
+             one a new name, and then run \"tidemark safekeepers replace {name} --with NEW=HOST:PORT\""
+        ),
+        _ => Ok(()),
+    }
 }
 
 async fn found(dir: &ClusterDir) -> Result<()> {

@@ -3,44 +3,64 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use logclient::Census;
+use logclient::protocol::member_id;
 use node::service::Process;
-use node::{ClusterConfig, Member, Role};
+use node::spares::NO_SHARD;
+use node::{ClusterConfig, Member, Role, State, Status};
 use tokio::time::sleep;
 
 use crate::progress;
 
 const BACK_WITHIN: Duration = Duration::from_secs(60);
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// A busy machine can take over a second for its first TLS handshake.
+const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-/// Before any is restarted. Gives the spares that answer.
-pub async fn check(cluster: &ClusterConfig) -> Result<Vec<&Member>> {
-    for member in &cluster.members {
-        Process::of(cluster, member).await.map_err(|error| match node::admin::lacks_route(&error) {
+/// Before any is restarted. It leaves out the silent nodes that nothing depends on, and fails for any other.
+pub async fn that_run(cluster: &ClusterConfig) -> Result<Vec<(Member, Status)>> {
+    let layout = cluster.nodes();
+    let (nodes, census) =
+        tokio::join!(layout.ask(cluster, ANSWER_WITHIN), Census::take(cluster, Default::default()));
+    let (silent, running): (Vec<_>, Vec<_>) =
+        nodes.into_iter().partition(|(_, status)| status.state == State::Down);
+    let is_missed = |node: &Member| match node.role {
+        Role::Safekeeper if census.is_confirmed() => {
+            census.roster.duty(member_id(&node.name)).is_some()
+        }
+        Role::Pageserver => {
+            let is_replica = |it: &&(Member, _)| (it.0.role, it.0.shard) == (node.role, node.shard);
+            running.iter().filter(is_replica).count() < layout.replicas_wanted(node.shard)
+        }
+        _ => true,
+    };
+    if let Some((node, _)) = silent.iter().find(|(node, _)| is_missed(node)) {
+        anyhow::bail!(crate::maintenance::is_down(&node.name));
+    }
+    for (node, _) in &running {
+        Process::of(cluster, node).await.map_err(|error| match node::admin::lacks_route(&error) {
             true => anyhow::anyhow!(
                 "{} is of a release that cannot be restarted from here; this once, restart each node by its \
                  service, in the order that docs/deploying.md gives for an upgrade",
-                member.name
+                node.name
             ),
-            false => error.context(format!("{} does not answer", member.name)),
+            false => error.context(format!("{} does not answer", node.name)),
         })?;
     }
-    let mut spares = Vec::new();
-    for spare in &cluster.spares.members {
-        match as_it_runs(cluster, spare).await {
-            Ok(_) => spares.push(spare),
-            Err(_) => {
-                progress(format_args!("The spare {} does not answer, and is left out.", spare.name))
-            }
-        }
+    for (node, _) in &silent {
+        let kind = if layout.spares().has(node) { "The spare " } else { "The replaced " };
+        progress(format_args!("{kind}{} does not answer, and is left out.", node.name));
     }
-    Ok(spares)
+    Ok(running)
 }
 
-/// A spare may have taken a shard.
-pub async fn as_it_runs(cluster: &ClusterConfig, spare: &Member) -> Result<Member> {
-    let (shard, _) = node::admin::shard_and_status_of(cluster, spare, ANSWER_WITHIN).await?;
-    Ok(Member { shard, ..spare.clone() })
+/// A spare that was idle may have taken a shard.
+pub async fn as_it_runs(cluster: &ClusterConfig, node: Member) -> Result<Member> {
+    if node.shard != NO_SHARD {
+        return Ok(node);
+    }
+    let (shard, _) = node::admin::shard_and_status_of(cluster, &node, ANSWER_WITHIN).await?;
+    Ok(Member { shard, ..node })
 }
 
 /// Whether a gateway was started with other primaries, and so might not follow a handover.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use logclient::Directory;
-use node::spares::NO_SHARD;
+use node::spares::{NO_SHARD, Spares};
 use node::{Member, NodeConfig, Role, State, Status};
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
@@ -91,12 +91,14 @@ async fn until_needed(config: &NodeConfig) -> u32 {
     let (mut seen, mut looked_at) = (BTreeMap::<String, Seen>::new(), Instant::now());
     loop {
         tokio::time::sleep(LOOK_INTERVAL).await;
-        let in_service = cluster.in_service();
-        let spares = cluster.spares.with_role(Role::Pageserver).filter(|it| it.name != config.name);
+        let (shards, nodes) = (cluster.shard_count(), cluster.nodes().in_service());
+        let pageservers = nodes.without_spares().iter().chain(&nodes.spares().members);
+        let others = pageservers.filter(|it| it.role == Role::Pageserver && it.name != config.name);
         let ask = async |it: &'_ Member| {
             (it.clone(), node::admin::shard_and_status_of(cluster, it, ANSWER_WITHIN).await.ok())
         };
-        let answers = join_all(in_service.with_role(Role::Pageserver).chain(spares).map(ask)).await;
+        let answers = join_all(others.map(ask)).await;
+        seen.retain(|name, _| answers.iter().any(|it| it.0.name == *name));
         let step = std::mem::replace(&mut looked_at, Instant::now()).elapsed().min(STEP_MAX);
         let is_in_touch = safekeepers.census().is_confirmed();
         // After a split one name may be listed at two addresses, so those that answer come last.
@@ -114,14 +116,21 @@ async fn until_needed(config: &NodeConfig) -> u32 {
                 None => {}
             }
         }
-        if let Some(shard) = (0..in_service.shards).find(|shard| is_needed(config, &seen, *shard)) {
+        let is_needed = |shard: &u32| is_needed(config, nodes.spares(), &seen, *shard);
+        if let Some(shard) = (0..shards).find(is_needed)
+            && cluster.as_stray().is_none()
+        {
             return shard;
         }
     }
 }
 
-fn is_needed(config: &NodeConfig, seen: &BTreeMap<String, Seen>, shard: u32) -> bool {
-    let spares = &config.cluster.spares;
+fn is_needed(
+    config: &NodeConfig,
+    spares: &Spares,
+    seen: &BTreeMap<String, Seen>,
+    shard: u32,
+) -> bool {
     let present = |shard, patience| {
         seen.iter().filter(move |(_, it)| it.shard == shard && it.away < patience)
     };

@@ -10,6 +10,7 @@ pub mod epoch;
 mod fence;
 pub mod home;
 mod members;
+mod others;
 mod replicas;
 mod silent;
 mod tail;
@@ -77,7 +78,7 @@ pub async fn restore(dir: &ClusterDir, options: RestoreOptions) -> Result<()> {
     start_logging("error");
     outlast_throttling();
     let elsewhere = options.config.map(|file| NodeConfig::load(&file)).transpose()?;
-    let position = match (elsewhere.map(|node| node.cluster), options.copy.is_asked_for()) {
+    let position = match (elsewhere.map(NodeConfig::into_cluster), options.copy.is_asked_for()) {
         (source, true) => copy::run(dir, source, options.copy, options.manner).await?,
         (elsewhere, false) => {
             let (manner, destroyed, mut started) = (options.manner, &options.destroyed, Vec::new());
@@ -122,6 +123,7 @@ async fn restore_elsewhere(
             false => name_epoch(cluster, last, survey.cluster.shards).await,
         };
     }
+    others::add_to(&mut survey.cluster).await?;
     let silent = Silent::of(&survey, dir, destroyed).await?;
     voters::locate(&mut survey.cluster, &silent.listed).await;
     let survivors = count_survivors(&survey, &silent.listed, silent.roster(), Lsn::ZERO).await?;
@@ -427,11 +429,9 @@ fn with_disks<'a>(dir: &ClusterDir, cluster: &'a ClusterConfig) -> Vec<&'a Membe
 
 /// How far the bucket, and the readers that run, have seen the log committed.
 async fn seen_by_witnesses(survey: &Survey) -> Lsn {
-    let cluster = &survey.cluster;
-    let ask = |member| status::ask(cluster, member);
-    let statuses =
-        join_all(cluster.members.iter().filter(|it| it.role.is_witness()).map(ask)).await;
-    statuses.iter().flatten().filter_map(Status::seen).fold(survey.furthest().await, Lsn::max)
+    let nodes = status::ask_nodes(&survey.cluster).await;
+    let witnesses = nodes.iter().filter(|(it, _)| it.role.is_witness());
+    witnesses.filter_map(|(_, status)| status.seen()).fold(survey.furthest().await, Lsn::max)
 }
 
 /// The safekeepers that are left, which may have committed log that the bucket lacks.
@@ -461,7 +461,9 @@ async fn count_survivors(
         }
         progress(format_args!("The safekeepers' disks are old: the log had reached {seen}."));
     }
-    for seat in voters::unheard(cluster, &census) {
+    for seat in
+        [voters::unheard(cluster, &census), voters::unheard_spares(cluster, &census)].concat()
+    {
         progress(format_args!("{} does not answer, so its log is not used.", seat.name));
     }
     let reach = census.reports.values().map(|it| it.commit.end).fold(survey.reach, Lsn::max);
@@ -599,5 +601,9 @@ fn as_client(cluster: &ClusterConfig) -> NodeConfig {
 /// Those that answer.
 async fn ask_safekeepers(cluster: &ClusterConfig) -> Vec<Status> {
     let ask = |member| status::ask(cluster, member);
-    join_all(cluster.with_role(Role::Safekeeper).map(ask)).await.into_iter().flatten().collect()
+    join_all(cluster.nodes().with_role(Role::Safekeeper).iter().map(ask))
+        .await
+        .into_iter()
+        .flatten()
+        .collect()
 }

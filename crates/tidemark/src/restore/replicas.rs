@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use base::Lsn;
-use node::{ClusterConfig, Member, Role};
+use node::spares::NO_SHARD;
+use node::{ClusterConfig, Member, Role, State, Status};
 use pageclient::PageClient;
 use pageserver::restore::{ReplicaDir, Survey};
 use tokio::time::{sleep, timeout};
@@ -24,14 +25,18 @@ pub fn here(dir: &ClusterDir, cluster: &ClusterConfig) -> Vec<ReplicaDir> {
 pub async fn elsewhere(survey: &Survey, reach: Lsn) -> Vec<ReplicaDir> {
     let (cluster, mut found) = (&survey.cluster, Vec::new());
     flush(cluster).await;
-    for member in cluster.with_role(Role::Pageserver) {
+    let pageservers = pageservers(cluster).await;
+    for (member, status) in &pageservers {
         let start = survey.published(member.shard);
-        match status::ask(cluster, member).await {
-            None => {
-                progress(format_args!("{} is silent, so its layers are not used.", member.name))
-            }
-            Some(status) if status.consumed <= Some(reach.max(start)) => {}
-            Some(_) => match ReplicaDir::fetch(cluster, member, start).await {
+        let has_namesake = pageservers.iter().any(|(it, _)| it.name == member.name && it != member);
+        let place = if has_namesake { format!(" at {}", member.address) } else { String::new() };
+        match status.state {
+            State::Down => progress(format_args!(
+                "{}{place} is silent, so its layers are not used.",
+                member.name
+            )),
+            _ if status.consumed <= Some(reach.max(start)) => {}
+            _ => match ReplicaDir::fetch(cluster, member, start).await {
                 Ok(replica) => found.push(replica),
                 Err(error) => {
                     progress(format_args!("The layers of {} are not used: {error:#}.", member.name))
@@ -44,12 +49,12 @@ pub async fn elsewhere(survey: &Survey, reach: Lsn) -> Vec<ReplicaDir> {
 
 /// Has those that run write what they have only in memory. That is the first step of an upload.
 pub async fn flush(cluster: &ClusterConfig) {
-    let flush = async |member: &Member| {
-        let applied = status::ask(cluster, member).await?.consumed?;
-        let mut alone = cluster.clone();
-        alone
-            .members
-            .retain(|it| (it.role, it.shard) != (member.role, member.shard) || it == member);
+    let pageservers = pageservers(cluster).await;
+    let flush = async |(member, status): &(Member, Status)| {
+        let applied = status.consumed?;
+        let is_asked = |it: &Member| it == member || ![member.shard, NO_SHARD].contains(&it.shard);
+        let members = pageservers.iter().map(|it| it.0.clone()).filter(is_asked).collect();
+        let alone = ClusterConfig { members, spares: Default::default(), ..cluster.clone() };
         let pages = PageClient::new(&alone);
         let is_on_disk = async {
             let catalog = || ReplicaDir::fetch(cluster, member, Lsn::MAX);
@@ -63,5 +68,11 @@ pub async fn flush(cluster: &ClusterConfig) {
             _ = timeout(FLUSH_WITHIN, pages.upload(applied)) => None,
         }
     };
-    futures::future::join_all(cluster.with_role(Role::Pageserver).map(flush)).await;
+    futures::future::join_all(pageservers.iter().map(flush)).await;
+}
+
+async fn pageservers(cluster: &ClusterConfig) -> Vec<(Member, Status)> {
+    let mut nodes = status::ask_nodes(cluster).await;
+    nodes.retain(|(it, _)| it.role == Role::Pageserver);
+    nodes
 }

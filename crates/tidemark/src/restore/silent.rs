@@ -5,15 +5,16 @@
 //! or has an empty directory in the cluster's [home], or is destroyed by the operator's word.
 //! A blank disk answers for a voter only at the address where the bucket lists that one.
 //! A majority of this roster also meets every majority of the next, should a change have been under way.
+//! A silent spare counts as a voter that is at large.
 
 use std::fs::File;
 
 use anyhow::{Result, ensure};
-use logclient::protocol::{configured_seats, member_id};
+use logclient::protocol::{configured_seats, known_seats, member_id};
 use logclient::{Census, signpost};
 use node::{ClusterConfig, Member, processes};
 use pageserver::restore::Survey;
-use quorum::{Roster, Seat};
+use quorum::{MemberId, Roster, Seat};
 use safekeeper::Memory;
 
 use super::home;
@@ -63,7 +64,7 @@ impl<'a> Silent<'a> {
         for name in self.destroyed {
             ensure!(
                 roster.duty(member_id(name)).is_some()
-                    || configured_seats(cluster).iter().any(|it| it.name == *name),
+                    || known_seats(cluster).iter().any(|it| it.name == *name),
                 "there is no safekeeper named {name}; they are {roster}"
             );
         }
@@ -112,11 +113,15 @@ impl<'a> Silent<'a> {
         // The file may know of a change that the bucket has missed, as a backup in its place has.
         let is_in_doubt = configured.iter().any(|seat| roster.seat(seat.id).is_none());
         let by_file = is_in_doubt.then(|| Roster::of_founders(configured));
+        // Unless most remember this roster, a spare may have taken any seat in it since.
+        let mut spares = voters::unheard_spares(cluster, census);
+        spares.retain(|it| !census.is_confirmed() && is_at_large(it));
         for roster in [&roster].into_iter().chain(&by_file) {
-            let seats = roster.seats().iter().map(|(seat, _)| seat);
-            let names = Vec::from_iter(seats.filter(|it| is_at_large(it)).map(|it| &*it.name));
+            let seats = roster.seats().iter().map(|(seat, _)| seat).filter(|it| is_at_large(it));
+            let names = Vec::from_iter(seats.chain(&spares).map(|it| &*it.name));
+            let is_harmless = |it: &MemberId| roster.seat(*it).is_some_and(|it| !is_at_large(it));
             ensure!(
-                roster.has_majority(|it| roster.seat(it).is_some_and(|it| !is_at_large(it))),
+                roster.voters().filter(is_harmless).count() >= roster.majority() + spares.len(),
                 "{} may come back, and acknowledge commits that the restored cluster lacks; start them \
                  where they ran, with empty directories if need be, or, if their disks will never run \
                  again, give \"tidemark restore\" --destroyed {}",

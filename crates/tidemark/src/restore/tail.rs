@@ -69,8 +69,8 @@ impl Tail {
         if !(self.is_set_aside && committed == compared) && replicas.iter().any(is_beyond) {
             return false;
         }
-        for pageserver in survey.cluster.with_role(Role::Pageserver) {
-            if let Some(it) = status::ask(&survey.cluster, pageserver).await
+        for (node, it) in status::ask_nodes(&survey.cluster).await {
+            if node.role == Role::Pageserver
                 && it.consumed > Some(committed)
                 && it.term.is_none_or(|term| term > best.last_term)
             {

@@ -196,6 +196,15 @@ pub fn unheard(cluster: &ClusterConfig, census: &Census) -> Vec<Seat> {
     seats
 }
 
+/// The silent spares that have no seat in the roster. They may have one in a later roster that nobody has told of.
+pub fn unheard_spares(cluster: &ClusterConfig, census: &Census) -> Vec<Seat> {
+    let nodes = cluster.nodes();
+    let spares = nodes.spares().with_role(Role::Safekeeper).map(|it| seat(&it.name, &it.address));
+    let is_unheard =
+        |it: &Seat| census.roster.seat(it.id).is_none() && !census.reports.contains_key(&it.id);
+    spares.filter(is_unheard).collect()
+}
+
 pub fn can_commit(census: &Census) -> bool {
     let votes = |it: &Report| matches!(it.standing, Standing::Voting | Standing::Starting);
     census.roster.has_majority(|voter| census.reports.get(&voter).is_some_and(votes))

@@ -220,9 +220,8 @@ async fn check_newcomer(cluster: &ClusterConfig, new: &Seat) -> Result<()> {
         }
         Ok(())
     };
-    try_join_all(cluster.members.iter().filter(|it| it.role != Role::Store).map(check_file))
-        .await
-        .map(drop)
+    let nodes = cluster.nodes().all();
+    try_join_all(nodes.iter().filter(|it| it.role != Role::Store).map(check_file)).await.map(drop)
 }
 
 /// A majority of two is both, so either's loss stops the cluster, and an emptied one cannot rejoin.

@@ -9,6 +9,7 @@ pub mod dashboard;
 mod diagnosis;
 mod slots;
 mod spares;
+mod strays;
 mod survey;
 
 pub use diagnosis::{Problem, Severity};

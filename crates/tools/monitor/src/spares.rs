@@ -1,12 +1,9 @@
 //! What has become of a layout's spares.
 
-use std::time::Duration;
-
-use futures::future::join_all;
 use logclient::Census;
 use logclient::protocol::member_id;
 use node::spares::NO_SHARD;
-use node::{ClusterConfig, Member, Role, Status};
+use node::{ClusterConfig, Member, Role, State, Status};
 use serde::Serialize;
 
 use crate::diagnosis::{Problem, warning};
@@ -27,17 +24,9 @@ pub enum SpareState {
     Serving,
     /// A safekeeper that has been a member.
     Spent,
+    /// A safekeeper whose disk has no room for any log.
+    Full,
     Down,
-}
-
-/// Each spare, with the shard that it has taken, and its status if it answers.
-pub(crate) async fn ask(cluster: &ClusterConfig, wait: Duration) -> Vec<(Member, Option<Status>)> {
-    let ask =
-        async |spare: &Member| match node::admin::shard_and_status_of(cluster, spare, wait).await {
-            Ok((shard, status)) => (Member { shard, ..spare.clone() }, Some(status)),
-            Err(_) => (spare.clone(), None),
-        };
-    join_all(cluster.spares.members.iter().map(ask)).await
 }
 
 pub(crate) fn has_a_shard(spare: &Member) -> bool {
@@ -45,14 +34,15 @@ pub(crate) fn has_a_shard(spare: &Member) -> bool {
 }
 
 impl Spare {
-    pub(crate) fn of(spare: &Member, status: Option<&Status>, census: &Census) -> Spare {
-        let state = match status {
+    pub(crate) fn of(spare: &Member, status: &Status, census: &Census) -> Spare {
+        let state = match status.state {
             _ if has_a_shard(spare) || census.roster.duty(member_id(&spare.name)).is_some() => {
                 SpareState::Serving
             }
-            Some(status) if status.flushed > Some(base::Lsn::ZERO) => SpareState::Spent,
-            Some(_) => SpareState::Ready,
-            None => SpareState::Down,
+            State::Down => SpareState::Down,
+            _ if status.flushed > Some(base::Lsn::ZERO) => SpareState::Spent,
+            _ if status.is_full => SpareState::Full,
+            _ => SpareState::Ready,
         };
         Spare { name: spare.name.clone(), state }
     }
@@ -64,6 +54,7 @@ impl Spare {
             SpareState::Spent => {
                 ("has been a member, and is not used again", "Give it a new name.")
             }
+            SpareState::Full => ("has a full disk, and is not used", "Make room on it."),
             SpareState::Down => ("is down", "Start its service."),
         };
         Some(warning(format!("The spare {} {what}.", self.name), remedy, RUNBOOK))

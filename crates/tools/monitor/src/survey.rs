@@ -67,21 +67,23 @@ impl Survey {
     ///
     /// The safekeepers are those of their own roster, which the configuration may be older than.
     pub async fn take(cluster: &ClusterConfig, directory: &Directory, wait: Duration) -> Survey {
-        let mut after_splits = None;
         let ask = async |member| {
             (member, node::admin::status_of(cluster, member, wait).await.unwrap_or_default())
         };
         let deadline = Instant::now() + wait;
+        let layout = cluster.latest_layout();
+        let nodes = cluster.nodes();
         let (mut answers, spares) =
-            tokio::join!(join_all(cluster.members.iter().map(ask)), spares::ask(cluster, wait));
+            tokio::join!(join_all(layout.members.iter().map(ask)), nodes.ask_spares(cluster, wait));
         let replicas = spares.iter().filter(|(spare, _)| spares::has_a_shard(spare));
-        answers.extend(replicas.map(|(spare, status)| (spare, status.clone().unwrap_or_default())));
+        answers.extend(replicas.map(|(spare, status)| (spare, status.clone())));
         if answers.iter().all(|(_, status)| status.state == State::Down) {
             return Survey::with_voters(answers, cluster.is_deployed(), |_| true);
         }
         answers.iter().filter_map(|it| it.1.in_service.clone()).for_each(|it| cluster.hear_of(it));
-        let split_off = after_splits.insert(cluster.in_service()).members.iter();
-        let split_off = split_off.filter(|it| !cluster.members.contains(it));
+        let after_splits = cluster.nodes().in_service();
+        let split_off = after_splits.without_spares().iter();
+        let split_off = split_off.filter(|it| !layout.members.contains(it));
         for answer in join_all(split_off.map(ask)).await {
             match answers.iter_mut().find(|it| it.0.name == answer.0.name) {
                 Some(listed) if listed.1.state == State::Down => *listed = answer,
@@ -89,12 +91,17 @@ impl Survey {
                 None => answers.push(answer),
             }
         }
-        let is_added = |name: &str| cluster.member(name).is_err();
+        let is_added = |name: &str| layout.members.iter().all(|it| it.name != name);
         let census = directory.census_of(|seat| is_added(&seat.name), deadline).await;
         let seats = census.roster.seats().iter().map(|(seat, _)| seat);
         let added: Vec<_> = seats
             .filter(|seat| is_added(&seat.name))
-            .map(|seat| (Member::safekeeper(&seat.name, &seat.address, ""), census.status_of(seat)))
+            .map(|seat| {
+                let spare =
+                    spares.iter().find(|it| it.0.name == seat.name && it.1.state != State::Down);
+                let status = spare.map_or_else(|| census.status_of(seat), |it| it.1.clone());
+                (Member::safekeeper(&seat.name, &seat.address, ""), status)
+            })
             .collect();
         answers.retain(|(member, status)| {
             let is_removed = member.role == Role::Safekeeper
@@ -108,9 +115,10 @@ impl Survey {
         let mut survey = Survey::with_voters(answers, cluster.is_deployed(), |name| {
             voters.is_empty() || voters.contains(&member_id(name))
         });
-        survey.spares =
-            spares.iter().map(|(it, status)| Spare::of(it, status.as_ref(), &census)).collect();
+        survey.spares = spares.iter().map(|(it, status)| Spare::of(it, status, &census)).collect();
         survey.problems.extend(survey.spares.iter().filter_map(Spare::problem));
+        let statuses = survey.nodes.iter().map(|it| &it.status);
+        survey.problems.extend(crate::strays::problems(statuses, &census));
         survey.problems.extend(spares::crowded_zone(cluster, &census));
         survey.problems.extend(crate::access::problems(cluster, &survey.nodes));
         survey.problems.sort_by_key(|problem| problem.severity);

@@ -9,6 +9,7 @@
 //! | `spare/`, `reserve/`, `*.spare` | blocks for the next segments, and for a [full disk](room) | ahead of need |
 //! | `lock` | which imprint is about this directory | at a start that finds none |
 //! | `lease-holders-1.json` | the query nodes that may have a [lease](node::holders) | when that changes, and not synced |
+//! | `layout-1.json` | a deployment's latest [layout](node::layout), with the epoch | when that changes |
 //! | `unproven/` | the log that was [set aside](aside) when `progress` was lost | once, and read only for a restore |
 //! | `epoch-N/` | the log and its files, from before a restore | never again, and not read |
 //!

@@ -24,9 +24,9 @@ pub async fn spoiled_tables(shard: &Shard) -> Vec<SpoiledTable> {
 }
 
 async fn statuses(shard: &Shard) -> impl Iterator<Item = Status> {
-    let cluster = &*shard.config.cluster.in_service();
-    let pageservers = cluster.pageservers_and_spares();
-    let readers = pageservers.iter().chain(cluster.with_role(Role::Query));
+    let cluster = &shard.config.cluster;
+    let nodes = cluster.nodes().in_service().all();
+    let readers = nodes.iter().filter(|it| matches!(it.role, Role::Pageserver | Role::Query));
     let statuses = join_all(readers.map(|it| node::admin::status_of(cluster, it, STATUS_TIMEOUT)));
     statuses.await.into_iter().flatten()
 }

@@ -554,12 +554,7 @@ pub async fn is_another_replica_up(shard: &Shard) -> bool {
 }
 
 fn replicas(shard: &Shard) -> impl Iterator<Item = Member> {
-    shard
-        .config
-        .cluster
-        .pageservers_and_spares()
-        .into_iter()
-        .filter(|member| member.shard == shard.number)
+    shard.config.cluster.nodes().replicas(shard.number).into_iter()
 }
 
 pub async fn status_of(shard: &Shard, member: &Member) -> Option<Status> {

@@ -42,11 +42,12 @@ pub async fn run(shard: &Arc<Shard>) -> Result<Infallible> {
                 }
             }
         }
-        let cluster = match manifests[0].planned() {
-            Some(split) => shard.config.cluster.with_shards(&split.into),
-            None => shard.config.cluster.in_service().into_owned(),
+        let cluster = &shard.config.cluster;
+        let nodes = match manifests[0].planned() {
+            Some(split) => cluster.nodes().after(&split.into),
+            None => cluster.nodes().in_service(),
         };
-        let pageservers = cluster.pageservers_and_spares();
+        let pageservers = nodes.with_role(Role::Pageserver);
         let statuses = join_all(pageservers.iter().map(|member| status_of(shard, member))).await;
         let consumed = statuses.into_iter().flatten().map(|it| it.consumed.unwrap_or(Lsn::ZERO));
         let floor = Lsn(published.0.saturating_sub(HELD_BACK_BYTES_MAX));
@@ -59,8 +60,8 @@ pub async fn run(shard: &Arc<Shard>) -> Result<Infallible> {
 /// The safekeepers know how far earlier uploaders came. If all have forgotten that, it is where their
 /// log begins, since nothing before it could be put back.
 async fn first_unchecked(shard: &Shard) -> Lsn {
-    let safekeepers = shard.config.cluster.with_role(Role::Safekeeper);
-    let statuses = join_all(safekeepers.map(|member| status_of(shard, member))).await;
+    let safekeepers = shard.config.cluster.nodes().with_role(Role::Safekeeper);
+    let statuses = join_all(safekeepers.iter().map(|member| status_of(shard, member))).await;
     if let Some(told) = statuses.into_iter().flatten().filter_map(|it| it.archived).max() {
         return told;
     }
