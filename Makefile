@@ -239,6 +239,13 @@ test-postgres-suites: build
 	scripts/postgres-suites target/release/tidemark $(or $(PG_CONFIG),pg_config) \
 		$(or $(SOURCE),$(error say where PostgreSQL's source is: make test-postgres-suites SOURCE=...)) $(ARGS)
 
+# The gateway's tests and two plans of chaos, in a PostgreSQL with assertions and with the shim under a sanitizer. SOURCE is that of VERSION.
+.PHONY: test-checked
+CHECKED ?= binary(gateway) | binary(chaos) & test(/read_replicas$$|four_backends$$/)
+test-checked: test-dependencies
+	scripts/test-checked $(or $(VERSION),15) \
+		$(or $(SOURCE),$(error say where PostgreSQL's source is: make test-checked SOURCE=...)) --test gateway --test chaos --filterset '$(CHECKED)'
+
 # Generated conversations, pooled and not: 240 instead of 8, which is each setting five times. About a quarter of an hour.
 .PHONY: test-pool
 CONVERSATIONS ?= 240

@@ -22,7 +22,7 @@ All were run on 6473b158, or with the fix of C880, at a load of 150 to 210.
 | `temporary_table_takes_what_postgresql_refuses`, `temporary_table_forgets_an_indexs_name` | Had that mistake in their own words | Use `lib/compare.sh`, and their control must be answered |
 | `functions_literal_is_reread_in_another_zone` | 0A000 excused both calls | Only the second |
 | `catalogs_are_read_beside_a_temporary_table` | One line's first statement was refused, for a table with no column, so it never met its case. The stricter comparison showed that | That table has a column |
-| `cutover_passes_a_row_that_changed_unseen` | Passed on any failure of `cutover` | Requires the words, and has a control that must be let through |
+| `cutover_passes_a_row_that_changed_unseen` | Passed on any failure of `cutover` | Requires the words, and has a control that must be let through. All three cases now fail on a `cutover` that always dies |
 | `cutover_brings_back_withdrawn_rights`, `cutover_loses_rows_of_an_extensions_table`, `import_deadlocks_with_the_sources_ddl`, `cluster_sweeps_a_neighbours_files`, `older_cluster_file_gives_up_commits`, `down_misses_a_paused_orphan`, `creation_follows_links`, `verify_passes_a_bucket_that_went_back`, `verify_passes_over_a_missing_table`, `store_on_an_empty_directory_loses_commits`, `lost_layer_is_not_put_back`, `old_disks_fork_the_buckets_history`, `second_deployment_takes_over_the_bucket`, `copy_of_own_database_is_lost`, `short_file_lets_a_handover_empty_unlogged_tables`, `earlier_index_that_does_not_log_loses_rows`, `backup_in_the_buckets_place_stops_short`, `backup_of_a_paused_cluster_is_short`, both `restore_…leaves_the_old_one_committing`, both `restore_passes_a_lost_layer_for_…` | Passed on any failure of a command | Require its words. Where today's program does not refuse, the words are only its subject |
 | `planned_stop_empties_unlogged_tables`, and the open `going_on_beside_an_old_disk_loses_a_commit` and `false_word_on_destroyed_safekeepers_loses_a_commit` | The same | That failure is one of the set-up |
 
@@ -35,7 +35,7 @@ All were run on 6473b158, or with the fix of C880, at a load of 150 to 210.
 | `kept_literal_is_read_anew` | Autovacuum off for the drivers' part | Unchanged. The open `drivers_now_is_refused_beside_autovacuum` runs it with autovacuum on |
 | The promise check's minute | DuckDB read only `@cut` | `--snapshots` |
 | `crowd_delays_bystanders_that_look_like_it` | Mended, and not in CI | Open with a race, in CI |
-| `answered_begin_hides_an_older_now` (W293) | A copy by watermark with a margin of 50 ms, not in CI | The same load. A transaction whose `BEGIN` was answered must be in `pg_stat_activity`, unless its `now()` is later than the look. No margin, and at least 20 are judged |
+| `answered_begin_hides_an_older_now` (W293) | A copy by watermark with a margin of 50 ms, not in CI | The same load. A transaction whose `BEGIN` was answered must be in `pg_stat_activity`, unless its `now()` is later than the look. No margin, and at least 20 are judged. On a23a7ec4, which has the bug, 296 of 381 were hidden |
 | `pins::long_readers_writers_and_builds…` | 120 s for each step | 120 s for all. It took 25 and 28 |
 | K18's edited OID | Was dropped | The open `role_is_edited_to_a_dropped_ones_oid` |
 | `totals::a_repeated_aggregate_reads_only…` | Any of four counts | Each must be one of those, and the update is repeated until the count is the exact 140 |

@@ -11,8 +11,12 @@ use pgformat::Version;
 #[allow(dead_code)]
 mod layout;
 
+/// More arguments for the compiler, as `make test-checked` gives.
+const FLAGS_VARIABLE: &str = "TIDEMARK_SHIM_CFLAGS";
+
 fn main() {
     println!("cargo::rerun-if-changed=c");
+    println!("cargo::rerun-if-env-changed={FLAGS_VARIABLE}");
     installed::of(Version::default()).unwrap_or_else(|why| panic!("{why}"));
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
     fs::write(out.join("layout.h"), layout::c_header()).expect("cannot write layout.h");
@@ -56,6 +60,7 @@ fn compile(postgres: &Installation, generated: &Path, library: &Path) -> Child {
         // Fortified headers define the very functions that the library replaces.
         .arg("-U_FORTIFY_SOURCE")
         .args(postgres.compiler_flags())
+        .args(env::var(FLAGS_VARIABLE).unwrap_or_default().split_whitespace())
         .arg("-I")
         .arg(generated)
         .args(sources.filter(|path| path.extension().is_some_and(|extension| extension == "c")))

@@ -403,7 +403,7 @@ void confinement_init(void)
      * do everything. Only a query node turns it on, for its own PostgreSQL. See journal/23 and journal/205.
      */
     DefineCustomBoolVariable("tidemark.confined", "Answers only for a query node.", NULL, &is_confined, false,
-                             PGC_POSTMASTER, GUC_NO_SHOW_ALL | GUC_DISALLOW_IN_AUTO_FILE, NULL, NULL, NULL);
+                             PGC_POSTMASTER, GUC_NO_SHOW_ALL | GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_AUTO_FILE, NULL, NULL, NULL);
     if (!is_confined)
         return;
     has_landlock = sandbox_keeps_from_files();

@@ -141,8 +141,11 @@ void gate_note_request(void)
 void gate_log_newest_transaction_id(void)
 {
     FullTransactionId next = ShmemVariableCache->nextXid, newest = next;
-    XLogRecord record = {.xl_tot_len = SizeOfXLogRecord, .xl_rmid = RM_XLOG_ID, .xl_info = XLOG_NOOP};
-    XLogRecData data = {.data = (char *) &record, .len = SizeOfXLogRecord};
+    /* PostgreSQL asserts that a record is more than its header. */
+    char one_zero[] = {(char) XLR_BLOCK_ID_DATA_SHORT, 1, 0};
+    XLogRecord record = {.xl_tot_len = SizeOfXLogRecord + sizeof(one_zero), .xl_rmid = RM_XLOG_ID, .xl_info = XLOG_NOOP};
+    XLogRecData body = {.data = one_zero, .len = sizeof(one_zero)};
+    XLogRecData data = {.next = &body, .data = (char *) &record, .len = SizeOfXLogRecord};
     XLogRecPtr end;
 
     if (next.value <= channel->logged_next_xid + UNLOGGED_XIDS_MAX)
@@ -150,6 +153,7 @@ void gate_log_newest_transaction_id(void)
     FullTransactionIdRetreat(&newest);
     record.xl_xid = XidFromFullTransactionId(newest);
     INIT_CRC32C(record.xl_crc);
+    COMP_CRC32C(record.xl_crc, one_zero, sizeof(one_zero));
     while ((end = XLogInsertRecord(&data, InvalidXLogRecPtr, 0, 0, false)) == InvalidXLogRecPtr)
         ;
     XLogFlush(end);

@@ -21,7 +21,7 @@ static const struct config_enum_entry SCATTERINGS[] = {
 
 /* Nothing here reads them. */
 static char *read_at;
-static int max_wait_ms, fallback_timeout_ms, time_limit_ms, scattering;
+static int max_wait_ms, fallback_timeout_ms, time_limit_ms, scattering = SCATTER_ON;
 static bool keeps_totals, falls_back, ignores_stored;
 
 /* ALTER ROLE and ALTER DATABASE may store any position. A login that would take it is warned, and goes without. */

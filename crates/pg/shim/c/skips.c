@@ -157,7 +157,8 @@ static bool needs_earlier_page(const DecodedBkpBlock *block)
 
 static void extend_to(const DecodedBkpBlock *block)
 {
-    static const PGAlignedBlock zeros;
+    /* 18 asserts that what it writes is aligned for direct I/O. */
+    static const PGAlignedBlock zeros pg_attribute_aligned(4096);
     SMgrRelation file = smgropen(file_of_block(block), InvalidBackendId);
 
     smgrcreate(file, MAIN_FORKNUM, true);

@@ -180,16 +180,17 @@ static void write_id(StringInfo section)
 {
     uint8 digest[PG_SHA256_DIGEST_LENGTH];
     pg_cryptohash_ctx *hash;
-
     /* Between transactions there is none, and the hash wants one. */
-    CurrentResourceOwner = ResourceOwnerCreate(NULL, "tidemark");
+    ResourceOwner own = ResourceOwnerCreate(NULL, "tidemark"), before = CurrentResourceOwner;
+
+    CurrentResourceOwner = own;
     hash = pg_cryptohash_create(PG_SHA256);
     if (pg_cryptohash_init(hash) < 0 || pg_cryptohash_update(hash, (uint8 *) section->data, section->len) < 0 ||
         pg_cryptohash_final(hash, digest, sizeof(digest)) < 0)
         elog(FATAL, "cannot hash a prepared statement");
     pg_cryptohash_free(hash);
-    ResourceOwnerDelete(CurrentResourceOwner);
-    CurrentResourceOwner = NULL;
+    CurrentResourceOwner = before;
+    ResourceOwnerDelete(own);
     memcpy(section->data, digest, DEFINITION_ID_BYTES);
 }
 
