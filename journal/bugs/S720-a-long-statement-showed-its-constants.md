@@ -8,7 +8,8 @@
 
 **Fix.** That function now makes the cut itself, and builds its answer from tokens alone, so no path returns the text. If the cut has opened a string, name or comment, the scanner's error quotes it, and what comes before is scanned. Any other text that fails is `(not shown)`.
 
-Two more places had the mistake. A syntax error's message quotes the text from the fault on, which for an open quote is all the rest: the log now has that without constants. And the row store logged a statement that the node had given up (B777): its `log_min_error_statement` is `panic`.
+Two more places had the mistake. A syntax error's message quotes the text from the fault on, which for an open quote is all the rest: the log now has that without constants. And the row store logged a statement that the node had given up (B777): its sessions now log only what is fatal, with no statement or context.
+The first fix set `log_min_error_statement` there. Independent testing got round it by a role's stored value, and by a function's dynamic SQL in the context.
 
 **Considered.** Scanning the whole text, and cutting afterwards. That runs when a statement ends, also one that has just run out of memory, and a text may have a gigabyte.
 

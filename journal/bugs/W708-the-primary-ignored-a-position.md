@@ -9,10 +9,19 @@
 **Fix.** `prefix.c` defines the others, and reserves it. `read_at` takes only `latest` and `available`, which the present satisfies. `ALTER ROLE` and `ALTER DATABASE` may still store a position for analysts, and a login at the primary is then warned, and shows `latest`.
 `time_limit` can only be stored. `--set` refuses a `tidemark.` name that does not exist, and a test holds that list to `pg_settings`.
 
-The row store of a query node reserves nothing. It applies what was stored at its position, and the node has judged those settings itself.
+The row store of a query node defines only `read_at`, and reserves nothing. It applies what was stored at its position, and the node has judged those settings itself.
 
 **A consequence that was nearly missed.** `tidemark bench` told the analytic endpoint by `SHOW tidemark.read_at`, which a primary now answers. It asks for `tidemark.last_wait`.
 
-**Cost.** None in speed. A role may now store the analysts' settings for itself, but for `time_limit`. As placeholders they took a superuser.
+**What independent testing of the fix found.** Two were made by it, and two were missed.
+
+| | Now |
+|---|---|
+| A cluster that had a misspelt name from `--set` no longer booted, since the primary runs the same check | Only a name that is newly given is refused |
+| A placeholder takes a superuser to store, and a defined setting does not. So a database's owner could send all analysts to the past | Only a superuser may store another `read_at` than `latest` |
+| A function's own `SET tidemark.read_at` was ignored by the row store | It is refused there |
+| A stored position with a slip was ignored by query nodes | Queries are refused, as under any stored setting that bears on answers and cannot be taken |
+
+**Cost.** None in speed. A role may now store the analysts' other settings for itself, but for `time_limit`.
 
 **Tests.** `primary/past_is_ignored_on_the_transaction_endpoint.sh`, and `analytic/own_settings.rs`.

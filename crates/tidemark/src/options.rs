@@ -152,6 +152,7 @@ impl UpOptions {
             return Ok(());
         }
         postmaster::settings::check(&self.set.iter().cloned().collect())?;
+        self.set.iter().try_for_each(|(name, _)| postmaster::settings::check_name(name))?;
         let mut show_port = postgres.server_command("postgres");
         show_port.args(["-C", "port", "-D", "/", "--config-file=/dev/null"]);
         show_port.args(self.set.iter().map(|(name, value)| format!("--{name}={value}")));

@@ -248,11 +248,14 @@ pub fn check(settings: &BTreeMap<String, String>) -> Result<()> {
             "the PostgreSQL setting {name} cannot be changed, because Tidemark's safety rests on it"
         );
     }
-    for name in settings.keys().map(|it| it.to_lowercase()) {
-        let is_known = name.strip_prefix("tidemark.").is_none_or(|it| OWN.contains(&it));
-        anyhow::ensure!(is_known, "Tidemark has no setting {name} that a cluster can be given");
-    }
     stream::check(settings)
+}
+
+/// Only for what is newly given. A configuration may have such a name from an earlier release, and PostgreSQL warns of it.
+pub fn check_name(name: &str) -> Result<()> {
+    let is_known = name.to_lowercase().strip_prefix("tidemark.").is_none_or(|it| OWN.contains(&it));
+    anyhow::ensure!(is_known, "Tidemark has no setting {name} that a cluster can be given");
+    Ok(())
 }
 
 impl Settings {
@@ -302,8 +305,6 @@ impl Settings {
         settings.set(MAX_PREPARED_TRANSACTIONS, 0);
         // It would say, rightly, that it has nowhere to get more log from. Clients get their errors.
         settings.set("log_min_messages", "fatal");
-        // Its log is the node's, which has a statement only without its constants.
-        settings.set("log_min_error_statement", "panic");
         Ok(settings)
     }
 

@@ -56,6 +56,7 @@ static const char *const SELF_DESCRIBING[] = {
     "pg_is_in_",     "pg_postmaster_", "pg_prepared_", "pg_stat_",    "system_user", "txid_",       NULL,
 };
 
+static emit_log_hook_type next_log_hook;
 static bool is_confined, has_landlock;
 static object_access_hook_type next_access_hook;
 static fmgr_hook_type next_call_hook;
@@ -391,6 +392,18 @@ static void on_subtransaction_event(SubXactEvent event, SubTransactionId own pg_
     }
 }
 
+/* This server's log is the node's, which has no constants. That must hold whatever settings a role has stored. */
+static void on_message(ErrorData *message)
+{
+    if (MyProcPort != NULL) {
+        message->output_to_server &= message->elevel >= FATAL;
+        message->hide_stmt = message->hide_ctx = true;
+        message->internalquery = message->output_to_server ? NULL : message->internalquery;
+    }
+    if (next_log_hook)
+        next_log_hook(message);
+}
+
 bool confinement_is_on(void)
 {
     return is_confined;
@@ -414,6 +427,8 @@ void confinement_init(void)
     replace_builtin(F_CURRENT_SETTING_TEXT, passed_setting);
     replace_builtin(F_CURRENT_SETTING_TEXT_BOOL, passed_setting);
     replace_builtin(F_STATEMENT_TIMESTAMP, clients_statement_start);
+    next_log_hook = emit_log_hook;
+    emit_log_hook = on_message;
     next_access_hook = object_access_hook;
     object_access_hook = on_object_access;
     next_analysis_hook = post_parse_analyze_hook;

@@ -114,9 +114,7 @@ void _PG_init(void)
     operator_init();
     confinement_init();
     replay_init();
-    /* A query node has judged its sessions' settings itself. */
-    if (!confinement_is_on())
-        prefix_reserve();
+    prefix_reserve();
     for (const char *name; (name = strsep(&pinned_names, ",")) != NULL;)
         pin(name);
     unpinner_init();

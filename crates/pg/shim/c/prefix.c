@@ -6,6 +6,7 @@
 
 #include <limits.h>
 
+#include "miscadmin.h"
 #include "utils/guc.h"
 
 #define FOR_QUERY_NODES "For the analytic endpoint. "
@@ -24,13 +25,21 @@ static char *read_at;
 static int max_wait_ms, fallback_timeout_ms, time_limit_ms, scattering = SCATTER_ON;
 static bool keeps_totals, falls_back, ignores_stored;
 
-/* ALTER ROLE and ALTER DATABASE may store any position. A login that would take it is warned, and goes without. */
+/* A superuser may store any position for analysts. A login here that would take it is warned, and goes without. */
 static bool check_read_at(char **value, void **extra pg_attribute_unused(), GucSource source)
 {
-    if (source == PGC_S_TEST || pg_strcasecmp(*value, "latest") == 0 || pg_strcasecmp(*value, "available") == 0)
+    /* A query node chooses its row store's position, by the session's settings. No function can ask for another. */
+    if (confinement_is_on() ? source != PGC_S_SESSION : pg_strcasecmp(*value, "latest") == 0)
+        return true;
+    if (source == PGC_S_TEST) {
+        GUC_check_errcode(ERRCODE_INSUFFICIENT_PRIVILEGE);
+        GUC_check_errmsg("only a superuser may store a tidemark.read_at other than latest");
+        return superuser();
+    }
+    if (!confinement_is_on() && pg_strcasecmp(*value, "available") == 0)
         return true;
     GUC_check_errcode(ERRCODE_FEATURE_NOT_SUPPORTED);
-    GUC_check_errmsg("only the analytic endpoint can read at another position, as tidemark.read_at = '%s' asks", *value);
+    GUC_check_errmsg("only a session of the analytic endpoint can read at another position, as tidemark.read_at = '%s' asks", *value);
     GUC_check_errhint("To get old rows back, copy them from there, or use \"tidemark rows-at\".");
     return false;
 }
@@ -50,12 +59,15 @@ static void define_time(const char *name, const char *meaning, int *ms, int defa
 /* After every other setting of ours has been defined. */
 void prefix_reserve(void)
 {
-    /* A replica heeds these two, and so defines them itself. */
-    if (!channel->replica) {
+    /* A replica heeds this and the next, and so defines them itself. */
+    if (!channel->replica)
         DefineCustomStringVariable("tidemark.read_at", FOR_QUERY_NODES "Here a position or a time can only be stored, for a role or a database.",
-                                   NULL, &read_at, "latest", PGC_USERSET, 0, check_read_at, NULL, NULL);
+                                   NULL, &read_at, "latest", PGC_USERSET, confinement_is_on() ? GUC_NO_SHOW_ALL : 0, check_read_at, NULL, NULL);
+    /* A query node has judged its sessions' settings itself. */
+    if (confinement_is_on())
+        return;
+    if (!channel->replica)
         define_time("tidemark.max_wait", FOR_QUERY_NODES "How long a query waits for its position.", &max_wait_ms, 5000, PGC_USERSET, NULL);
-    }
     define_time("tidemark.fallback_timeout", FOR_QUERY_NODES "For how long the row store may answer.", &fallback_timeout_ms, 600 * 1000,
                 PGC_USERSET, NULL);
     define_time("tidemark.time_limit", FOR_QUERY_NODES "A limit on each statement's time that a session cannot lift.", &time_limit_ms, 0,

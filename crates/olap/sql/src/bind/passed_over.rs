@@ -2,6 +2,7 @@
 
 use types::PgType;
 use types::definitions::Routine;
+use types::named::Kind;
 
 use super::Binder;
 use super::domain::FIRST_USER_OID;
@@ -27,9 +28,23 @@ impl Binder<'_> {
             };
             pairs(function).into_iter().filter(is_exact).count()
         };
-        // PostgreSQL's functions of ranges are polymorphic, so a rival wins that a user's cast lets in.
-        let exact = Vec::from_iter(chosen.iter().filter(|it| matches(it) == types.len()));
-        if exact.iter().any(|it| !takes_range(it)) {
+        // PostgreSQL's functions of ranges are polymorphic, though ours are listed by type. So any rival that fits may win.
+        let fits = |(rival, _): &(Function, &Routine)| {
+            let takes = |(ty, to): (&PgType, Option<PgType>)| {
+                to.is_none_or(|to| {
+                    cast::is_implicit(ty, &to)
+                        || !self.is_in_view && self.may_cast_implicitly(ty, &to)
+                })
+            };
+            takes_so_many(rival, types.len()) && pairs(rival).into_iter().all(takes)
+        };
+        let is_builtin = |it: &&Function| !rivals.iter().any(|(rival, _)| std::ptr::eq(*it, rival));
+        let has_range =
+            types.iter().any(|it| matches!(it.kind(), Kind::Range(_) | Kind::Multirange(_)));
+        if has_range && chosen.iter().any(is_builtin) && rivals.iter().any(fits) {
+            return true;
+        }
+        if chosen.iter().any(|it| matches(it) == types.len()) {
             return false;
         }
         // Of the functions that fit, PostgreSQL first keeps those with the most exact matches.
@@ -45,9 +60,7 @@ impl Binder<'_> {
                 takes_users_cast |= is_cast && !cast::is_implicit(ty, to);
                 may_match += usize::from(cast::same_type(ty, to) || ty.has_part(&is_row));
             }
-            let may_win =
-                if takes_users_cast { Some(may_match) >= to_beat } else { exact.is_empty() };
-            !accepts(rival, types) && may_win
+            !accepts(rival, types) && (!takes_users_cast || Some(may_match) >= to_beat)
         };
         rivals.iter().any(|(rival, _)| takes_so_many(rival, types.len()) && may_be_chosen(rival))
     }

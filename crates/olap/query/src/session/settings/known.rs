@@ -155,7 +155,7 @@ pub fn only_tunes(name: &str) -> bool {
 
 /// Of a stored setting that cannot be taken.
 pub(super) fn bears_on_answers(name: &str) -> bool {
-    matches!(known(name), Some((_, _, Kind::Only(_) | Kind::Style | Kind::Zone)))
+    name == READ_AT || matches!(known(name), Some((_, _, Kind::Only(_) | Kind::Style | Kind::Zone)))
 }
 
 pub(super) fn known(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {
