@@ -11,7 +11,7 @@ up --primary-cache "${CACHE:-8MiB}" --set shared_buffers=1MB --set autovacuum=of
 q "$OLTP" -c "CREATE EXTENSION rum; CREATE EXTENSION bloom; CREATE EXTENSION pageinspect" || exit 2
 if [ -n "${VECTOR:-}" ]; then install -m 755 "$VECTOR" "$DIR/vector.so"; sed "/^\\\\echo/d; s|MODULE_PATHNAME|$DIR/vector.so|" "$VECTOR_SQL" | q "$OLTP" || exit 2; fi
 BIN=$BIN DIR=$DIR OLTP=$OLTP timeout 280 "$PY" - <<'PY'
-import hashlib, json, os, struct, subprocess, sys, time, psycopg
+import contextlib, hashlib, json, os, struct, subprocess, sys, time, psycopg
 env, vector, wrong = os.environ, bool(os.environ.get('VECTOR')), 0
 def connect():
     for _ in range(60):
@@ -20,7 +20,9 @@ def connect():
 def fail_over():
     tm = lambda *a: subprocess.run([env['BIN'], *a, '--dir', env['DIR'] + '/c'], capture_output=True, text=True).stdout
     old, = [x for x in json.loads(tm('status', '--json'))['nodes'] if x['state'] == 'leading']
-    for pid in old['pids']: os.kill(pid, 9)
+    os.kill(old['pids'][0], 9)
+    for pid in old['pids'][1:]:  # It dies with its supervisor.
+        with contextlib.suppress(ProcessLookupError): os.kill(pid, 9)
     time.sleep(2); tm('node', 'start', old['name']); return connect()
 def rows(a, b): return f"""SELECT g, g % 5, g % 97, to_tsvector('simple', 'all w' || g % 3 || ' x' || g % 50 || ' y' || g % 1999), ARRAY[g % 4, 10 + g % 300],
     timestamp '2020-01-01' + g * 7919 % 100003 * interval '1 s' FROM generate_series({a}, {b}) g"""
