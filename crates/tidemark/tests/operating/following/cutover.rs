@@ -87,6 +87,20 @@ async fn rights_that_change_while_the_cutover_waits_for_a_reader_come_over() {
     assert_eq!(psql(&it.copy, rights).await, "f|f");
 }
 
+#[tokio::test]
+async fn a_temporary_table_at_the_source_does_not_put_the_cutover_off() {
+    let (it, mut follower) = Move::followed().await;
+    follower.kill().await.unwrap();
+    let monitor = connect(&it.shop).await;
+    let table = "CREATE TEMP TABLE scratch (id serial PRIMARY KEY, note text NOT NULL DEFAULT '' CHECK (note <> 'x'))";
+    let change =
+        beside_the_waiting_cutover(&it, async || monitor.batch_execute(table).await.unwrap()).await;
+    let mut cutover = it.cluster.command(&["cutover", &it.as_mover]);
+    let (output, ()) = tokio::join!(cutover.output(), change);
+    let said = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(said.contains("Writers may now") && !said.contains("compared again"), "{said}");
+}
+
 fn waiters(table: &str) -> String {
     format!("SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = '{table}'::regclass")
 }

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use backon::{ExponentialBuilder, Retryable};
 use base::Lsn;
 use tokio::process::Child;
+use tokio::time::{Instant, timeout};
 
 use super::compare::{self, Verdict};
 use super::progress::{AS_REPLICA, Comparison, Origin, Progress, WHILE_READ_ONLY};
@@ -20,6 +21,8 @@ use crate::{Import, Imported, Name, heirs, indexes, sequences, twin, undumped, v
 
 /// The source's writers are waiting.
 const FAILING_MAX: Duration = Duration::from_secs(30);
+/// The last look is part of what a comparison does, so it gets as long as that took, and this.
+const LOCKED_MIN: Duration = Duration::from_secs(20);
 const STILL_WRITTEN: &str = "the source is still being written; stop its writers first";
 
 /// The transactions that have written and not ended, prepared ones too.
@@ -43,13 +46,6 @@ struct Compared {
     sequences: String,
 }
 
-/// Whether any write to the source's catalogs undoes a comparison. A temporary table is one too, and must not put the cutover off for ever.
-#[derive(PartialEq)]
-enum Catalogs {
-    MustRest,
-    MayChange,
-}
-
 impl Import<'_> {
     /// For when the source's writers have stopped. It applies what is left, unless another command is following.
     pub(crate) async fn cut_over(&self) -> Result<Imported> {
@@ -62,11 +58,11 @@ impl Import<'_> {
             if !progress.is_cut_over {
                 let (_alone, ()) =
                     tokio::try_join!(checker::hold_off(&sides.copy), proofs::upgrade(&sides.copy))?;
-                if !self.compare_and_open(&sides, Catalogs::MustRest).await? {
+                if !self.compare_and_open(&sides).await? {
                     (self.tell)(
                         "The source's catalogs have changed meanwhile, so it is compared again.",
                     );
-                    self.compare_and_open(&sides, Catalogs::MayChange).await?;
+                    ensure!(self.compare_and_open(&sides).await?, STILL_WRITTEN);
                 }
             }
             self.release_source(&sides).await
@@ -75,7 +71,8 @@ impl Import<'_> {
     }
 
     /// Gives whether it has let writers in.
-    async fn compare_and_open(&self, sides: &Sides, catalogs: Catalogs) -> Result<bool> {
+    async fn compare_and_open(&self, sides: &Sides) -> Result<bool> {
+        let began = Instant::now();
         let compared = tokio::select! {
             compared = sides.giving_way(async |it| self.compare(it).await) => compared?,
             ended = self.follow_for(FAILING_MAX, None, &|_| {}) => return Err(match ended {
@@ -83,7 +80,7 @@ impl Import<'_> {
                 Err(error) => sides.naming_lock_holders(error).await,
             }),
         };
-        match self.open(sides, &compared, catalogs).await {
+        match self.open(sides, &compared, LOCKED_MIN + began.elapsed()).await {
             Err(error) => {
                 Err(sides.naming_lock_holders(error).await.context("cannot let writers in"))
             }
@@ -224,21 +221,28 @@ impl Import<'_> {
     /// Changes the roles and lets writers in, in one transaction. Gives whether it has.
     ///
     /// The last look at the source comes when that has its locks, so that nothing is waited for after it. The quickest checks end it.
-    async fn open(&self, sides: &Sides, compared: &Compared, catalogs: Catalogs) -> Result<bool> {
+    async fn open(&self, sides: &Sides, compared: &Compared, look_max: Duration) -> Result<bool> {
         let Sides { slot, copy, database, .. } = sides;
         let Compared { origin, signs, applied, unfollowed, opening, sequences } = compared;
         let begin = format!("{AS_REPLICA} BEGIN; {WHILE_READ_ONLY} {opening}");
         let session = run(copy.psql(&[])?, &begin).await?;
-        self.require_unwritten(sides, origin, unfollowed).await?;
-        let (session, news) = self.change_rights(sides, origin, session).await?;
-        let (signs_now, shape, (), has_changes) = tokio::try_join!(
-            slot.source.execute(SIGNS_OF_CHANGE),
-            slot.shape(),
-            sides.require_no_writers(),
-            sides.has_changes_after(*applied)
-        )?;
+        let look = async {
+            self.require_unwritten(sides, origin, unfollowed).await?;
+            let changed = self.change_rights(sides, origin, session).await?;
+            let seen = tokio::try_join!(
+                slot.source.execute(SIGNS_OF_CHANGE),
+                slot.shape(),
+                sides.require_no_writers(),
+                sides.has_changes_after(*applied)
+            )?;
+            anyhow::Ok((changed, seen))
+        };
+        let ((session, news), (signs_now, shape, (), has_changes)) =
+            timeout(look_max, Box::pin(look)).await.context(
+                "the last look at the source does not end; a transaction there may hold a lock",
+            )??;
         ensure!(!has_changes && origin.shape.holds_in(&shape), STILL_WRITTEN);
-        if catalogs == Catalogs::MustRest && signs_now != *signs {
+        if signs_now != *signs {
             close(run(session, "ROLLBACK;").await?).await;
             return Ok(false);
         }

@@ -18,11 +18,18 @@ use crate::snapshot::Snapshot;
 /// A script whose output changes with any definition, and perhaps without one. Unlike a dump, it locks no user's table.
 ///
 /// `TRUNCATE` and `REFRESH` write rows of `pg_class` and `pg_depend` anew, so their versions tell nothing.
+/// The rows that temporary tables have are left out.
 pub const SIGNS_OF_CHANGE: &str = r"
-    SELECT format('SELECT count(*), sum(hashtext(concat(%s))) FROM %s', CASE relname
+    SELECT format('SELECT count(*), sum(hashtext(concat(%s))) FROM %s WHERE %s', CASE relname
         WHEN 'pg_class' THEN 'ROW(oid, relname, relnamespace, relowner, relacl, reloptions, relrowsecurity, relforcerowsecurity,
                                   relpersistence, relam, relreplident, reloftype)'
-        WHEN 'pg_depend' THEN 'ROW(objid, refobjid, refobjsubid)' WHEN 'pg_roles' THEN 'oid, rolname' ELSE 'xmin' END, oid::regclass)
+        WHEN 'pg_depend' THEN 'ROW(objid, refobjid, refobjsubid)' WHEN 'pg_roles' THEN 'oid, rolname' ELSE 'xmin' END, oid::regclass, (
+        SELECT coalesce(string_agg(attname || $$ NOT IN (
+            WITH schemas AS (SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_(toast_)?temp_')
+            TABLE schemas UNION ALL SELECT oid FROM pg_class WHERE relnamespace IN (TABLE schemas)
+            UNION ALL SELECT oid FROM pg_type WHERE typnamespace IN (TABLE schemas))$$, ' AND ' ORDER BY attnum), 'true')
+        FROM pg_attribute WHERE attrelid = pg_class.oid AND (attname IN ('attrelid', 'adrelid', 'indrelid', 'seqrelid', 'conrelid', 'objid', 'refobjid')
+            OR attname = 'oid' AND relname IN ('pg_class', 'pg_type', 'pg_namespace'))))
     FROM pg_class WHERE relnamespace = 'pg_catalog'::regnamespace AND (relkind = 'r' AND NOT relisshared OR relname = 'pg_roles')
       AND relname !~ '^pg_(statistic(_ext_data)?|largeobject)$' AND has_table_privilege(oid, 'SELECT') ORDER BY oid \gexec";
 
