@@ -8,6 +8,7 @@
 
 **Fix.** If a result has an enum, and the backend has heard of any change of a label since the statement began, the primary runs the query.
 Counting invalidations is not enough by itself: a query node can read a commit before its backend has sent them. That backend holds the type's lock until it has, so a lock that cannot be had at once counts as a change too.
+A label that no longer exists is a refusal too. The first fix let that fail the statement.
 Holding the lock throughout would make a migration wait for a query, which PostgreSQL does not.
 
-**Cost.** Such a statement is computed twice if any enum of its database changes beside it. **Test.** `primary/offload_stores_another_enum_value.sh`.
+**Cost.** Such a statement is computed twice if any enum of its database changes beside it. **Test.** `primary/offload_stores_another_enum_value.sh`, and `offload_fails_on_a_renamed_label.sh`.

@@ -23,4 +23,6 @@ CREATE FUNCTION whole_days(daterange) RETURNS tsrange LANGUAGE sql IMMUTABLE RET
 CREATE CAST (daterange AS tsrange) WITH FUNCTION whole_days AS IMPLICIT;
 SQL
 same 'SELECT count(*) FROM stay WHERE a = b'
+same 'SELECT count(*) FROM stay WHERE a IN (b)'
+same 'SELECT count(*) FROM stay JOIN (SELECT b AS a FROM stay) other USING (a)'
 exit $FAILED

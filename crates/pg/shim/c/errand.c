@@ -10,6 +10,7 @@
 #include "executor/tuptable.h"
 #include "mb/pg_wchar.h"
 #include "storage/latch.h"
+#include "utils/fmgroids.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
@@ -141,6 +142,8 @@ static const char *take_rows(Link *link, TupleDesc columns, int count, Tuplestor
             value->data[value->len = length] = '\0';
             if (is_refusal)
                 return value->data;
+            if (readers[at].fn_oid == F_ENUM_RECV && !SearchSysCacheExists2(ENUMTYPOIDNAME, ObjectIdGetDatum(parameters[at]), CStringGetDatum(value->data)))
+                return "an enum's labels have changed meanwhile";
             outer = MemoryContextSwitchTo(of_row);
             values[at] = ReceiveFunctionCall(&readers[at], value, parameters[at], -1);
             MemoryContextSwitchTo(outer);
