@@ -96,6 +96,10 @@ async fn empty_directory(dir: &ClusterDir, loan: &Loan) -> Result<()> {
 async fn empty_bucket(config: &StoreConfig) -> Result<()> {
     let store = node::bucket::open_unguarded(config)?;
     if !deed::revoke(&*store, config.owner.context("it has no owner")?).await? {
+        // `create` tries the store's conditions while it writes the deed, and may have got no further.
+        if node::bucket::get(&*store, &deed::KEY.into()).await?.is_none() {
+            delete_all(&*store, [CONDITIONS.into()].into()).await?;
+        }
         return Ok(());
     }
     // A listing may be incomplete, and an upload under way.

@@ -81,12 +81,18 @@ impl Fixture {
 
 #[tokio::test]
 async fn objects_are_plain_files_that_keep_their_tags_across_a_restart() {
-    let store = Fixture::start().await;
-    store.put("lake/a b+c.parquet", "rows", PutMode::Overwrite).await.unwrap();
-    assert_eq!(std::fs::read(store.file("lake/a b+c.parquet")).unwrap(), b"rows");
-    let (_, unchanged) = store.get("lake/a b+c.parquet").await.unwrap();
+    let first_run = async {
+        let store = Fixture::start().await;
+        store.put("lake/a b+c.parquet", "rows", PutMode::Overwrite).await.unwrap();
+        assert_eq!(std::fs::read(store.file("lake/a b+c.parquet")).unwrap(), b"rows");
+        let (_, unchanged) = store.get("lake/a b+c.parquet").await.unwrap();
+        (store.dir, unchanged)
+    };
+    // The server ends with its runtime, and lets go of the directory.
+    let run = || tokio::runtime::Runtime::new().unwrap().block_on(first_run);
+    let (dir, unchanged) = tokio::task::spawn_blocking(run).await.unwrap();
 
-    let store = Fixture::start_in(store.dir).await;
+    let store = Fixture::start_in(dir).await;
     store.put("lake/a b+c.parquet", "more", unchanged).await.unwrap();
     store.client.copy(&"lake/a b+c.parquet".into(), &"copy".into()).await.unwrap();
     assert_eq!(store.get("copy").await.unwrap().0, "more");
