@@ -35,6 +35,8 @@ What an untested release from 1.5 on gets in the default warehouse:
 **Can all false dates go?** No. No request names its transaction, so the transaction's start is the only thing that two tables' reads have in common, and only a listed time carries it to the node.
 In `@now` and `@cut` true dates would do, but for a client whose clock is a few milliseconds behind: its first statement would fail. So a steered release's answer still counts from ten minutes earlier, with time travel barred. The metadata file is true.
 
+**Checked.** The 30 mended scripts that use DuckDB 1.5.5, among them those that set clocks, were run once with 2.0.0. 28 passed, and two use a method that its Python package has dropped.
+
 **Cost.** 1.5.6 and 2.0.1 exist, but no package had their extension, so they could not be tested. They must attach `@now`, as must 1.5.0 to 1.5.2, in which a plain read and `AT` cannot be told apart this way.
 CI installs about 1 GB more. The `User-Agent` names DuckDB's release and not its extension's, so a later build of the extension for a listed release is steered too.
 

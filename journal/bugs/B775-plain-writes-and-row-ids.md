@@ -11,6 +11,6 @@ Manifests have no row ids, and the manifest list gives each manifest a range, as
 
 **Cost.** The bucket's row ids now change with each snapshot, where they changed with compaction.
 
-**Left.** In DuckDB 1.5, a transaction still gets `begin-again` if a table's last overflowing value was removed since it began: its rows do not fit the schema that was sent.
+**Left.** The opposite change, in DuckDB 1.5: [B841](B841-an-overflow-that-is-deleted.md).
 
 **Tests.** `lake/duckdb_fails_beside_plain_writes.sh` and `lake/row_ids_repeat.sh`.

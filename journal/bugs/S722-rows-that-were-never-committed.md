@@ -10,6 +10,6 @@
 
 **Cost.** None measured: the mask is shared with the part's own.
 
-**Left.** A table's committed and deleted rows stay in its files until they are compacted, and `ATTACH PARTITION` gives those files to the parent's readers, as a `GRANT` does. `VACUUM FULL` before either removes them.
+**Left.** Rows that were committed, and deleted before their table became a partition: [S840](S840-deleted-rows-of-an-attached-table.md).
 
 **Test.** `lake/role_reads_rows_that_were_never_committed.sh`.
