@@ -21,4 +21,7 @@ There are four places to stop a process, and each is needed:
 | The extension of a file | One call that takes no interrupt, such as `lo_put`. An error is always allowed there |
 | The commit | Many short transactions. Autovacuum commits before each table, and so waits there |
 
-What stays: prunings have no bound but the size of the tables, since a process cannot be told not to prune. And a call that neither takes an interrupt nor extends a file runs to its end.
+Prunings were first left without a bound, on the guess that a process cannot be told not to prune. They log about 2 bytes for each dead row, so one scan of a table with 40 million would take a small reserve.
+But a process judges dead rows by two bounds of its own, and lowering those is always safe outside a vacuum. That is done at the start of each query, and at each interrupt.
+
+What stays: a call that neither takes an interrupt nor extends a file runs to its end.

@@ -14,6 +14,8 @@ A `DROP INDEX CONCURRENTLY` that is cancelled in its second wait leaves an index
 So the rule of [W860](W860-a-scan-without-a-pin-gave-dead-rows.md) covers a replica's B-trees too: after a page of the table has been called all-visible, a transaction's scans look each entry up in the table.
 That rule cannot replace the wait. It runs before the executor asks the map, and only the pin closes that gap without a look at the table for every row of a page that is not all-visible.
 
-**Tests.** `replicas/index_only_scan_shows_dead_rows`, and `replicas/unguarded_index_shows_dead_rows` for the cancelled drop. Both fail on 6473b158.
+At first the vacuums before a transaction's first scan counted as harmless. Independent testing declared a cursor, and fetched only after the drop and the vacuum. On a replica they now count from the transaction's first request, in its parallel workers too.
+
+**Tests.** `replicas/index_only_scan_shows_dead_rows`. For the cancelled drop, `replicas/unguarded_index_shows_dead_rows` and `replicas/late_index_only_scan_shows_dead_rows`.
 
 **Cost.** A cursor that rests on a leaf gets 40001 in more cases, and holds the replay up for the delay first. A transaction's index-only scans of a table read that table once it has been vacuumed. Not measured.

@@ -93,14 +93,17 @@ def those_who_keep_trying() -> None:
 
 
 def reads_go_on() -> None:
-    """Each is the first to come to its part of the table, and so prunes it."""
+    """Each is the first to come to its part of the table, and would log over 100 kB to prune it."""
     before = position()
     part = "count(*) FROM stale WHERE ctid >= '({},0)' AND ctid < '({},0)'".format
     same(one(owner, f"SELECT {part(0, 400)}"), 45200)
     owner.execute(f"DO $$ BEGIN PERFORM {part(400, 800)}; END $$")
     owner.execute("SET parallel_setup_cost = 0; SET min_parallel_table_scan_size = 0")
     same(one(owner, "SELECT count(*) FROM stale"), 200000)
-    assert position() - before > 200 * KB, position() - before
+    assert position() - before < 100 * KB, position() - before
+    # This one has no executor, and prunes until it is interrupted.
+    with owner.cursor().copy("COPY stale TO STDOUT") as rows:
+        same(sum(1 for _ in rows), 200000)
 
 
 def writes_resume() -> None:

@@ -34,6 +34,7 @@ impl Account {
     pub async fn wait_out_debt(&self) {
         let debt = PAID_AT.lock()[self.0].map(|at| at.saturating_duration_since(Instant::now()));
         if let Some(wait) = debt.and_then(|it| it.checked_sub(CREDIT)) {
+            crate::lobby::step_aside();
             tokio::time::sleep(wait).await;
         }
     }

@@ -38,6 +38,10 @@ static REFUSED: LazyLock<IntCounter> = LazyLock::new(|| {
         .expect("the name is unique")
 });
 
+tokio::task_local! {
+    static SERVED: Visitor;
+}
+
 pub struct Lobby {
     waiting: IntGauge,
     places: Mutex<Places>,
@@ -111,11 +115,6 @@ impl Visitor {
         self.0.leave(true);
     }
 
-    /// For one that is about to be kept waiting on purpose. It stays in the lobby, and its turn goes to the next.
-    pub fn step_aside(&self) {
-        self.0.lobby.change(|places, now| places.step_aside(self.0.number, now));
-    }
-
     pub fn refuse(&self, why: impl Display) {
         REFUSED.inc();
         complain(format_args!("refused a connection from {}: {why}", self.address()));
@@ -177,9 +176,15 @@ async fn serve_with<F: Future<Output = ()> + Send + 'static>(
         let work = Box::pin(handle(stream, visitor.clone()));
         tokio::spawn(async move {
             visitor.until_its_turn().await;
-            visitor.unless_thrown_out(work).await
+            SERVED.scope(visitor.clone(), visitor.unless_thrown_out(work)).await
         });
     }
+}
+
+/// For a task of [`serve`] whose connection is kept waiting on purpose. That stays in the lobby, and its turn goes to the next.
+pub fn step_aside() {
+    let _ =
+        SERVED.try_with(|it| it.0.lobby.change(|places, now| places.step_aside(it.0.number, now)));
 }
 
 fn complain(complaint: impl Display) {

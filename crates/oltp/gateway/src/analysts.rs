@@ -26,6 +26,8 @@ use crate::login::read_opening;
 use crate::protocol::{self, HEADER_BYTES, Header, Packet, STARTUP_BYTES_MAX, fatal, violation};
 
 const LOGIN_WITHIN: Duration = Duration::from_secs(60);
+/// A node that takes longer to ask for the password makes that role wait out its wrong guesses.
+const QUESTION_WITHIN: Duration = Duration::from_millis(250);
 const CANCEL_WITHIN: Duration = Duration::from_secs(2);
 /// A node that has answered no roll call for this long loses its sessions.
 const ABSENCE_MAX: Duration = Duration::from_secs(10);
@@ -205,7 +207,11 @@ impl Analysts {
     async fn greet(&self, address: &str, packet: &Packet) -> io::Result<(Stream, Vec<u8>)> {
         let mut node = self.dialer.dial(address).await?;
         pass(&packet.encode(), &mut node).await?;
-        let reply = read_message(&mut node).await?;
+        let reply = match self.role {
+            // It first has the gateway prove itself.
+            Role::ReadReplica => read_message(&mut node).await?,
+            _ => read_question(&mut node).await?,
+        };
         Ok((node, reply))
     }
 
@@ -234,7 +240,7 @@ impl Session {
         loop {
             if let Some(proof) = dialer.answer_replica(&message) {
                 pass(&proof, &mut self.node).await?;
-                message = read_message(&mut self.node).await?;
+                message = read_question(&mut self.node).await?;
             }
             if matches!(message[..], [b'R', _, _, _, _, _, _, _, SASL, ..])
                 && !self.client.is_encrypted()
@@ -253,6 +259,15 @@ impl Session {
             message = read_message(&mut self.node).await?;
         }
     }
+}
+
+async fn read_question(node: &mut Stream) -> io::Result<Vec<u8>> {
+    let mut reading = std::pin::pin!(read_message(node));
+    if let Ok(question) = timeout(QUESTION_WITHIN, &mut reading).await {
+        return question;
+    }
+    lobby::step_aside();
+    reading.await
 }
 
 async fn read_message(from: &mut Stream) -> io::Result<Vec<u8>> {

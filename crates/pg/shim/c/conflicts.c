@@ -36,8 +36,8 @@ static struct {
     /* The newest xmin of the snapshots that have had their time. */
     _Atomic TransactionId overdue_xmin;
     PGPROC *_Atomic replayer;
-    /* The replay has waited out its delay for all backends to close their files, as it does to make or drop a database. */
-    _Atomic bool is_barrier_overdue;
+    /* The end of the last record that has waited out its delay: for a pin, or for all backends to close their files, as to drop a database. */
+    _Atomic uint64 pin_overdue_at, barrier_overdue_at;
 } *shared;
 
 static TimestampTz level_at;
@@ -151,14 +151,15 @@ void conflicts_finish(XLogReaderState *reader)
 
 bool conflicts_barrier_awaits_me(void)
 {
-    return channel->replica && ProcSignalBarrierPending && shared->is_barrier_overdue;
+    return channel->replica && ProcSignalBarrierPending && shared->barrier_overdue_at > channel->replayed;
 }
 
-/* Whether the replay has asked this backend to make way. */
+/* Whether the replay has asked this backend to make way. For a pin 18 marks nobody, and the pending interrupt may be any other. */
 bool conflicts_blame_me(void)
 {
     return channel->replica && InterruptPending && MyProc != NULL &&
-           (MyProc->recoveryConflictPending || HoldingBufferPinThatDelaysRecovery() || conflicts_barrier_awaits_me());
+           (MyProc->recoveryConflictPending || conflicts_barrier_awaits_me() ||
+            (shared->pin_overdue_at > channel->replayed && HoldingBufferPinThatDelaysRecovery()));
 }
 
 /* A backend that waits for its client, other than between requests, heeds nothing but its own end. It would stop the replay for ever. */
@@ -214,20 +215,24 @@ static void bound_wait(Backends backends, uint64 now_ms)
 {
     static XLogRecPtr stuck_at;
     static uint64 stuck_since_ms, excused_at_ms;
+    const XLogRecPtr under_way = replay_under_way();
     PGPROC *const replayer = shared->replayer;
     /* A wait for a pin is many sleeps. */
     const uint32 event = replayer == NULL ? 0 : GetStartupBufferPinWaitBufId() >= 0 ? WAIT_EVENT_BUFFER_PIN : ((volatile PGPROC *) replayer)->wait_event_info;
     bool is_within_delay;
 
-    if (channel->replayed != stuck_at || replay_under_way() <= stuck_at) {
+    if (channel->replayed != stuck_at || under_way <= stuck_at) {
         stuck_at = channel->replayed;
         stuck_since_ms = excused_at_ms = now_ms;
     }
     is_within_delay = max_standby_streaming_delay < 0 || now_ms - stuck_since_ms <= (uint64) max_standby_streaming_delay;
-    shared->is_barrier_overdue = event == WAIT_EVENT_PROC_SIGNAL_BARRIER && (!is_within_delay || now_ms - stuck_since_ms > UNHEEDED_MS_MAX / 4);
-    /* PostgreSQL cancels the holders of a pin only once. Woken, it cancels those that have come since. */
-    if (event == WAIT_EVENT_BUFFER_PIN && !is_within_delay)
+    if (event == WAIT_EVENT_PROC_SIGNAL_BARRIER && (!is_within_delay || now_ms - stuck_since_ms > UNHEEDED_MS_MAX / 4))
+        shared->barrier_overdue_at = under_way;
+    if (event == WAIT_EVENT_BUFFER_PIN && !is_within_delay) {
+        shared->pin_overdue_at = under_way;
+        /* PostgreSQL cancels the holders of a pin only once. Woken, it cancels those that have come since. */
         SetLatch(&replayer->procLatch);
+    }
     if (is_for_a_page(event, backends) || (!backends.is_anyone_cancelled && (event == 0 || (is_for_a_query(event) && is_within_delay))))
         excused_at_ms = now_ms;
     if (now_ms - excused_at_ms > UNHEEDED_MS_MAX)

@@ -36,9 +36,6 @@
 #define COMMIT_POLL_US 250
 #define REST_POLL_US 2000
 
-/* PostgreSQL's bound on processes. Only the entries in use take memory. */
-#define PROCESSES_MAX (1 << 18)
-
 static struct {
     _Atomic uint64 small_commits;
     _Alignas(64) _Atomic bool is_crowded;

@@ -224,6 +224,7 @@ void freshness_note_input(const char *bytes, size_t length)
     has_rights = is_lease_held();
     state = is_one_whole && is_blind(bytes, length) ? FRESH : UNTRIED;
     wait_if_needed(read_at, NULL);
+    indexonly_note_request();
     heed_catalogs();
 }
 

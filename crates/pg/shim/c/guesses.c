@@ -29,6 +29,7 @@ void guesses_wait_out_debt(void)
     const TimestampTz until = *own_account() - CREDIT_US;
 
     while (GetCurrentTimestamp() < until && until - GetCurrentTimestamp() < DEBT_US_MAX) {
+        lobby_step_aside();
         CHECK_FOR_INTERRUPTS();
         pg_usleep(COST_US / 10);
     }

@@ -357,7 +357,7 @@ static bool commits_prepared(Node *statement)
 }
 
 /* Unlike any other abort, a prepared transaction's is not the same as its loss. */
-static bool ends_prepared(Node *statement)
+bool ends_prepared(Node *statement)
 {
     return commits_prepared(statement) ||
            (IsA(statement, TransactionStmt) && ((TransactionStmt *) statement)->kind == TRANS_STMT_ROLLBACK_PREPARED);

@@ -14,6 +14,7 @@
 #include "access/spgist.h"
 #include "access/tableam.h"
 #include "access/visibilitymap.h"
+#include "access/xact.h"
 #include "common/hashfn.h"
 #include "storage/proc.h"
 #include "utils/fmgroids.h"
@@ -26,6 +27,8 @@
 static struct {
     _Atomic uint64 count;
     _Atomic uint64 last_of[FILE_SLOTS];
+    /* On a replica, the count before each backend's transaction began. Its parallel workers go by it too. */
+    _Atomic uint64 count_before[PROCESSES_MAX];
 } *vacuums;
 
 static _Atomic uint64 *last_vacuum_of(Oid file)
@@ -46,12 +49,21 @@ void indexonly_note_record(XLogReaderState *reader)
         note_vacuum(file_of_block(XLogRecGetBlock(reader, 0)).relNode);
 }
 
-/* No scan outlasts its transaction. */
-static uint64 vacuums_before_first_scan(void)
+/* Before it looks at the catalogs. An index that they then list has been through every vacuum so far. */
+void indexonly_note_request(void)
+{
+    if (!IsTransactionOrTransactionBlock())
+        vacuums->count_before[number_of_process(MyProc)] = vacuums->count;
+}
+
+/* No scan outlasts its transaction. On the primary no index is given up while a transaction uses it, so its first scan is early enough. */
+static uint64 harmless_vacuums(void)
 {
     static LocalTransactionId transaction;
     static uint64 count;
 
+    if (channel->replica)
+        return vacuums->count_before[number_of_process(MyProc->lockGroupLeader ?: MyProc)];
     if (transaction != local_transaction_of(MyProc)) {
         transaction = local_transaction_of(MyProc);
         count = vacuums->count;
@@ -78,7 +90,7 @@ static bool next_believable(IndexScanDesc scan, ScanDirection direction, amgettu
     if (!scan->xs_want_itup || !IsMVCCSnapshot(scan->xs_snapshot))
         return next(scan, direction);
     last_vacuum = last_vacuum_of((channel->replica ? scan->heapRelation : scan->indexRelation)->rd_node.relNode);
-    harmless = vacuums_before_first_scan();
+    harmless = harmless_vacuums();
     while (next(scan, direction)) {
         ItemPointerData row = scan->xs_heaptid;
         bool is_dead = false;

@@ -35,6 +35,7 @@
 typedef struct {
     /* Cleared by the visitor when it is admitted, or by the postmaster. */
     _Atomic bool is_taken;
+    _Atomic bool has_stepped_aside;
     pid_t visitor;
     TimestampTz since;
 } Place;
@@ -80,11 +81,19 @@ static void note_admission(void)
     }
 }
 
+/* For one that is kept waiting on purpose. Its turn goes to the next. */
+void lobby_step_aside(void)
+{
+    if (own_place != NULL && own_place->since == own_since)
+        own_place->has_stepped_aside = true;
+}
+
 void lobby_admit(void)
 {
     /* If it has just been thrown out, the place may be another's. */
     if (own_place != NULL && own_place->since == own_since) {
-        note_admission();
+        if (!own_place->has_stepped_aside)
+            note_admission();
         own_place->is_taken = false;
     }
     own_place = NULL;
@@ -138,7 +147,7 @@ static Place *make_room(void)
             continue;
         }
         taken++;
-        counted += place->since >= counted_from;
+        counted += place->since >= counted_from && !place->has_stepped_aside;
         if (TimestampDifferenceExceeds(place->since, now, is_spared(place) ? SPARED_MS : STAY_MS_MIN) && (oldest == NULL || place->since < oldest->since))
             oldest = place;
     }
@@ -202,6 +211,7 @@ pid_t fork(void)
     if (place == NULL)
         return REAL(fork)();
     place->since = own_since = GetCurrentTimestamp();
+    place->has_stepped_aside = false;
     place->is_taken = true;
     child = REAL(fork)();
     if (child == 0)

@@ -42,6 +42,7 @@ void conflicts_watch(void);
 
 /* indexonly.c */
 void indexonly_init(void);
+void indexonly_note_request(void);
 void indexonly_note_record(XLogReaderState *reader);
 
 /* feedback.c */

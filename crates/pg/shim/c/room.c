@@ -3,7 +3,7 @@
  * go on only while the safekeepers can take all of it.
  *
  * When there is no room, only these may go on logging:
- * - a read, for the pages that it prunes;
+ * - a read, for the few pages that it prunes before it is told not to;
  * - a statement that cannot be undone, until it is complete;
  * - whatever is no transaction's work: an abort, a checkpoint, a session's end, the shim's own records.
  *
@@ -23,6 +23,8 @@
 #include "tcop/tcopprot.h"
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
+#include "utils/rel.h"
+#include "utils/snapmgr.h"
 #include "utils/wait_event.h"
 
 /* So that a transaction that has written before can still read a little, and commit once there is room. */
@@ -32,6 +34,11 @@
 #define PRUNING_RECORD_BYTES_MAX 2048
 
 #define POLL_US 10000
+
+/* By these two bounds a process judges which dead rows nobody needs. No header declares them. */
+struct GlobalVisState {
+    FullTransactionId definitely_needed, maybe_needed;
+};
 
 /* As of the last time that this process was let go on, or its transaction began. */
 static WalUsage mark;
@@ -82,6 +89,23 @@ static bool has_only_read(void)
            pgWalUsage.wal_bytes - mark.wal_bytes <= (uint64) (pgWalUsage.wal_records - mark.wal_records) * PRUNING_RECORD_BYTES_MAX;
 }
 
+/* Has this process take all dead rows of users' tables for needed, until its next new snapshot. A vacuum relies on those bounds. */
+static void stop_pruning(void)
+{
+    FormData_pg_class class = {.relkind = RELKIND_RELATION, .relpersistence = RELPERSISTENCE_PERMANENT};
+    RelationData any_table = {.rd_id = FirstNormalObjectId, .rd_rel = &class};
+    TransactionId oldest;
+    FullTransactionId next;
+    GlobalVisState *bounds;
+
+    if (!channel->no_room || !IsTransactionState() || !is_in_query())
+        return;
+    oldest = ShmemVariableCache->oldestXid;
+    next = ReadNextFullTransactionId();
+    bounds = GlobalVisTestFor(&any_table);
+    bounds->definitely_needed = bounds->maybe_needed = FullTransactionIdFromU64(next.value - (uint32) (XidFromFullTransactionId(next) - oldest));
+}
+
 static bool may_log(void)
 {
     return !channel->no_room || !IsTransactionState() || proc_exit_inprogress || lasting != NULL || is_lasting_uncommitted || has_only_read();
@@ -125,6 +149,7 @@ static bool may_be_between_requests(void)
 /* Where PostgreSQL processes interrupts. */
 void room_check_interrupted(void)
 {
+    stop_pruning();
     if (!must_stop())
         return;
     if (would_sit_out())
@@ -163,6 +188,7 @@ static void on_executor_start(QueryDesc *query, int flags)
 
     if (may_write)
         admit_writer();
+    stop_pruning();
     is_explaining = flags & EXEC_FLAG_EXPLAIN_ONLY;
     (next_start_hook ? next_start_hook : standard_ExecutorStart)(query, flags);
     is_explaining = false;
@@ -223,11 +249,12 @@ static bool detaches_concurrently(const AlterTableStmt *statement)
     return first->subtype == AT_DetachPartition && ((PartitionCmd *) first->def)->concurrent;
 }
 
-/* Whether an error would leave it half done. Each logs little. */
-static bool cannot_be_undone(const Node *statement)
+/* Whether an error would leave it half done, or done. Each logs little. */
+static bool cannot_be_undone(Node *statement)
 {
     return IsA(statement, DropdbStmt) || IsA(statement, CreatedbStmt) || (IsA(statement, DropStmt) && ((DropStmt *) statement)->concurrent) ||
-           (IsA(statement, AlterTableStmt) && detaches_concurrently((AlterTableStmt *) statement));
+           (IsA(statement, AlterTableStmt) && detaches_concurrently((AlterTableStmt *) statement)) ||
+           ends_prepared(statement);
 }
 
 /* Ending a prepared transaction takes one record, and frees its locks. */
@@ -253,9 +280,12 @@ void room_note_utility_end(Node *statement)
 /* Autovacuum commits before each table. A VACUUM or a procedure may end each of its transactions before it is interrupted. */
 static void check_commit(void)
 {
+    /* What a client's finished statement has logged with no transaction id is done, and an error would say that it is not. */
+    const bool may_log_more = pgWalUsage.wal_bytes != mark.wal_bytes && (ActivePortal != NULL || MyProcPort == NULL);
+
     if (would_sit_out())
         sit_out();
-    else if ((has_written() || pgWalUsage.wal_bytes != mark.wal_bytes) && !may_log())
+    else if ((has_written() || may_log_more) && !may_log())
         refuse();
 }
 

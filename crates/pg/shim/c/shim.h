@@ -78,6 +78,9 @@ static inline uint32 wait_class_of(uint32 event)
     return event & 0xFF000000;
 }
 
+/* PostgreSQL's bound on processes. In an array from map_zeros, only the entries in use take memory. */
+#define PROCESSES_MAX (1 << 18)
+
 #define NS_PER_SECOND UINT64CONST(1000000000)
 
 static inline uint64 now_ns(clockid_t clock)
@@ -365,6 +368,7 @@ void recover_free_space(void);
 /* hooks.c */
 struct FunctionCallInfoBaseData;
 void hooks_init(void);
+bool ends_prepared(struct Node *statement);
 void make_writable(void *entry);
 void replace_builtin(Oid function, Datum (*replacement)(struct FunctionCallInfoBaseData *));
 void operator_init(void);
@@ -451,6 +455,7 @@ void admit_init(void);
 
 /* lobby.c */
 void lobby_init(void);
+void lobby_step_aside(void);
 void lobby_admit(void);
 struct epoll_event;
 int lobby_screen(struct epoll_event *events, int count);

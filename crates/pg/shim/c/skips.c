@@ -84,7 +84,7 @@ bool skips_include(PageKey first, uint32 count)
 bool skips_await(PageKey key)
 {
     while (skips_include(key, 1)) {
-        if (conflicts_blame_me() || ProcDiePending)
+        if (conflicts_blame_me() || HoldingBufferPinThatDelaysRecovery() || ProcDiePending)
             return false;
         exit_if_fenced();
         pg_usleep(WAIT_US);

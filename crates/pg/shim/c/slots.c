@@ -6,6 +6,7 @@
 #include "access/xlog.h"
 #include "access/xloginsert.h"
 #include "catalog/pg_control.h"
+#include "executor/instrument.h"
 #include "storage/fd.h"
 #include "utils/fmgroids.h"
 #include "utils/fmgrprotos.h"
@@ -48,13 +49,18 @@ static uint32 lead_of(XLogRecPtr streamed_through, XLogRecPtr confirmed)
     return lead < PG_UINT32_MAX ? lead + 1 : 0;
 }
 
-/* An idle cluster stays idle: these records do not count as something that has happened. */
+/* An idle cluster stays idle: these records do not count as something that has happened. Nor as the statement's, which room.c would refuse. */
 static XLogRecPtr log_record(const char *bytes, size_t length)
 {
+    const WalUsage statements = pgWalUsage;
+    XLogRecPtr end;
+
     XLogBeginInsert();
     XLogRegisterData(unconstify(char *, bytes), length);
     XLogSetRecordFlags(XLOG_MARK_UNIMPORTANT);
-    return XLogInsert(RM_XLOG_ID, XLOG_NOOP);
+    end = XLogInsert(RM_XLOG_ID, XLOG_NOOP);
+    pgWalUsage = statements;
+    return end;
 }
 
 /* A slot that has not moved since it was made has none. The inventory, and not the disk, says whether there is one. */

@@ -104,7 +104,7 @@ impl Server {
             return self.s3.call(request).await;
         }
         let fate = self.faults.borrow().draw();
-        request.extensions().get::<Visitor>().inspect(|visitor| visitor.step_aside());
+        node::lobby::step_aside();
         self.hold(fate.delay_before).await;
         let response = if fate.failure == Some(Failure::Before) {
             // Unread bytes would reset the connection, and the client would not see the error.
