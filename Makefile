@@ -45,6 +45,7 @@ test-scripts: program script-dependencies
 	@TIDEMARK_SCRIPTS="$(SCRIPTS)" scripts/test --test scripts
 
 # The scripts that upgrade an earlier release. Those releases are built from the history, as far as this clone has it.
+# The builds and the scripts get sessions of their own, for the reason in scripts/time-test.
 .PHONY: test-earlier earlier-programs
 EARLIER = $(shell scripts/build-earlier --list)
 test-earlier: earlier-programs program script-dependencies
@@ -52,7 +53,7 @@ test-earlier: earlier-programs program script-dependencies
 		@echo "LEFT OUT: this clone lacks the history.")
 
 earlier-programs: test-programs
-	nice -n 19 scripts/build-earlier $(EARLIER)
+	setsid --wait scripts/build-earlier $(EARLIER)
 
 .PHONY: test-docs
 test-docs: test-programs

@@ -27,7 +27,8 @@ No build is repeated: the test stage's `cargo` calls have the features and varia
 ## Earlier releases
 
 `scripts/build-earlier` unpacks a commit, and lends it the dependencies that the tests' build has compiled, by hard links. Only `regex` and what builds with it were compiled again.
-The stage `upgrades` does so for 6473b158 and 2422e60 at the lowest priority, and then runs their scripts, two at a time, beside the queue. A clone without that history leaves them out, and says so.
+The stage `upgrades` does so for 6473b158 and 2422e60 in a session of its own, and then runs their scripts, two at a time, beside the queue. A clone without that history leaves them out, and says so.
+At first it built at the lowest priority, where it shared the linters' part of the cores. On a busy machine that would have made it the last stage to end.
 
 | Option | CPU-minutes for each release | Outcome |
 |---|--:|---|

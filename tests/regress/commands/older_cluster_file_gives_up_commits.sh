@@ -11,6 +11,6 @@ for old in safekeeper-2 safekeeper-3; do tm safekeepers replace $old >/dev/null 
 q "$OLTP" -c "CREATE TABLE t (n int)" && tm checkpoint >/dev/null 2>&1 && tm node stop safekeeper-1 2>/dev/null || exit 2
 q "$OLTP" -c "INSERT INTO t VALUES (1)" && tm down --now 2>/dev/null || exit 2
 cp "$DIR/kept.toml" "$DIR/c/cluster.toml"; echo "Intact:" $(cd "$DIR/c/nodes"; ls -d safekeeper-*)
-if ! tm up --detach >/dev/null 2>"$DIR/err"; then tail -n 1 "$DIR/err"; is_refused_with "safekeeper" tm restore && exit 0; up; fi
+if ! tm up --detach >/dev/null 2>"$DIR/err"; then tail -n 1 "$DIR/err"; tm restore || exit 2; up; fi
 rows=$(q "$OLTP" -c "SELECT count(*) FROM t"); [ "$rows" = 1 ] || bad "$rows of 1 acknowledged rows are there"
 exit $FAILED

@@ -14,7 +14,7 @@ done
 sleep 3; tm down 2>/dev/null; up; tm verify >/dev/null 2>&1 || exit 2
 tm down 2>/dev/null; rm -r "$DIR/c/bucket"; cp -a "$DIR/backup" "$DIR/c/bucket"
 tm restore --dry-run 2>&1 | tail -n 1
-is_refused_with "bucket" tm up --detach && exit 0
+up
 timeout 30 "$BIN" checkpoint --dir "$DIR/c" >/dev/null 2>&1 && exit 0
 got=$(timeout 90 "$BIN" verify --dir "$DIR/c" 2>/dev/null) && { problems; bad "the bucket has 1 row of 6, and cannot be brought up to date, but verify exits 0: $got"; }
 exit $FAILED

@@ -19,6 +19,11 @@ def statements_of(sql: str) -> list[str]:
     return [it for part in parts for it in ([part] if part.startswith("\\") else (f"{it};" for it in split(part, with_parser=False)))]
 
 
+def failure_of(statement: str) -> str:
+    """A commit that fails ends its transaction."""
+    return f"{FAILURE} ROLLBACK;" if statement.upper().startswith("COMMIT") else FAILURE
+
+
 def answers(url: str, statements: list[str]) -> list[str]:
     psql = ["psql", "-XqA", "-P", "footer=off", "-P", "null=NULL", "-v", "VERBOSITY=sqlstate", url]
     script = "".join(f"{it}\n\\echo {END}\n" for it in statements)
@@ -29,6 +34,6 @@ def answers(url: str, statements: list[str]) -> list[str]:
 oltp, olap, sql = sys.argv[1:]
 statements = statements_of(sql)
 got = answers(olap, statements)
-right = answers(oltp, [FAILURE if answer == REFUSAL else it for it, answer in zip(statements, got, strict=True)])
+right = answers(oltp, [failure_of(it) if answer == REFUSAL else it for it, answer in zip(statements, got, strict=True)])
 wrong = [f"    {it} gives {ours!r}, and not {due!r}" for it, ours, due in zip(statements, got, right, strict=True) if ours != due]
 sys.exit("\n".join(wrong) or None)

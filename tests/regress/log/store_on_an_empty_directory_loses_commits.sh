@@ -17,7 +17,7 @@ q "$OLTP" -c "CREATE TABLE t (id int PRIMARY KEY, v text); CREATE TABLE later (L
 
 [ "${CASE:=store}" = all ] && tm down --now >/dev/null 2>&1 || node stop store-1
 mv "$BUCKET" "$DIR/volume" && mkdir "$BUCKET" || exit 2
-if [ $CASE = all ]; then is_refused_with "bucket|store" timeout 60 "$BIN" up --detach --dir "$DIR/c" && exit 0
+if [ $CASE = all ]; then is_refused_with "the bucket holds no database" timeout 60 "$BIN" up --detach --dir "$DIR/c" && exit 0
 else [ -n "${CONTROL:-}" ] || node start store-1 || echo "the store does not start on the empty directory"; fi
 fill t 1001 200000 || exit 2
 for _ in $(seq 25); do sleep 1; [ -n "$(find "$BUCKET" -path '*pages/0/*' -type f | head -1)" ] && break; done; sleep 4

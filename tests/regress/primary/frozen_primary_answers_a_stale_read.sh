@@ -71,16 +71,21 @@ sleep 2; [ "$(leader)" = primary-1 ] && q "$OLTP" -c "CREATE TABLE t AS SELECT '
 ROOTS=$(for name in $MACHINE; do st "' '.join(map(str, n['$name']['pids']))"; done)
 OLD=$(st "n['primary-1']['url']"); [ $CASE = gateway ] && OLD=$OLTP
 DIR=$DIR ROOTS=$ROOTS OLD=$OLD NEW=$(st "n['primary-2']['url']") timeout 100 "$PY" - <<'PY'
-import os, select, signal, struct, sys, time, psycopg
+import contextlib, glob, os, select, signal, struct, sys, time, psycopg
 env = os.environ
 readers = [psycopg.connect(env['OLD'], autocommit=True, prepare_threshold=None) for _ in range(8)]
 for c in readers: assert c.execute("SELECT v FROM t").fetchone() == ('old',)
+def read(path):  # A thread or a passing backend may have ended.
+    try: return open(path).read()
+    except (FileNotFoundError, ProcessLookupError): return ""
 def family(pid):
-    children = [int(c) for task in os.listdir(f"/proc/{pid}/task") for c in open(f"/proc/{pid}/task/{task}/children").read().split()]
+    children = [int(c) for path in glob.glob(f"/proc/{pid}/task/*/children") for c in read(path).split()]
     return {pid}.union(*map(family, children))
 machine = sorted(set().union(*(family(int(p)) for p in env['ROOTS'].split())))   # The supervisor goes on first.
-assert all('still.so' in open(f"/proc/{p}/maps").read() for p in machine), "a process lacks the library"
-for p in machine: os.kill(p, signal.SIGSTOP)
+maps = [it for p in machine if (it := read(f"/proc/{p}/maps"))]
+assert maps and all('still.so' in it for it in maps), "a process lacks the library"
+for p in machine:
+    with contextlib.suppress(ProcessLookupError): os.kill(p, signal.SIGSTOP)
 paused = time.monotonic_ns()
 try:
     while True:

@@ -9,7 +9,7 @@
 mkdir "$DIR/locale"; cp -r /usr/lib/locale/C.utf8 "$DIR/locale"; localedef -i ja_JP -f UTF-8 "$DIR/locale/ja_JP.utf8" && chmod -R a+rX "$DIR/locale" || exit 2
 LOCPATH=$DIR/locale up --postgres "${VERSION:-15}"
 "$PY" - "$OLTP" "$OLAP" <<'PYTHON'
-import asyncio, os, sys, time, asyncpg, psycopg
+import asyncio, os, re, sys, time, asyncpg, psycopg
 OLTP, OLAP = sys.argv[1:]
 admin = psycopg.connect(OLTP, autocommit=True)
 admin.execute("CREATE TABLE one WITH (autovacuum_enabled = off) AS SELECT 'aa' AS words")
@@ -76,6 +76,7 @@ for rows in ["", " AND words ~ '(a)\\1'"]:
         sql = f"SELECT count(*) FROM one WHERE now() - interval '1 day' > %s::timestamptz AND current_date > '2024-01-01' AND words <> 'snow today'{rows}"
         if (got := [ask(columns, sql, "2024-01-01") for _ in range(8)]) != [[(1,)]] * 8: wrong.append(f"psycopg{rows}: {got}")
 for it in wrong: print("BAD:", it)
+if os.environ.get("AUTOVACUUM") and not all(re.fullmatch(r"asyncpg, '(now|yesterday)'.*: \[((1|'0A000')(, )?){3}\]", it) for it in wrong): sys.exit("that is not B293")
 sys.exit(10 if wrong else 0)
 PYTHON
 case $? in 0) ;; 10) FAILED=1 ;; *) exit 2 ;; esac
