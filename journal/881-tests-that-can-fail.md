@@ -46,6 +46,12 @@ All were run on 6473b158, or with the fix of C880, at a load of 150 to 210.
 | `extensions_indexes_outlive_eviction_and_failover`, `frozen_primary_answers_a_stale_read` | Could not be set up if a process had ended before its signal. The first did so once in four runs | Pass over such a process. Their faults and checks are the same |
 | New | | Chaos plan 18, which is plan 11 on PostgreSQL 18, and `running_cluster_of_the_last_release_is_upgraded` |
 
+## The promise check's minute failed in the first whole run
+
+It ended as incomplete, with no promise broken: it had struck no node. Its first recovery took 69 s, of which 64 passed between two of the check's own steps.
+The check finds each node's processes by reading all of `/proc`, once for each node, and the machine had thousands. In the queue it now has a namespace of processes, as the scripts have.
+Its seed, faults and limits are the same. Its recoveries then took at most 2.3 s at a load of 120, and six episodes fitted in the minute. **The first guess, that the cluster recovered slowly, was wrong.** This change was not checked independently.
+
 ## Not done
 
 - CI still allows `status` 10 s for the promised 2, and leaves out `lost_zone_with_its_app_servers`. Both need a machine that is not starved.

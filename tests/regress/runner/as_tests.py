@@ -16,6 +16,8 @@ from running import Test, lack, lack_of_root, run, tests_of
 RESULTS = REPOSITORY / "target/test-results"
 PROGRAM = Path(os.environ.get("TIDEMARK_PROGRAM") or REPOSITORY / "target/release/tidemark")
 CHECK = REPOSITORY / "tests/promises/check"
+# The check finds its nodes by reading all of /proc. Beside other clusters that would take its whole minute.
+OWN_PROCESSES = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "bash", "-c", '"$@"; exit $?', "-"]
 A_MINUTE = ["--seed", "470001", "--minutes", "1", "--rate", "300", "--snapshots", "--only", "kill", "pause", "isolate", "handover"]
 PROMISES = {
     "promises/judge_catches_each_corruption": ["--self-test"],
@@ -44,7 +46,7 @@ def main(arguments: list[str]) -> int:
         return 0
     (name,) = (it for it in arguments if not it.startswith("--"))
     if name in PROMISES:
-        os.execv(CHECK, [CHECK, *PROMISES[name]])
+        os.execvp("unshare", [*OWN_PROCESSES, CHECK, *PROMISES[name]])
     outcome = run(tests[name], PROGRAM, RESULTS / "scripts")
     with (RESULTS / "verdicts.tsv").open("a") as verdicts:
         verdicts.write(f"{name}\t{outcome.verdict.value}\n")
