@@ -10,4 +10,4 @@
 
 **Cost.** A safekeeper that an operator adds, and that stands still for `replace_after`, is replaced by a spare too, as a silent one was.
 
-**Tests.** `tests/regress/log/stuck_spare_keeps_the_next_out.sh`.
+**Tests.** `tests/regress/log/stuck_spare_keeps_the_next_out.sh`, and the quorum's scenario `spare_that_answers_and_gets_no_log_gives_way_to_the_next`.

@@ -123,7 +123,7 @@ async fn restore_elsewhere(
             false => name_epoch(cluster, last, survey.cluster.shards).await,
         };
     }
-    others::add_to(&mut survey.cluster).await?;
+    let is_latest = others::add_to(&mut survey.cluster).await?;
     let silent = Silent::of(&survey, dir, destroyed).await?;
     voters::locate(&mut survey.cluster, &silent.listed).await;
     let survivors = count_survivors(&survey, &silent.listed, silent.roster(), Lsn::ZERO).await?;
@@ -134,10 +134,16 @@ async fn restore_elsewhere(
     let is_of_now = !survey.is_backup() || roster.edition() > silent.listed.edition();
     let may_have_changed =
         is_of_now && (roster.has_ever_changed() || survey.restored_to().is_some());
+    let mut left_out = roster.goal().filter(|it| founders.seat(it.id).is_none());
+    let replaces_the_lost = is_latest && left_out.all(|it| destroyed.contains(&it.name));
     ensure!(
-        !may_have_changed || roster.seats().is_empty() || members.count() >= founders.majority(),
+        !may_have_changed
+            || roster.seats().is_empty()
+            || members.count() >= founders.majority()
+            || replaces_the_lost,
         "this file is from before most safekeepers were replaced; use one that names those of now, \
-         at whatever addresses: {roster}"
+         at whatever addresses: {roster}. If the layout has since replaced some, give its latest file, \
+         and name those with --destroyed"
     );
     let losses = Losses { are_accepted: manner.accept_losses, replicas: &[], are_sought: true };
     checks::all(&survey, reach, roster, losses).await?;

@@ -14,8 +14,8 @@ use crate::progress;
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
 /// Adds all that the bucket knows of, or any node that can be found. They become spares, which a restore
-/// asks and does not go on with.
-pub async fn add_to(cluster: &mut ClusterConfig) -> Result<()> {
+/// asks and does not go on with. Says whether the file is known to be of the latest layout.
+pub async fn add_to(cluster: &mut ClusterConfig) -> Result<bool> {
     let mut layouts = vec![cluster.layout_in_file()];
     layouts.extend(signpost::layout(cluster).await?);
     let (mut asked, mut silent) = (Vec::new(), Vec::new());
@@ -44,7 +44,7 @@ pub async fn add_to(cluster: &mut ClusterConfig) -> Result<()> {
         progress(format_args!("{name} has left the layout, and does not answer."));
     }
     cluster.spares.members.retain(|it| !silent.contains(it));
-    Ok(())
+    Ok(!cluster.layout.is_first() && layouts.iter().all(|it| it.number == cluster.layout))
 }
 
 /// The bucket's list says where a safekeeper is that has had two addresses.

@@ -272,6 +272,18 @@ fn spare_replaces_a_member_that_stays_away_and_then_outlasts_a_reboot() {
 }
 
 #[test]
+fn spare_that_answers_and_gets_no_log_gives_way_to_the_next() {
+    let mut world = World::with_founders(3);
+    world.crash(C);
+    let acknowledged = world.commit(P1);
+    world.starve(&[D]);
+    world.lose(|packet| packet.to == D && matches!(packet.message, Message::Fetched(_)));
+    watch_for_absences(&mut world, LEASE * 30, |_| true);
+    assert_eq!(world.voters(), [A, B, E]);
+    assert!(world.has(E, acknowledged));
+}
+
+#[test]
 fn watcher_that_is_cut_off_itself_replaces_nobody() {
     let mut world = World::with_founders(3);
     watch_for_absences(&mut world, LEASE * 20, |node| ![B, C].contains(&node));

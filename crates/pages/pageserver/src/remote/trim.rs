@@ -6,12 +6,16 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use base::Lsn;
 use futures::future::join_all;
-use logclient::{ArchiveReporter, LogReader};
+use logclient::protocol::{Call, LogCall, Room};
+use logclient::{ArchiveReporter, Directory, Link, LogReader};
 use node::Role;
+use pgformat::wal::SEGMENT_BYTES;
+use tokio::time::timeout;
 
 use super::{POLL_INTERVAL, all_manifests, status_of};
 use crate::retention::Place;
@@ -21,6 +25,8 @@ use crate::{repair, split};
 /// A replica that is catching up holds back this much log at most. Without that, a slow store
 /// could have the log after each manifest trimmed before the replica had loaded that manifest.
 const HELD_BACK_BYTES_MAX: u64 = 4 << 30;
+
+const ROOM_WAIT_MAX: Duration = Duration::from_secs(1);
 
 pub async fn run(shard: &Arc<Shard>) -> Result<Infallible> {
     if shard.number != 0 {
@@ -52,9 +58,22 @@ pub async fn run(shard: &Arc<Shard>) -> Result<Infallible> {
         let consumed = statuses.into_iter().flatten().map(|it| it.consumed.unwrap_or(Lsn::ZERO));
         let floor = Lsn(published.0.saturating_sub(HELD_BACK_BYTES_MAX));
         let free = shard.log_holds.free_before(Place::Safekeepers, published, cluster.epoch);
-        safekeepers.report(consumed.fold(free, Lsn::min).max(floor));
+        let wished = consumed.fold(free, Lsn::min).max(floor);
+        let is_too_much =
+            published.bytes_since(wished) >= SEGMENT_BYTES && is_room_short(shard).await;
+        safekeepers.report(if is_too_much { published } else { wished });
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Whoever is behind can go on from the bucket, so no log is kept for it at the cost of writers.
+async fn is_room_short(shard: &Shard) -> bool {
+    let ask = async |mut link: Link| {
+        let call = Call::Log(LogCall::Room);
+        timeout(ROOM_WAIT_MAX, link.call::<Room>(&call, ROOM_WAIT_MAX)).await.ok()?.ok()
+    };
+    let rooms = join_all(Directory::of(&shard.config.cluster).links().into_iter().map(ask)).await;
+    rooms.into_iter().flatten().any(|room| room.slow_from <= shard.applied())
 }
 
 /// The safekeepers know how far earlier uploaders came. If all have forgotten that, it is where their
