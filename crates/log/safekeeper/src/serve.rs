@@ -14,7 +14,7 @@ use logclient::protocol::{
 };
 use logclient::share::{PACKED_LOG_BYTES_MAX, Share};
 use node::layout::Place;
-use node::{ClusterConfig, NodeConfig};
+use node::{ClusterConfig, NodeConfig, Role};
 use quorum::{Address, Fetch, Fetched, MemberId, Offer, Request};
 use serde::Serialize;
 use tokio::net::TcpListener;
@@ -160,19 +160,29 @@ impl Server {
     }
 
     /// A node that has been moved or removed gets no vote and no position, without which it admits nobody.
-    /// A pageserver or a safekeeper is still served, since it may have the last copy of something.
+    /// A moved safekeeper would pass for a rollback of its namesake. A pageserver or a removed
+    /// safekeeper is still served, since it may have the last copy of something.
     async fn unless_stray(
         &self,
         caller: Option<Place>,
         serving: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        let Some(caller) = caller.filter(|it| it.node.role.admits_clients()) else {
+        let is_safekeeper = |it: &Place| it.node.role == Role::Safekeeper;
+        let Some(caller) = caller.filter(|it| it.node.role.admits_clients() || is_safekeeper(it))
+        else {
             return serving.await;
+        };
+        let refused = async {
+            while self.cluster.until_rejected(&caller).await.moved_to.is_none()
+                && is_safekeeper(&caller)
+            {
+                self.cluster.until_layout_after(self.cluster.latest_layout_number()).await;
+            }
         };
         let mut serving = std::pin::pin!(serving);
         tokio::select! {
             biased;
-            _ = self.cluster.until_rejected(&caller) => {}
+            () = refused => {}
             ended = &mut serving => return ended,
         }
         // Or the caller would be back at once. The status names it, so the log need not.

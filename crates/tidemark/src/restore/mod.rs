@@ -28,7 +28,7 @@ use logclient::{Census, Directory, LogReader, signpost};
 use node::{ClusterConfig, Member, NodeConfig, Role, Status, processes};
 use pageserver::archive::{self, Run};
 use pageserver::restore::{ReplicaDir, Restore, Survey, published};
-use quorum::Roster;
+use quorum::{Roster, Seat};
 use safekeeper::Memory;
 use tokio::time::timeout;
 
@@ -134,8 +134,8 @@ async fn restore_elsewhere(
     let is_of_now = !survey.is_backup() || roster.edition() > silent.listed.edition();
     let may_have_changed =
         is_of_now && (roster.has_ever_changed() || survey.restored_to().is_some());
-    let mut left_out = roster.goal().filter(|it| founders.seat(it.id).is_none());
-    let replaces_the_lost = is_latest && left_out.all(|it| destroyed.contains(&it.name));
+    let is_settled = |it: &Seat| founders.seat(it.id).is_some() || destroyed.contains(&it.name);
+    let replaces_the_lost = is_latest && roster.goal().all(is_settled);
     ensure!(
         !may_have_changed
             || roster.seats().is_empty()

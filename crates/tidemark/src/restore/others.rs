@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
-use logclient::signpost;
+use logclient::protocol::{member_id, seat};
+use logclient::{Link, signpost};
 use node::admin::{lacks_route, layout_known_to};
 use node::layout::Layout;
 use node::{ClusterConfig, Member, Role};
+use quorum::Gossip;
 
 use crate::progress;
 
@@ -36,7 +38,9 @@ pub async fn add_to(cluster: &mut ClusterConfig) -> Result<bool> {
         }
         asked.extend(unasked);
     }
-    // A safekeeper that only earlier layouts have is no voter at large, unless the roster says so.
+    choose_among_namesakes(cluster, &layouts).await?;
+    // A safekeeper that only earlier layouts have is no voter at large, unless the roster says so or it was a spare.
+    silent.retain(|node| layouts.iter().all(|it| !it.spares.has(node)));
     layouts.retain(|it| it.number >= cluster.layout);
     silent.retain(|it| it.role == Role::Safekeeper);
     silent.retain(|node| layouts.iter().flat_map(Layout::nodes).all(|it| it.name != node.name));
@@ -47,7 +51,40 @@ pub async fn add_to(cluster: &mut ClusterConfig) -> Result<bool> {
     Ok(!cluster.layout.is_first() && layouts.iter().all(|it| it.number == cluster.layout))
 }
 
-/// The bucket's list says where a safekeeper is that has had two addresses.
+/// A safekeeper is asked at one address, and the bucket's roster says which. One that it lacks may have
+/// joined unseen, so of its addresses the one with most log is taken. A spare's silence may hide some.
+async fn choose_among_namesakes(cluster: &mut ClusterConfig, layouts: &[Layout]) -> Result<()> {
+    let listed = signpost::roster(cluster).await?;
+    // A link goes to the file's address, if that has one.
+    let unplaced = ClusterConfig { members: Vec::new(), ..cluster.clone() };
+    let members = cluster.members.iter_mut().map(|it| (it, false));
+    for (node, is_spare) in members.chain(cluster.spares.members.iter_mut().map(|it| (it, true))) {
+        if node.role != Role::Safekeeper || listed.seat(member_id(&node.name)).is_some() {
+            continue;
+        }
+        let mut places = vec![node.clone()];
+        for other in layouts.iter().flat_map(Layout::nodes) {
+            if other.name == node.name && !places.contains(other) {
+                places.push(other.clone());
+            }
+        }
+        if places.len() == 1 {
+            continue;
+        }
+        let weigh = async |it: &Member| {
+            let mut link = Link::to(&unplaced, &seat(&it.name, &it.address));
+            let end = link.poll(0, Gossip::default()).await.ok().map(|it| it.flushed.end);
+            (end.unwrap_or_default(), is_spare && end.is_none())
+        };
+        let weights = join_all(places.iter().map(weigh)).await;
+        // Of equals, the file's is taken.
+        if let Some((best, _)) = places.into_iter().zip(weights).rev().max_by_key(|it| it.1) {
+            *node = best;
+        }
+    }
+    Ok(())
+}
+
 fn add(cluster: &mut ClusterConfig, node: &Member) {
     let is_same = |it: &Member| {
         it.name == node.name && (it.address == node.address || it.role == Role::Safekeeper)
