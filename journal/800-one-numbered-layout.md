@@ -48,7 +48,7 @@ The note is not saved, so that restarting the safekeepers is a way back.
 - During an upgrade, a new node shakes hands twice with an old safekeeper.
 - A moved or removed node that was not disabled first now ends at the first `install`, with its sessions. So does one whose host gets another name.
 - A change of the nodes restarts each uploader's publisher, and page clients connect anew.
-- After a change of the nodes, 6473b158 cannot read the files.
+- After a change of the nodes, 6473b158 cannot read the files. After `deploy restart` it cannot read the deployment's `cluster.toml`.
 
 ## What is left
 
