@@ -1,6 +1,6 @@
 # What CI runs, and where its time goes
 
-This extends [251](251-the-scripts-join-the-queue.md). No whole run was made for it: the figures are from single builds on a shared machine, and the gains are estimates.
+This extends [251](251-the-scripts-join-the-queue.md). But for the last section, the figures are from single builds on a shared machine, and the gains are estimates.
 
 **The problem.** CI took 49 minutes, of which the records explained 32. It also left out 118 scripts of losses, wrong answers and holes, every upgrade of a running cluster, and all chaos on 18.
 
@@ -15,7 +15,7 @@ This extends [251](251-the-scripts-join-the-queue.md). No whole run was made for
 
 No build is repeated: the test stage's `cargo` calls have the features and variables of the first. `cargo build` and `cargo test` do pick different features, but CI builds no development program by the first.
 
-**So 35 minutes are not expected, and some 8 of the 49 are still unexplained.** The summary now says when the last test began, when the queue ended, and its tests' wall and CPU seconds.
+**So 35 minutes are not expected.** The rest of the 49 is probably the untimed tests: see the last section. The summary now says when the last test began, when the queue ended, and its tests' wall and CPU seconds.
 `make record-times` keeps the stages' seconds in `tests/stages.tsv`.
 
 | Not chosen | Would gain | Why not |
@@ -40,3 +40,16 @@ At first it built at the lowest priority, where it shared the linters' part of t
 Still left out, and counted: the scripts that need a running 47bbd8f, a6a0212, 7f11d97, d792f16 or e56d42f9, those that need Spark, and the older ones of lesser bugs.
 
 **A wrong guess:** that `cargo clean --workspace` would clear the lent folder. It also deletes the crate `log`, since a benchmark has that name, and so nearly everything is compiled again.
+
+## The first whole run, 22 minutes into its queue
+
+It was on b2da6e14, with packages installed and some dependencies compiled, beside other work at a load of 130 to 490. The tests' build took 368 s, and the release build 600 s.
+
+| Part of the queue | Minutes of all 128 places |
+|---|--:|
+| 396 untimed tests and scripts, of which 131 are the added ones | 8.4 |
+| The 132 longest timed tests | 12.1, where their records say 9.9 |
+| All other timed tests, by their records | 11.9 |
+
+So the queue needs about 30 minutes on a quiet machine, and a run from a clean clone over 40. The audit had allowed under 3 minutes for the untimed tests.
+The earlier releases took 21 minutes to build at the lowest priority, and their 15 scripts ended as expected while the queue still ran.

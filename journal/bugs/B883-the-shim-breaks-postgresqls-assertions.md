@@ -16,4 +16,7 @@
 
 **Not the shim's.** On 15, a parallel `VACUUM` whose postmaster is killed fails `!IsTransactionOrTransactionBlock()` as it exits. That stack has none of the shim's frames.
 
+**Afterwards** 142 of the gateway's 143 tests and two plans of chaos, one with replicas, passed on each version, and the sanitizer reported nothing. `long_computations_keep_nobody_out` was left out for its load.
+That was the shim of 4cd42a1f with these fixes, so without that day's later changes. The test programs were run directly: the `make` target's script was not run to its end.
+
 **Test.** `make test-checked`, which CI does not run. Its sanitizer is that of undefined behaviour. That of addresses was not tried: it replaces the same calls of the C library as the shim, and does not see into PostgreSQL's memory contexts.
