@@ -10,7 +10,8 @@ def fetch_beside(statement: str) -> str:
     db = replica("enable_seqscan=off", "enable_bitmapscan=off")
     db.execute("BEGIN; DECLARE c CURSOR FOR SELECT k FROM t ORDER BY k; FETCH 1 c")
     other.execute("SELECT pg_wal_replay_pause()")
-    until("it has paused", lambda: one(other, "SELECT pg_get_wal_replay_pause_state() = 'paused'"))
+    # It pauses at its next record, and an idle primary may log none.
+    until("it has paused", lambda: owner.execute("SELECT txid_current()") and one(other, "SELECT pg_get_wal_replay_pause_state() = 'paused'"))
     owner.execute(statement)
     owner.execute("INSERT INTO t SELECT generate_series(101, 1000)")
     fetch = background.submit(code_of, lambda: db.execute("FETCH ALL c").rowcount)
