@@ -19,7 +19,7 @@ Four ways in six releases: no range of versions is safe.
 
 - **1.5.3 to 1.5.5** get [a snapshot for each span](401-duckdb-gets-a-position-for-each-transaction.md), now dated at the span's start. Its `schema-id` names no schema, so `AT` finds no table, while a plain read goes by the current one. The year 9999 is gone.
 - **2.0.0** gets a metadata file for each span, made when it is first fetched. That file has its own schema, so a transaction also outlives an `ALTER TABLE`. Its `snapshot-log` has only the entry that fails.
-- **Any other** gets true dates and stored types. A table that needs a stand-in is refused.
+- **Any other** gets true dates, and decimals that hold the values ([B844](bugs/B844-untested-duckdb-cannot-multiply.md)). A table that needs a stand-in is refused.
 
 What an untested release from 1.5 on gets in the default warehouse:
 

@@ -17,7 +17,9 @@ from engines import RENAMED, Engines
 it = Engines(sys.argv[1], "postgres@now")
 print("DuckDB", duckdb.__version__)
 assert it.duckdb("SELECT sum(id) FROM booking")
-for condition in ["booking WHERE status IS NULL", "booking WHERE status IS NOT NULL", "contract WHERE ends IS NULL", "contract WHERE ends IS NOT NULL"]: it.duckdb(f"SELECT count(*) FROM {condition}", RENAMED)
+# 1.4.4 is refused a table with an overflow, and shows only the status.
+refused = "|tables/contract' returned an error response .HTTP 400" * (duckdb.__version__ == "1.4.4")
+for condition in ["booking WHERE status IS NULL", "booking WHERE status IS NOT NULL", "contract WHERE ends IS NULL", "contract WHERE ends IS NOT NULL"]: it.duckdb(f"SELECT count(*) FROM {condition}", RENAMED + refused)
 sys.exit(10 * bool(it.wrong))
 PYTHON
 }

@@ -16,7 +16,7 @@ use super::{Catalog, Refusal, bad_request, decimals, unavailable};
 use crate::cut::Group;
 use crate::data_file::Form;
 use crate::fresh::Login;
-use crate::iceberg::{Currency, Schema, StandIn, given_up, with_stand_ins};
+use crate::iceberg::{Currency, Field, Schema, StandIn, given_up, with_stand_ins};
 use crate::scales::Digits;
 
 const NO_STAND_IN: &str = "is not served under its name, and this engine could take another table's \
@@ -101,7 +101,7 @@ impl Client {
             Client::PyIceberg | Client::Other => return Ok(schema.to_json()),
         };
         for (column, field) in table.columns.iter().zip(&mut schema.fields) {
-            if stand_in.is_some() && Form::of(column, Default::default).decimal().is_some() {
+            if Form::of(column, Default::default).decimal().is_some() {
                 field.kind = decimals::fitted(&field.kind, digits(column.number), self);
             }
         }
@@ -119,6 +119,16 @@ impl Client {
             given_up(&schema, table, names, self.is_duckdb()),
             format!("{}.{}", table.schema, table.name),
         );
+        let is_counted = |field: &Field| {
+            let mut files = groups.iter().flat_map(|group| group.files.iter());
+            let number = i16::try_from(field.id).ok().filter(|_| field.kind.is_primitive());
+            files.all(|file| number.is_some_and(|it| file.statistics.column(it).is_some()))
+        };
+        if matches!(self, Client::DuckDb(it) if it.needs_null_counts)
+            && !schema.fields.iter().all(is_counted)
+        {
+            return Err(DuckDb::would_miss_nulls(&name));
+        }
         let Some(first) = absent.first() else { return Ok(schema.to_json()) };
         let stand_in = stand_in.ok_or_else(|| DuckDb::cannot_stand_in(&name, &first.name))?;
         if stand_in == StandIn::Address && groups.iter().any(|it| it.has_outdated_manifest()) {

@@ -17,7 +17,10 @@ const TESTED: [(&str, StandIn, Option<Hook>); 5] = [
 ];
 
 /// From this release on, the default warehouse has the last commit or is refused. Before, it has cuts.
-const FIRST_WITH_LAST_COMMIT: (u32, u32) = (1, 5);
+const FIRST_WITH_LAST_COMMIT: [u32; 3] = [1, 5, 0];
+
+/// Earlier ones skip a file for `IS NULL` if its manifest does not count the field's nulls.
+const FIRST_WITH_UNCOUNTED_NULLS: [u32; 3] = [1, 5, 3];
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct DuckDb {
@@ -25,6 +28,7 @@ pub struct DuckDb {
     pub stand_in: Option<StandIn>,
     pub hook: Option<Hook>,
     pub expects_last_commit: bool,
+    pub needs_null_counts: bool,
 }
 
 /// Where a release looks up the time at which its transaction began.
@@ -41,12 +45,13 @@ impl DuckDb {
     pub fn of(agent: &str) -> DuckDb {
         let version = agent.trim_start_matches('v').split(['(', ' ']).next().unwrap_or_default();
         let tested = TESTED.iter().find(|it| it.0 == version);
-        let mut numbers = version.split('.').map_while(|it| it.parse().ok());
-        let release = numbers.next().zip(numbers.next());
+        let release = Vec::from_iter(version.split(['.', '-']).map_while(|it| it.parse().ok()));
+        let is_before = |first: [u32; 3]| !release.is_empty() && release[..] < first[..];
         DuckDb {
             stand_in: tested.map(|it| it.1),
             hook: tested.and_then(|it| it.2),
-            expects_last_commit: release.is_none_or(|it| it >= FIRST_WITH_LAST_COMMIT),
+            expects_last_commit: !is_before(FIRST_WITH_LAST_COMMIT),
+            needs_null_counts: is_before(FIRST_WITH_UNCOUNTED_NULLS),
         }
     }
 
@@ -56,6 +61,13 @@ impl DuckDb {
             "only DuckDB {} can be given a position for each transaction; with this release, attach \
              DATABASE@now, as in ATTACH 'postgres@now', which has every commit before the ATTACH",
             Vec::from_iter(steered).join(", ")
+        ))
+    }
+
+    pub fn would_miss_nulls(table: &str) -> Refusal {
+        bad_request(format!(
+            "{table}: this release of DuckDB would miss the nulls of an array, an overflow, or a \
+             column that was added later; use DuckDB 1.5.3 or later, or the analytic endpoint"
         ))
     }
 
@@ -81,7 +93,7 @@ mod tests {
             assert_eq!(DuckDb::of(&format!("v{version}(linux_amd64) python/3.11")).hook, hook);
         }
         for agent in ["v1.5.55(linux_amd64)", "v2.0.0-dev7(osx_arm64)", "v2.0.1", "v10.0.0", ""] {
-            let DuckDb { stand_in, hook, expects_last_commit } = DuckDb::of(agent);
+            let DuckDb { stand_in, hook, expects_last_commit, .. } = DuckDb::of(agent);
             assert_eq!((stand_in, hook, expects_last_commit), (None, None, true), "{agent}");
         }
         assert!(!DuckDb::of("v1.4.5(linux_amd64)").expects_last_commit);

@@ -47,7 +47,7 @@ impl Tail {
         space: &Space,
     ) -> Result<()> {
         if !ended.is_empty() {
-            self.end_rows(&ended, space)?;
+            self.end_rows(&ended, Some(step), space)?;
             self.add_ended(Ended::new(ended, step, space)?.into(), space)?;
         }
         if !born.is_empty() {
@@ -68,7 +68,7 @@ impl Tail {
             self.add_ended(Ended::new(doomed, Lsn::MAX, space)?.into(), space)?;
         }
         let Some(Changes { ended, born, .. }) = changes else { return Ok(()) };
-        self.end_rows(&ended, space)?;
+        self.end_rows(&ended, Some(Lsn::MAX), space)?;
         if born.is_empty() {
             return Ok(());
         }
@@ -88,7 +88,7 @@ impl Tail {
     /// Lets what was foreseen happen, in the step that ends at `step`. No value is copied.
     pub fn append(&mut self, foreseen: Tail, step: Lsn, space: &Space) -> Result<()> {
         for doomed in &foreseen.ended {
-            self.end_rows(&doomed.addresses, space)?;
+            self.end_rows(&doomed.addresses, Some(step), space)?;
             self.add_ended(doomed.in_step(step, space)?.into(), space)?;
         }
         for part in foreseen.parts.into_iter().map(|part| part.born_in(step)) {
@@ -108,7 +108,7 @@ impl Tail {
         }
         for ended in &self.ended {
             if let Some(later) = ended.after(step, space)? {
-                bridge.end_rows(&later.addresses, space)?;
+                bridge.end_rows(&later.addresses, None, space)?;
                 bridge.add_ended(later, space)?;
             }
         }
@@ -182,9 +182,14 @@ impl Tail {
         self.parts.clone()
     }
 
-    fn end_rows(&mut self, addresses: &[HeapAddress], space: &Space) -> Result<()> {
+    fn end_rows(
+        &mut self,
+        addresses: &[HeapAddress],
+        step: Option<Lsn>,
+        space: &Space,
+    ) -> Result<()> {
         for part in &mut self.parts {
-            part.end_rows(addresses, space)?;
+            part.end_rows(addresses, step, space)?;
         }
         self.parts.retain(|part| part.live_rows() > 0);
         Ok(())

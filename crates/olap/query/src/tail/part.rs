@@ -29,7 +29,7 @@ pub struct Part {
     live_rows: usize,
     /// Overrides the rows' own steps, which were not known when they were foreseen.
     born_in: Option<Lsn>,
-    /// The foreseen rows that still lived when their transaction committed. `None` stands for all.
+    /// All but the foreseen rows that ended in the step of their birth. `None` stands for all.
     committed: Option<BooleanBuffer>,
 }
 
@@ -81,7 +81,7 @@ impl Part {
     }
 
     pub fn born_in(self, step: Lsn) -> Part {
-        Part { born_in: Some(step), committed: self.live.clone(), ..self }
+        Part { born_in: Some(step), ..self }
     }
 
     /// The same for parts that have the same rows, whichever of them live, for as long as they are held.
@@ -118,15 +118,44 @@ impl Part {
         &self.rows.addresses
     }
 
-    /// Ends whichever of its rows have these ascending addresses.
-    pub fn end_rows(&mut self, ended: &[HeapAddress], space: &Space) -> Result<()> {
+    /// Ends whichever of its rows have these ascending addresses, in that step if it may have seen their birth.
+    pub fn end_rows(
+        &mut self,
+        ended: &[HeapAddress],
+        step: Option<Lsn>,
+        space: &Space,
+    ) -> Result<()> {
         let own = self.addresses();
         let (Some(&first), Some(&last)) = (own.first(), own.last()) else { return Ok(()) };
         let ended = &ended[ended.partition_point(|address| address.to_bits() < first)..];
         let candidates = ended.iter().map(|address| address.to_bits()).take_while(|it| *it <= last);
         let found = candidates.filter_map(|address| own.binary_search(&address).ok());
         let rows: Vec<_> = found.filter(|row| self.is_live(*row)).collect();
+        if let Some(step) = step
+            && !rows.is_empty()
+            && self.born_in.unwrap_or(self.rows.last_step) == step
+        {
+            let steps = self.array(self.columns().len())?;
+            let steps = steps.as_primitive::<UInt64Type>();
+            let never = rows.iter().copied().filter(|row| steps.value(*row) == step.0);
+            self.committed = Some(self.without(&self.committed, never));
+        }
         self.mask(&rows, space)
+    }
+
+    fn without(
+        &self,
+        mask: &Option<BooleanBuffer>,
+        rows: impl Iterator<Item = usize>,
+    ) -> BooleanBuffer {
+        let all = self.addresses().len();
+        let mut rest = BooleanBufferBuilder::new(all);
+        match mask {
+            Some(before) => rest.append_buffer(before),
+            None => rest.append_n(all, true),
+        }
+        rows.for_each(|row| rest.set_bit(row, false));
+        rest.finish()
     }
 
     /// The live rows that were born after `step`, if there are any.
@@ -187,13 +216,7 @@ impl Part {
             return Ok(());
         }
         let all = self.addresses().len();
-        let mut live = BooleanBufferBuilder::new(all);
-        match &self.live {
-            Some(before) => live.append_buffer(before),
-            None => live.append_n(all, true),
-        }
-        rows.iter().for_each(|row| live.set_bit(*row, false));
-        self.live = Some(live.finish());
+        self.live = Some(self.without(&self.live, rows.iter().copied()));
         self.live_rows -= rows.len();
         if (1..all.div_ceil(2)).contains(&self.live_rows) {
             *self = Part::merged(&[self], space)?;
