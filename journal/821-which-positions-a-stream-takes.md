@@ -16,5 +16,7 @@ To log it before each message would cost a commit for each. So one record lifts 
 
 It lies in four bytes of padding in the slot's data, which pageservers keep without reading. So no format changed, and zero, which 6473b158 wrote, means no bound.
 
+Two guesses were wrong. A consumer may rightly start beyond its slot: Debezium does, so the primary's own answers are taken too (C829). And 6473b158 does not write zero over a bound that it has booted with (B831).
+
 The rule is not applied in a cluster's first epoch. There a start ahead of the slot is how a subscriber that was seeded from a branch joins the stream, and that position is the parent's own.
 A later position of the branch cannot be told from it. [The limits](../crates/pg/shim/STREAM.md#limits) have that.

@@ -6,8 +6,8 @@
 
 **Cause.** The note of a clean stop is withdrawn when a node starts in that directory. It knows of no other.
 
-**Fix.** Both commands hold the note against the bucket, and refuse if that has a later epoch or later log.
+**Fix.** Both commands hold the note against the bucket, and refuse if that has a later epoch or later log, or if a safekeeper or primary answers. The first form asked only the bucket, and independent testing showed a copied directory that passed until its first upload.
 
-**Test.** `restore/branch_from_an_old_directory_is_stale`.
+**Tests.** `restore/branch_from_an_old_directory_is_stale` and `restore/backup_from_a_copied_directory_is_stale`.
 
-**Cost.** One more survey of the bucket. A cluster that has gone on with a copy of the safekeepers' disks keeps its epoch, and is noticed only from its first upload on.
+**Cost.** One more survey of the bucket. A cluster that has gone on with a copy of the safekeepers' disks, where it cannot be reached, keeps its epoch, and is noticed only from its first upload on.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Bug: W709
+# Bug: W709 C829
 # State: mended
 # Cases: PG=15, PG=18
 # Promised: every commit comes at least once. What happened: a consumer brought its parent's position to a branch, whose stream passed over all before it.
@@ -37,6 +37,9 @@ expect "a position of a stream that has ended" 5 rows_from s "$given"; is_free
 read_until 6; given=$(now); failover; is_free; must "INSERT INTO t VALUES (7)"
 expect "a position of a stream that a failover has ended" 7 rows_from s "$given"; is_free
 
-slot skipping; must "INSERT INTO t VALUES (8)"; wanted=$(now); must "INSERT INTO t VALUES (9)" "SELECT pg_replication_slot_advance('skipping', '$wanted')"
+slot debezium; must "INSERT INTO t VALUES (10)"; snapshot=$(now); must "INSERT INTO t VALUES (11)"
+expect "a position that the primary has told, as at Debezium's snapshot" 11 rows_from debezium "$snapshot"
+
+slot skipping; must "INSERT INTO t VALUES (8)"; wanted=$(sql "SELECT pg_current_wal_flush_lsn()"); must "INSERT INTO t VALUES (9)" "SELECT pg_replication_slot_advance('skipping', '$wanted')"
 expect "the hint's way to skip commits" 9 rows_from skipping "$wanted"
 exit "$FAILED"

@@ -153,6 +153,29 @@ void slots_note_stream(void)
     LWLockRelease(&MyReplicationSlot->io_in_progress_lock);
 }
 
+/* Debezium starts a stream where pg_current_wal_lsn() was at its snapshot. So its answers are kept, each until another takes its place. */
+#define TOLD_BITS 20
+static _Atomic XLogRecPtr *told;
+
+static _Atomic XLogRecPtr *place_of_told(XLogRecPtr position)
+{
+    return &told[position * UINT64CONST(0x9E3779B97F4A7C15) >> (64 - TOLD_BITS)];
+}
+
+static Datum tell_position(PG_FUNCTION_ARGS)
+{
+    const Datum position = pg_current_wal_lsn(fcinfo);
+
+    if (channel->epoch != 0)
+        *place_of_told(DatumGetUInt64(position)) = DatumGetUInt64(position);
+    return position;
+}
+
+bool slots_was_told(XLogRecPtr position)
+{
+    return *place_of_told(position) == position;
+}
+
 static Datum advance(PG_FUNCTION_ARGS)
 {
     const Datum result = pg_replication_slot_advance(fcinfo);
@@ -256,5 +279,7 @@ void slots_init(void)
         return;
     logged = map_zeros(max_replication_slots * sizeof(*logged));
     replace_builtin(F_PG_REPLICATION_SLOT_ADVANCE, advance);
+    told = map_zeros(sizeof(*told) << TOLD_BITS);
+    replace_builtin(F_PG_CURRENT_WAL_LSN, tell_position);
     decoding_init();
 }

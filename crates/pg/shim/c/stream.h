@@ -38,6 +38,7 @@ void slots_log_progress(void);
 void slots_require_all(void);
 XLogRecPtr slots_streamed_through(void);
 void slots_note_stream(void);
+bool slots_was_told(XLogRecPtr position);
 
 /* slotwatch.c */
 void slotwatch_init(void);

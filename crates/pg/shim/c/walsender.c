@@ -62,7 +62,7 @@ static XLogRecPtr requested_start(void)
 
 /*
  * PostgreSQL passes over all commits before the position that a consumer asks for, and a position does not say which history it is of.
- * So where this log has branched off another, only one that the slot may have given is taken.
+ * So where this log has branched off another, only one that the slot may have given, or that this primary has told, is taken.
  */
 static void admit_start(void)
 {
@@ -70,7 +70,7 @@ static void admit_start(void)
     const XLogRecPtr streamed = channel->epoch == 0 ? end : Min(end, slots_streamed_through());
     const XLogRecPtr last = Max(streamed, data_of_slot(MyReplicationSlot).confirmed_flush);
 
-    if (start > last)
+    if (start > last && !slots_was_told(start))
         ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
                 errmsg("replication slot \"%s\" has not given the position %X/%X", NameStr(MyReplicationSlot->data.name), LSN_FORMAT_ARGS(start)),
                 errdetail("It has given none beyond %X/%X. That position may be of another history, and to start there would skip commits.",

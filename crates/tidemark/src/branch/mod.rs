@@ -12,7 +12,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use loans::{Loan, Place};
+use loans::{Loan, Place, Register};
 use node::ClusterConfig;
 use node::deed::{Directory, NotOurs};
 use node::lending::Lender;
@@ -114,6 +114,14 @@ async fn list(parent: &Parent<'_>, is_json: bool) -> Result<()> {
     })
 }
 
+/// Its name, after those of the branches between it and the register's cluster.
+fn path_of(register: &Register, loan: &Loan) -> String {
+    let name_of = |place: &Place| {
+        Some(&*register.loans().iter().find(|it| it.mark == place.owner.mark)?.name)
+    };
+    Vec::from_iter(loan.lenders.iter().rev().filter_map(name_of).chain([&*loan.name])).join("/")
+}
+
 fn describe_anothers(loan: &Loan) -> String {
     let Place { bucket, prefix, .. } = loan.parent().cloned().unwrap_or_default();
     format!("{} in {}, a branch of s3://{bucket}/{prefix}", loan.name, loan.dir)
@@ -139,18 +147,27 @@ impl Parent<'_> {
         Ok(self.lender.register().await?.branches().cloned().map(as_it_is).collect())
     }
 
-    /// One of this cluster's. A lender stands in only for a parent whose bucket is gone, or that loan could never end.
+    /// One of this cluster's, or `PARENT/NAME`. A lender takes a bare name only for a parent whose bucket is gone.
     async fn branch(&self, name: &str) -> Result<Loan> {
         let register = self.lender.register().await?;
         if let Some(own) = register.branches().find(|it| it.name == name) {
             return Ok(as_it_is(own.clone()));
         }
         let mut advice = "see \"tidemark branch list\"".to_owned();
-        for loan in register.loans().iter().filter(|it| it.name == name) {
-            let place = loan.parent().context("it has no parent")?;
-            match Lender::open(&self.cluster.store.at(place))?.register().await {
-                Err(error) if is_gone(&error) => return Ok(as_it_is(loan.clone())),
-                _ => advice = format!("for {}, ask that cluster", describe_anothers(loan)),
+        for loan in register.loans().iter().filter(|it| !register.is_parent_of(it)) {
+            let (path, place) =
+                (path_of(&register, loan), loan.parent().context("it has no parent")?);
+            if path == name && path != loan.name {
+                return Ok(as_it_is(loan.clone()));
+            }
+            if loan.name == name {
+                match Lender::open(&self.cluster.store.at(place))?.register().await {
+                    Err(error) if is_gone(&error) => return Ok(as_it_is(loan.clone())),
+                    _ => advice = format!("for {}, ask that cluster", describe_anothers(loan)),
+                }
+                if path != name {
+                    advice += &format!(", or call it {path}");
+                }
             }
         }
         bail!("there is no branch named {}; {advice}", name.escape_debug())

@@ -106,9 +106,14 @@ pub fn withdraw_for(config: &NodeConfig) -> Result<()> {
 
 /// The note knows only of this directory. The cluster may have gone on from another, as on a new machine.
 pub async fn require_still_at(cluster: &ClusterConfig, end: Lsn) -> Result<()> {
-    let survey = Survey::take(cluster).await?;
+    let (survey, nodes) = tokio::join!(Survey::take(cluster), status::ask_nodes(cluster));
+    // One that is started in this directory withdraws the note.
+    let is_running = nodes.iter().any(|(member, it)| {
+        matches!(member.role, Role::Safekeeper | Role::Primary) && it.state != node::State::Down
+    });
+    let survey = survey?;
     ensure!(
-        survey.cluster.epoch <= cluster.epoch && survey.reach <= end,
+        !is_running && survey.cluster.epoch <= cluster.epoch && survey.reach <= end,
         "the cluster was stopped here at {end}, and has since gone on elsewhere; run this there, or \
          give --config a running node's configuration"
     );
