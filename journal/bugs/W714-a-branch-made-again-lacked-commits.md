@@ -13,6 +13,7 @@
 **Cost.** A second attempt does all the work again, which is a few seconds unless the files are copied to another mount.
 
 **What discarding showed.** The test that kills `create` at each write found the object `conditions` left behind: it is written beside the deed, and only a prefix with the deed was emptied. Going on with the same prefix had hidden that.
+Deleting it was not enough, and the test failed again, most likely as one of the three conditional writes of the killed command landed later. So the next attempt takes the same prefix, with a new mark.
 
 **A wrong guess.** The report says that an unfinished branch has admitted nobody. That was not so: `up` finished one without telling the register, and an error message advised it.
 Discarding by the register alone would have erased those clusters.

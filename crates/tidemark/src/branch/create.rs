@@ -237,7 +237,7 @@ async fn settle(parent: &Parent<'_>, at: Option<Target>) -> Result<Target> {
 
 /// With secrets of its own. It is not marked as a branch until its bucket is whole.
 fn configure(parent: &ClusterConfig, dir: &ClusterDir, options: &Options) -> Result<ClusterConfig> {
-    let Mark(mark) = create::make_or_reuse_mark(dir)?;
+    let Mark(mark) = first_mark(dir)?;
     let beside = || {
         let (bucket, prefix) = (&parent.store.bucket, &parent.store.prefix);
         let dash = if prefix.is_empty() { "" } else { "-" };
@@ -254,6 +254,15 @@ fn configure(parent: &ClusterConfig, dir: &ClusterDir, options: &Options) -> Res
         cluster.inform_store();
     }
     Ok(cluster)
+}
+
+/// It names the prefix of every attempt. A killed one's write may land after its discarding, and is then deleted with the branch.
+fn first_mark(dir: &ClusterDir) -> Result<Mark> {
+    let (mark, file) = (create::make_or_reuse_mark(dir)?, dir.creating().join("first-mark"));
+    if !file.exists() {
+        write_private(&file, mark.0.to_string().as_bytes())?;
+    }
+    Ok(Mark(std::fs::read_to_string(file)?.parse()?))
 }
 
 fn place_of(cluster: &ClusterConfig) -> Place {
