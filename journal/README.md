@@ -61,6 +61,8 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [418](418-a-replica-with-no-copy-of-the-data.md) A read replica with no copy of the data
 - [419](419-how-long-a-read-on-a-replica-waits.md) How long a read on a replica waits
 - [420](420-a-slow-query-on-a-replica.md) A slow query on a replica
+- [821](821-which-positions-a-stream-takes.md) Which positions a stream takes
+- [860](860-who-may-log-without-room.md) Who may log without room
 
 ## The gateway
 
@@ -85,6 +87,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [340](340-a-write-has-no-large-item-left.md) A write has no large item left, so five small ones go
 - [341](341-a-backend-changes-to-a-unix-socket.md) A busy backend changes to a Unix socket after its login
 - [496](496-a-cold-burst-at-one-row.md) A cold burst at one row no longer fills the pool
+- [861](861-turns-in-the-lobby.md) Turns in the lobby
 
 ## The log
 
@@ -143,6 +146,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [440](440-a-branch-borrows-by-links-or-loans.md) A branch borrows its parent's objects, by links or by loans
 - [441](441-a-branch-is-sealed-before-it-admits-anybody.md) A branch is sealed before it admits anybody
 - [455](455-listings-that-end-too-soon.md) Listings that end too soon
+- [820](820-one-state-for-a-branch.md) One state for a branch, with one owner
 
 ## From pages to rows, and the lake
 
@@ -172,6 +176,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [400](400-snapshots-from-a-query-node.md) A query node makes snapshots for other engines
 - [401](401-duckdb-gets-a-position-for-each-transaction.md) DuckDB gets one fresh position for each transaction
 - [402](402-roles-log-in-to-the-catalog.md) Roles log in to the Iceberg catalog
+- [840](840-only-tested-releases-of-duckdb-are-steered.md) Only the releases of DuckDB that CI runs are steered
 
 ## The analytic endpoint
 
@@ -288,6 +293,7 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [427](427-operating-a-deployment.md) Restarting and watching a deployment
 - [414](414-the-first-copy-goes-table-by-table.md) The first copy goes table by table, and can be resumed
 - [490](490-every-released-format-is-opened.md) Every released format is opened
+- [800](800-one-numbered-layout.md) 800: one numbered layout, kept by the safekeepers
 
 ## Testing
 
@@ -317,3 +323,6 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [520](520-shortcuts-and-elders-checked-independently.md) 520: The engine's newest shortcuts and the elders, checked independently
 - [506](506-branches-checked-independently.md) Branches, checked independently
 - [482](482-the-promise-check-of-3632babf.md) The promise check of 3632babf
+- [880](880-what-ci-runs-and-where-its-time-goes.md) What CI runs, and where its time goes
+- [881](881-tests-that-can-fail.md) Tests that can fail
+- [882](882-the-changed-tests-checked-independently.md) The changed tests, checked independently
