@@ -326,3 +326,5 @@ Why Tidemark is as it is: each problem, the options with their numbers, and what
 - [880](880-what-ci-runs-and-where-its-time-goes.md) What CI runs, and where its time goes
 - [881](881-tests-that-can-fail.md) Tests that can fail
 - [882](882-the-changed-tests-checked-independently.md) The changed tests, checked independently
+- [883](883-later-changed-tests-checked-independently.md) Later changed tests, checked independently
+- [884](884-what-failed-beside-the-numbered-layout.md) Tests that failed in the first full run with the numbered layout

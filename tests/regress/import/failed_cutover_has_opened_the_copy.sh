@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: B904
 # State: open
-# CI: no, since it waits for minutes to show the bug
 # Cases: HOW=interrupt, HOW=failover
 # Promised (docs/migrating.md; P414): if `cutover` fails before `Writers may now use`, "the copy stays read-only, and the writers can return to the source".
 # (docs/runbook.md): interrupting any command, and running it again, is always safe.

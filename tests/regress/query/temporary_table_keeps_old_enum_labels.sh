@@ -8,7 +8,7 @@
 up
 ask() { q "$OLTP" -c "SET client_min_messages = error; DROP TABLE IF EXISTS job; DROP TYPE IF EXISTS state;
         CREATE TYPE state AS ENUM ('open', 'started'); CREATE TABLE job AS SELECT 1 AS id, 'open'::state" || exit 2
-    q "$1" -v "earlier=$(q "$OLTP" -c "SELECT pg_current_wal_lsn()")" <<<"$2
+    q "$1" -v "earlier=$(if [ "$1" = "$OLAP" ]; then q "$OLTP" -c "SELECT pg_current_wal_lsn()"; else echo latest; fi)" <<<"$2
         \\! psql -Xq '$OLTP' -c \"$3\"
         $4"; }
 compare() { local right ours
