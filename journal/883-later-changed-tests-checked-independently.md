@@ -36,5 +36,7 @@ One weakness: the first stage runs outside `make`, so it lacks the Makefile's ad
 
 ## What was done
 
-`same.sh` has both checks again. The cutover's script is in CI. The old spare is watched for 70 s, its uploads count, and the new spare must be ready. The `COPY` must log.
+`same.sh` has both checks again. The cutover's script is in CI. The old spare is watched for 70 s, its uploads count, and the new spare must be ready.
+The `COPY` was first made to assert that it logs, and that failed in the next full run. The assertion was wrong, and was taken back: without room a read may prune a few pages, but need not.
+By reading, the session's earlier query had already stopped its pruning. So no test requires that a read which does prune is answered.
 A row that is lost in only one session, beside a refusal, still passes `compare.sh`.

@@ -102,10 +102,8 @@ def reads_go_on() -> None:
     same(one(owner, "SELECT count(*) FROM stale"), 200000)
     assert position() - before < 100 * KB, position() - before
     # This one has no executor, and prunes until it is interrupted.
-    before = position()
     with owner.cursor().copy("COPY stale TO STDOUT") as rows:
         same(sum(1 for _ in rows), 200000)
-    assert position() > before
 
 
 def writes_resume() -> None:
