@@ -192,6 +192,8 @@ static void on_executor_start(QueryDesc *query, int flags)
     is_explaining = flags & EXEC_FLAG_EXPLAIN_ONLY;
     (next_start_hook ? next_start_hook : standard_ExecutorStart)(query, flags);
     is_explaining = false;
+    /* A new process, such as a parallel worker, has taken a snapshot of the catalogs meanwhile. */
+    stop_pruning();
 }
 
 /* Refused only at their commits, clients that keep trying these would log a little each time. Some need no commit. */
